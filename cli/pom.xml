@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.zinnia</groupId>
+    <artifactId>zinnia-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>zinnia-cli</artifactId>
+  <description>The zinnia command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-csv</artifactId>
+    </dependency>
+  </dependencies>
+</project>

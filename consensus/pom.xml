@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.zinnia</groupId>
+    <artifactId>zinnia-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>zinnia-consensus</artifactId>
+  <description>The deterministic consensus state machine.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-ledger</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

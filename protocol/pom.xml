@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.zinnia</groupId>
+    <artifactId>zinnia-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>zinnia-protocol</artifactId>
+  <description>Types, codecs, cryptography, thresholds and offline verifiers.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>software.amazon.cryptools</groupId>
+      <artifactId>AmazonCorrettoCryptoProvider</artifactId>
+      <version>2.5.0</version>
+      <classifier>${native.classifier}</classifier>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,62 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.zinnia</groupId>
+    <artifactId>zinnia-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>zinnia-storage</artifactId>
+  <description>Segments, signer state, snapshots and indexes.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-ledger</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-consensus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>enforce-module-order</id>
+            <goals>
+              <goal>enforce</goal>
+            </goals>
+            <configuration>
+              <rules>
+                <bannedDependencies>
+                  <excludes>
+                    <exclude>org.zinnia:zinnia-client</exclude>
+                  </excludes>
+                  <message>ledger, consensus and storage must not depend on client.</message>
+                </bannedDependencies>
+              </rules>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>
