@@ -289,6 +289,22 @@
         <maven.test.skip>true</maven.test.skip>
         <enforcer.skip>true</enforcer.skip>
       </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <!--
+                A different source file set makes the next full build recompile. Otherwise it would
+                consider these unchecked classes up to date and skip Error Prone.
+              -->
+              <excludes>
+                <exclude>**/package-info.java</exclude>
+              </excludes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <profile>
       <id>checks</id>
