@@ -1,0 +1,94 @@
+package org.zinnia.protocol.chain;
+
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.codec.Domain;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.List;
+import org.zinnia.protocol.hash.Merkle;
+
+/**
+ * Everything that a block hash covers. A voter recomputes every field except the timestamp.
+ *
+ * @param justifyRank the rank of the highest ancestor whose prepare certificate the leader held
+ * @param resultsRoot the root over {@code resultCount} entries with their outcomes
+ * @param historyRoot the root over the ids of all {@code height} earlier blocks
+ * @param entryCount the sum of {@code resultCount} over this block and all earlier ones
+ * @param checkpointHeight the height of the latest checkpoint block, possibly this one
+ * @param timestampMillis the leader's clock; informational
+ */
+public record BlockHeader(
+    Digest chainId, int epoch, Instance instance, long view, long height, Digest parentHash,
+    Rank justifyRank, Digest justifyHash, Digest payloadDigest, Digest resultsRoot, int resultCount,
+    Digest historyRoot, long entryCount, long checkpointHeight, int flags, long timestampMillis)
+    implements Encodable {
+  /** The prepare certificate of this block ends its view. */
+  public static final int LAST_IN_VIEW = 1;
+
+  /** The entries come from the replay queue. */
+  public static final int REPLAY = 2;
+
+  /** The block applies an admin key rotation. */
+  public static final int ROTATES_ADMIN_KEY = 4;
+
+  /** Returns the block at height 0: of the main chain for epoch 0, or of any epoch's change. */
+  public static BlockHeader createRoot(Digest chainId, int epoch, Instance instance) {
+    return new BlockHeader(
+        chainId, epoch, instance, 0, 0, Digest.ZERO, Rank.ZERO, Digest.ZERO,
+        EntryPayload.EMPTY.computeDigest(), Merkle.EMPTY_ROOT, 0, Merkle.EMPTY_ROOT, 0, 0, 0, 0);
+  }
+
+  public static BlockHeader read(ByteReader reader) {
+    return new BlockHeader(
+        Digest.read(reader), reader.readEpoch(), reader.readEnum(Instance.values()),
+        reader.readCounter("view"), reader.readCounter("height"), Digest.read(reader),
+        Rank.read(reader), Digest.read(reader), Digest.read(reader), Digest.read(reader),
+        reader.readInt("resultCount", EntryPayload.MAXIMUM_ENTRY_COUNT), Digest.read(reader),
+        reader.readCounter("entryCount"), reader.readCounter("checkpointHeight"),
+        reader.readByte(), reader.readLong());
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.write(chainId).writeInt(epoch).writeByte(instance.ordinal()).writeLong(view)
+        .writeLong(height).write(parentHash).write(justifyRank).write(justifyHash)
+        .write(payloadDigest).write(resultsRoot).writeInt(resultCount).write(historyRoot)
+        .writeLong(entryCount).writeLong(checkpointHeight).writeByte(flags).writeLong(timestampMillis);
+  }
+
+  public BlockId computeId() {
+    return new BlockId(height, Digest.compute(Domain.HEADER.createWriter().write(this)));
+  }
+
+  public BlockId getParentId() {
+    return new BlockId(height - 1, parentHash);
+  }
+
+  public BlockId getJustifyId() {
+    return new BlockId(justifyRank.height(), justifyHash);
+  }
+
+  /** Returns the rank within {@code currentEpoch}, where that epoch's starting block has view 0. */
+  public Rank getRank(int currentEpoch) {
+    return new Rank(epoch == currentEpoch ? view : 0, height);
+  }
+
+  public boolean hasFlag(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  public boolean isCheckpoint() {
+    return height > 0 && checkpointHeight == height;
+  }
+
+  /** Throws unless {@code path} shows {@code ancestor} in this block's history. */
+  public void verifyAncestor(BlockId ancestor, List<Digest> path) {
+    Digest root = Merkle.computeRoot(ancestor.hashHistoryLeaf(), ancestor.height(), height, path);
+    InvalidDataException.require(
+        root.equals(historyRoot),
+        "history path of height %d does not match the history root at height %d",
+        ancestor.height(), height);
+  }
+}

@@ -1,0 +1,28 @@
+package org.zinnia.protocol.codec;
+
+/**
+ * The first two bytes of everything that is signed or hashed outside a Merkle tree: the format
+ * version and this tag. Ordinals are part of the format; append only.
+ */
+public enum Domain {
+  GENESIS,
+  MEMBER,
+  GENESIS_APPROVAL,
+  ENTRY,
+  BATCH,
+  HEADER,
+  PAYLOAD,
+  STATEMENT,
+  REPORT,
+  COMMITTEE_CHANGE,
+  SEAT_READINESS,
+  WAIVER,
+  TLS_IDENTITY,
+  LEADER_ORDER;
+
+  public static final int FORMAT_VERSION = 1;
+
+  public ByteWriter createWriter() {
+    return new ByteWriter().writeByte(FORMAT_VERSION).writeByte(ordinal());
+  }
+}

@@ -1,0 +1,5 @@
+/** Log entries, their outcomes, and the flat batches that carry them. */
+@NullMarked
+package org.zinnia.protocol.entry;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,138 @@
+package org.zinnia.protocol.epoch;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.crypto.PublicKey;
+import java.util.Set;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.chain.Statement;
+import java.util.stream.Stream;
+
+/** The verified sequence of committees from the genesis to the newest known epoch. Immutable. */
+public final class EpochHistory {
+  private final Genesis genesis;
+  private final CertificateVerifier verifier;
+  private final List<Committee> committees;
+  private final List<EpochRecord> records;
+
+  public EpochHistory(Genesis genesis, SignatureVerifier signatureVerifier) {
+    this(genesis, new CertificateVerifier(genesis.computeChainId(), signatureVerifier),
+        List.of(genesis.createCommittee()), List.of());
+  }
+
+  private EpochHistory(
+      Genesis genesis, CertificateVerifier verifier, List<Committee> committees, List<EpochRecord> records) {
+    this.genesis = genesis;
+    this.verifier = verifier;
+    this.committees = committees;
+    this.records = records;
+  }
+
+  /** Returns this history with one more epoch, or throws unless {@code record} closes the newest. */
+  public EpochHistory appendRecord(EpochRecord record) {
+    InvalidDataException.require(
+        record.getClosedEpoch() == getEpoch(),
+        "epoch record closes epoch %d, expected %d", record.getClosedEpoch(), getEpoch());
+    BlockHeader header = record.blockProof().header();
+    InvalidDataException.require(
+        header.height() == 1 && header.payloadDigest().equals(record.decision().computeDigest()),
+        "the decision is not the certified block at height 1");
+    record.blockProof().verify(verifier, Instance.EPOCH_CHANGE, verifyClosingRule(record));
+    Committee next = record.decision().createNextCommittee(getCommittee());
+    return new EpochHistory(genesis, verifier, appendElement(committees, next), appendElement(records, record));
+  }
+
+  /** Verifies the proofs and documents that {@code record} counts, and returns the resulting rule. */
+  public ClosingRule verifyClosingRule(EpochRecord record) {
+    int epoch = record.getClosedEpoch();
+    record.getAllProofs().forEach(proof -> proof.verify(verifier));
+    for (CommitteeChange change : record.countedChanges()) {
+      InvalidDataException.require(change.epoch() == epoch, "record counts a change of epoch %d", change.epoch());
+      change.verify(this);
+    }
+    Waiver waiver = record.waiver();
+    if (waiver != null) {
+      InvalidDataException.require(waiver.epoch() == epoch, "record counts a waiver of epoch %d", waiver.epoch());
+      waiver.verify(this);
+    }
+    Committee committee = getCommittee(epoch);
+    BankSet provenSeats = committee.findBanks(Proof.collectKeys(record.getAllProofs()));
+    return new ClosingRule(committee, provenSeats, record.countedChanges(), waiver);
+  }
+
+  /** Throws unless {@code proof} commits a main-chain block under its own epoch's committee. */
+  public void verifyBlockProof(BlockProof proof) {
+    Statement statement = proof.certificate().statement();
+    proof.verify(verifier, Instance.MAIN, getCommittee(statement.epoch()).getRule(statement.kind()));
+  }
+
+  public Genesis getGenesis() {
+    return genesis;
+  }
+
+  public Digest getChainId() {
+    return verifier.chainId();
+  }
+
+  public CertificateVerifier getVerifier() {
+    return verifier;
+  }
+
+  /** Returns the newest epoch. */
+  public int getEpoch() {
+    return records.size();
+  }
+
+  /** Returns the records in order; the one at index {@code e} closes epoch {@code e}. */
+  public List<EpochRecord> getRecords() {
+    return records;
+  }
+
+  public Committee getCommittee() {
+    return committees.getLast();
+  }
+
+  /** Throws {@link InvalidDataException} if {@code epoch} is not known yet. */
+  public Committee getCommittee(int epoch) {
+    InvalidDataException.require(
+        epoch >= 0 && epoch <= getEpoch(), "epoch %d is unknown: the epoch records end at epoch %d", epoch, getEpoch());
+    return committees.get(epoch);
+  }
+
+  /** Returns the block that {@code epoch} extends: the genesis block or the previous winner. */
+  public BlockHeader getStartHeader(int epoch) {
+    return epoch == 0
+        ? BlockHeader.createRoot(getChainId(), 0, Instance.MAIN)
+        : records.get(epoch - 1).decision().winner();
+  }
+
+  /** Returns the bank whose seat had {@code replicaKey} in any known epoch, or null. */
+  public @Nullable Integer findBank(PublicKey replicaKey) {
+    for (Committee committee : committees) {
+      BankSet banks = committee.findBanks(Set.of(replicaKey));
+      if (!banks.isEmpty()) {
+        return banks.toArray()[0];
+      }
+    }
+    return null;
+  }
+
+  boolean wasKeyUsed(PublicKey replicaKey, int lastEpoch) {
+    return committees.subList(0, lastEpoch + 1).stream()
+        .anyMatch(committee -> !committee.findBanks(Set.of(replicaKey)).isEmpty());
+  }
+
+  private static <T> List<T> appendElement(List<T> list, T element) {
+    return Stream.concat(list.stream(), Stream.of(element)).toList();
+  }
+}

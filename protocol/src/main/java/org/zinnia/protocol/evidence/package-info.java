@@ -1,0 +1,5 @@
+/** Proofs of misbehavior and their verifier. */
+@NullMarked
+package org.zinnia.protocol.evidence;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,82 @@
+package org.zinnia.protocol.hash;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.List;
+import java.security.MessageDigest;
+import java.util.Objects;
+
+/** RFC 9162 tree hashing and inclusion paths, independent of where the nodes are stored. */
+public final class Merkle {
+  public static final int MAXIMUM_PATH_LENGTH = 64;
+  public static final Digest EMPTY_ROOT = Digest.compute(new byte[0]);
+  static final byte LEAF_PREFIX = 0;
+  static final byte NODE_PREFIX = 1;
+
+  /** Supplies the root of the complete subtree over 2^level leaves from {@code index << level}. */
+  @FunctionalInterface
+  public interface NodeSource {
+    Digest getNode(int level, long index);
+  }
+
+  private Merkle() {}
+
+  public static Digest hashLeaf(byte[] data) {
+    MessageDigest hasher = Digest.getHasher();
+    hasher.update(LEAF_PREFIX);
+    return Digest.fromBytes(hasher.digest(data), 0);
+  }
+
+  public static Digest hashNode(Digest left, Digest right) {
+    byte[] input = new byte[1 + 2 * Digest.LENGTH];
+    input[0] = NODE_PREFIX;
+    left.copyTo(input, 1);
+    right.copyTo(input, 1 + Digest.LENGTH);
+    return Digest.compute(input);
+  }
+
+  /** Returns the inclusion path of {@code leafIndex}, from the leaf upward. */
+  public static List<Digest> computePath(NodeSource nodes, long leafIndex, long treeSize) {
+    Objects.checkIndex(leafIndex, treeSize);
+    List<Digest> path = new ArrayList<>();
+    for (int level = 0; 1L << level < treeSize; level++) {
+      long siblingStart = ((leafIndex >> level) ^ 1) << level;
+      if (siblingStart < treeSize) {
+        long leafCount = Math.min(1L << level, treeSize - siblingStart);
+        path.add(computeRangeRoot(nodes, siblingStart, leafCount));
+      }
+    }
+    return path;
+  }
+
+  /**
+   * Returns the root that {@code path} implies. The caller takes {@code leafIndex} and {@code
+   * treeSize} from signed data.
+   */
+  public static Digest computeRoot(Digest leaf, long leafIndex, long treeSize, List<Digest> path) {
+    if (leafIndex < 0 || leafIndex >= treeSize) {
+      throw new InvalidDataException("leafIndex=" + leafIndex + " is outside treeSize=" + treeSize);
+    }
+    Digest node = leaf;
+    int pathIndex = 0;
+    for (int level = 0; 1L << level < treeSize; level++) {
+      long nodeIndex = leafIndex >> level;
+      if ((nodeIndex ^ 1) << level < treeSize) {
+        InvalidDataException.require(pathIndex < path.size(), "Merkle path is too short");
+        Digest sibling = path.get(pathIndex++);
+        node = (nodeIndex & 1) == 0 ? hashNode(node, sibling) : hashNode(sibling, node);
+      }
+    }
+    InvalidDataException.require(pathIndex == path.size(), "Merkle path is too long");
+    return node;
+  }
+
+  static Digest computeRangeRoot(NodeSource nodes, long start, long leafCount) {
+    int level = 63 - Long.numberOfLeadingZeros(leafCount);
+    Digest left = nodes.getNode(level, start >> level);
+    long remainder = leafCount - (1L << level);
+    return remainder == 0
+        ? left
+        : hashNode(left, computeRangeRoot(nodes, start + (1L << level), remainder));
+  }
+}
