@@ -1,0 +1,5 @@
+/** Deterministic execution, undo, replay and the state root. */
+@NullMarked
+package org.zinnia.ledger;
+
+import org.jspecify.annotations.NullMarked;
