@@ -1,6 +1,8 @@
 package org.zinnia.protocol.crypto;
 
-/** Validates the arguments of {@link SignatureVerifier#verifyAll}. */
+import java.util.Arrays;
+
+/** Validates and slices the arguments of {@link SignatureVerifier#verifyAll}. */
 final class BatchArguments {
   private BatchArguments() {}
 
@@ -19,6 +21,13 @@ final class BatchArguments {
     checkLength("messages", messages.length, (long) count * messageLength);
     checkLength("signatures", signatures.length, (long) count * Signature.LENGTH);
     checkLength("results", results.length, count);
+  }
+
+  /** Verifies only the signature at {@code index}. */
+  static boolean verifyElement(SignatureVerifier verifier, int index, PublicKey[] keys, byte[] messages, int messageLength, byte[] signatures) {
+    byte[] message = Arrays.copyOfRange(messages, index * messageLength, (index + 1) * messageLength);
+    byte[] signature = Arrays.copyOfRange(signatures, index * Signature.LENGTH, (index + 1) * Signature.LENGTH);
+    return verifier.verify(keys[index], message, Signature.of(signature));
   }
 
   private static void checkLength(String name, int length, long minimumLength) {

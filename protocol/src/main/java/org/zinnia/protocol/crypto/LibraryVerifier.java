@@ -1,8 +1,6 @@
 package org.zinnia.protocol.crypto;
 
-import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.spec.X509EncodedKeySpec;
+import org.zinnia.protocol.crypto.curve.PointDecoder;
 
 /**
  * The reference verifier, on Amazon Corretto Crypto Provider. It never falls back to another
@@ -20,16 +18,6 @@ public final class LibraryVerifier implements SignatureVerifier {
 
   @Override
   public boolean isValidKey(PublicKey key) {
-    // TODO: also reject points whose order is not prime.
-    try {
-      byte[] x509 = NativeEd25519.importPublicKey(key).getEncoded();
-      java.security.Signature.getInstance("Ed25519", "SunEC")
-          .initVerify(
-              KeyFactory.getInstance("Ed25519", "SunEC")
-                  .generatePublic(new X509EncodedKeySpec(x509)));
-      return true;
-    } catch (GeneralSecurityException e) {
-      return false;
-    }
+    return PointDecoder.decodePrimeOrder(key.bytes) != null;
   }
 }

@@ -1,7 +1,5 @@
 package org.zinnia.protocol.crypto;
 
-import java.util.Arrays;
-
 /**
  * Verifies Ed25519 signatures with the cofactorless equation of RFC 8032. Implementations are
  * thread-safe and return the same result for every input.
@@ -24,10 +22,7 @@ public interface SignatureVerifier {
       boolean[] results) {
     BatchArguments.checkLengths(count, keys, messages, messageLength, signatures, results);
     for (int i = 0; i < count; i++) {
-      byte[] message = Arrays.copyOfRange(messages, i * messageLength, (i + 1) * messageLength);
-      byte[] signature =
-          Arrays.copyOfRange(signatures, i * Signature.LENGTH, (i + 1) * Signature.LENGTH);
-      results[i] = verify(keys[i], message, Signature.of(signature));
+      results[i] = BatchArguments.verifyElement(this, i, keys, messages, messageLength, signatures);
     }
   }
 

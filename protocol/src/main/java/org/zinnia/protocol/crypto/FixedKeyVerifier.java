@@ -1,0 +1,144 @@
+package org.zinnia.protocol.crypto;
+
+import java.time.Duration;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.Supplier;
+import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.protocol.crypto.fixedkey.Comb;
+import org.zinnia.protocol.crypto.fixedkey.TableStore;
+
+/**
+ * A verifier that precomputes a table for each registered key. It returns the same results as
+ * {@link LibraryVerifier}, to which it passes every signature whose key has no table.
+ *
+ * <p>{@link #verifyAll} with 16 or more signatures is the fastest way to use it, and allocates
+ * nothing. Each calling thread keeps its own working memory, so call it from long-lived threads.
+ */
+public final class FixedKeyVerifier implements SignatureVerifier {
+  /** Covers a consortium of 4,000 gateways with its replicas and some rotated keys. */
+  public static final int DEFAULT_KEY_CAPACITY = 8192;
+
+  /** Longer messages go to the library. This bounds the hash input buffer of each thread. */
+  static final int MAX_MESSAGE_LENGTH = 16 * 1024;
+
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The heap memory for each registered key. A smaller table is built sooner but is slower. */
+  public enum TableSize {
+    /** 12 KiB and 64 point additions for each signature. */
+    SMALL,
+    /** 48 KiB and 48 point additions for each signature. */
+    LARGE;
+
+    Comb createComb() {
+      return switch (this) {
+        case SMALL -> new Comb(6, 6, 5, 5, 5, 5);
+        case LARGE -> new Comb(8, 8, 8, 8);
+      };
+    }
+  }
+
+  private final TableStore tables;
+  private final Supplier<Batch> batchSource;
+  private final ConcurrentMap<PublicKey, Integer> firstEntries = new ConcurrentHashMap<>();
+
+  /** {@code batchSource} must return a batch that no other thread is using. */
+  FixedKeyVerifier(TableSize tableSize, int keyCapacity, Supplier<Batch> batchSource) {
+    this.tables = new TableStore(tableSize.createComb(), keyCapacity);
+    this.batchSource = batchSource;
+  }
+
+  public static FixedKeyVerifier create() {
+    return create(TableSize.LARGE);
+  }
+
+  public static FixedKeyVerifier create(TableSize tableSize) {
+    return create(tableSize, DEFAULT_KEY_CAPACITY);
+  }
+
+  /**
+   * Creates a verifier that builds tables for the first {@code keyCapacity} valid keys registered.
+   * Memory is allocated as keys are registered, and tables are never evicted.
+   *
+   * @throws IllegalStateException if the self-test disagrees with the library
+   */
+  public static FixedKeyVerifier create(TableSize tableSize, int keyCapacity) {
+    new SelfTest(tableSize, KernelSelector::getScalarBatch).run();
+    return new FixedKeyVerifier(tableSize, keyCapacity, KernelSelector::selectBatch);
+  }
+
+  /** Calls {@link #warmUp(Duration)} with a timeout of 10 seconds. */
+  public boolean warmUp() {
+    return warmUp(WARM_UP_TIMEOUT);
+  }
+
+  /**
+   * Starts the compilation of the vector kernel, once for the JVM, and waits for it. After a
+   * timeout it continues in the background. Until it succeeds, verification uses the scalar kernel.
+   *
+   * @return whether the vector kernel is in use
+   */
+  public boolean warmUp(Duration timeout) {
+    return KernelSelector.awaitWarmUp(timeout);
+  }
+
+  public boolean isVectorKernelActive() {
+    return KernelSelector.isVectorKernelActive();
+  }
+
+  /** Returns the number of keys that have a table. */
+  public int getRegisteredKeyCount() {
+    return firstEntries.size();
+  }
+
+  /** Builds the table for {@code key}, unless it exists, the key is invalid or capacity is full. */
+  @Override
+  public void registerKey(PublicKey key) {
+    firstEntries.computeIfAbsent(
+        key,
+        absentKey -> {
+          int firstEntry = tables.addKey(absentKey.bytes);
+          return firstEntry == TableStore.NO_TABLE ? null : firstEntry;
+        });
+  }
+
+  @Override
+  public boolean isValidKey(PublicKey key) {
+    return firstEntries.containsKey(key) || LibraryVerifier.INSTANCE.isValidKey(key);
+  }
+
+  @Override
+  public boolean verify(PublicKey key, byte[] message, Signature signature) {
+    boolean[] results = new boolean[1];
+    verifyAll(1, new PublicKey[] {key}, message, message.length, signature.bytes, results);
+    return results[0];
+  }
+
+  @Override
+  public void verifyAll(
+      int count,
+      PublicKey[] keys,
+      byte[] messages,
+      int messageLength,
+      byte[] signatures,
+      boolean[] results) {
+    BatchArguments.checkLengths(count, keys, messages, messageLength, signatures, results);
+    Batch batch = batchSource.get();
+    int slotCount = 0;
+    for (int i = 0; i < count; i++) {
+      Integer firstEntry = firstEntries.get(keys[i]);
+      if (firstEntry == null || messageLength > MAX_MESSAGE_LENGTH) {
+        results[i] =
+            BatchArguments.verifyElement(
+                LibraryVerifier.INSTANCE, i, keys, messages, messageLength, signatures);
+      } else {
+        batch.setSlot(slotCount++, i, keys[i].bytes, firstEntry);
+      }
+      if (slotCount == Batch.CAPACITY || (i == count - 1 && slotCount > 0)) {
+        batch.verify(tables, slotCount, messages, messageLength, signatures, results);
+        slotCount = 0;
+      }
+    }
+  }
+}

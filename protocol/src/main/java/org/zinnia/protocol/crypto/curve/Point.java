@@ -1,0 +1,131 @@
+package org.zinnia.protocol.crypto.curve;
+
+import java.math.BigInteger;
+
+/**
+ * A mutable point on -x^2 + y^2 = 1 + d x^2 y^2 in extended coordinates: x = X/Z, y = Y/Z and T =
+ * XY/Z. A new point is the identity. Not thread-safe.
+ *
+ * <p>The formulas are those of Hisil, Wong, Carter and Dawson ("Twisted Edwards Curves Revisited",
+ * 2008). They are complete on this curve, so Z is never zero. Coordinates are always reduced, and
+ * no factor combines more than three reduced elements, as {@link Field} requires.
+ */
+public final class Point {
+  /** An entry is an affine point, packed as the elements (y + x)/2, (y - x)/2 and dxy. */
+  public static final int ENTRY_WORD_COUNT = 3 * Field.WORD_COUNT;
+
+  static final BigInteger CURVE_D =
+      BigInteger.valueOf(-121665).multiply(BigInteger.valueOf(121666).modInverse(Field.MODULUS));
+  private static final long[] TWO_D = Field.createElement(CURVE_D.shiftLeft(1));
+
+  public final long[] x = Field.createElement();
+  public final long[] y = Field.createElement();
+  public final long[] z = Field.createElement();
+  public final long[] t = Field.createElement();
+
+  public Point() {
+    setIdentity();
+  }
+
+  /** The temporaries of point operations, named as in the paper. */
+  public static final class Scratch {
+    private final long[] a = Field.createElement();
+    private final long[] b = Field.createElement();
+    private final long[] c = Field.createElement();
+    private final long[] e = Field.createElement();
+    private final long[] f = Field.createElement();
+    private final long[] g = Field.createElement();
+    private final long[] h = Field.createElement();
+  }
+
+  public void setIdentity() {
+    for (int i = 0; i < Field.LIMB_COUNT; i++) {
+      x[i] = 0;
+      y[i] = i == 0 ? 1 : 0;
+      z[i] = y[i];
+      t[i] = 0;
+    }
+  }
+
+  public void copyFrom(Point source) {
+    Field.copy(x, source.x);
+    Field.copy(y, source.y);
+    Field.copy(z, source.z);
+    Field.copy(t, source.t);
+  }
+
+  public void negate() {
+    Field.negate(x, x);
+    Field.negate(t, t);
+  }
+
+  public void doubleInPlace(Scratch s) {
+    Field.square(s.a, x);
+    Field.square(s.b, y);
+    Field.add(s.c, z, z);
+    Field.multiply(s.c, s.c, z);
+    Field.add(s.e, x, y);
+    Field.square(s.e, s.e);
+    Field.add(s.h, s.b, s.a);
+    Field.subtract(s.g, s.b, s.a);
+    Field.subtract(s.e, s.e, s.h);
+    Field.subtract(s.f, s.c, s.g);
+    multiplyOutputs(s);
+  }
+
+  /** Sets this point to {@code p + q}. Either may be this point. */
+  public void setSum(Point p, Point q, Scratch s) {
+    Field.subtract(s.a, q.y, q.x);
+    Field.add(s.b, q.y, q.x);
+    Field.multiply(s.c, q.t, TWO_D);
+    Field.multiply(s.g, p.z, q.z);
+    Field.add(s.g, s.g, s.g);
+    completeAddition(p, s.g, s);
+  }
+
+  /** Adds the entry at {@code words[offset]}, or subtracts it if {@code signBit} is 1. */
+  public void addEntry(long[] words, int offset, int signBit, Scratch s) {
+    Field.unpack(s.b, words, offset + signBit * Field.WORD_COUNT);
+    Field.unpack(s.a, words, offset + (1 - signBit) * Field.WORD_COUNT);
+    Field.unpack(s.c, words, offset + 2 * Field.WORD_COUNT);
+    for (int i = 0; i < Field.LIMB_COUNT; i++) {
+      s.c[i] *= 1 - 2 * signBit;
+    }
+    // The entry is halved, so Z replaces the 2Z of the general formula.
+    completeAddition(this, z, s);
+  }
+
+  /** Writes this point as an entry. {@code halfZInverse} is 1/(2Z). */
+  public void packEntry(long[] words, int offset, long[] halfZInverse, Scratch s) {
+    Field.add(s.a, y, x);
+    Field.subtract(s.b, y, x);
+    Field.multiply(s.c, t, TWO_D);
+    Field.multiply(s.a, s.a, halfZInverse);
+    Field.multiply(s.b, s.b, halfZInverse);
+    Field.multiply(s.c, s.c, halfZInverse);
+    Field.pack(words, offset, s.a);
+    Field.pack(words, offset + Field.WORD_COUNT, s.b);
+    Field.pack(words, offset + 2 * Field.WORD_COUNT, s.c);
+  }
+
+  /** Expects Y - X, Y + X and 2dT of the second operand in a, b and c. */
+  private void completeAddition(Point p, long[] zProduct, Scratch s) {
+    Field.subtract(s.e, p.y, p.x);
+    Field.add(s.h, p.y, p.x);
+    Field.multiply(s.c, s.c, p.t);
+    Field.multiply(s.a, s.a, s.e);
+    Field.multiply(s.b, s.b, s.h);
+    Field.subtract(s.f, zProduct, s.c);
+    Field.add(s.g, zProduct, s.c);
+    Field.subtract(s.e, s.b, s.a);
+    Field.add(s.h, s.b, s.a);
+    multiplyOutputs(s);
+  }
+
+  private void multiplyOutputs(Scratch s) {
+    Field.multiply(x, s.e, s.f);
+    Field.multiply(y, s.g, s.h);
+    Field.multiply(z, s.f, s.g);
+    Field.multiply(t, s.e, s.h);
+  }
+}
