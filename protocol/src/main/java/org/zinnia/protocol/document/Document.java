@@ -1,0 +1,22 @@
+package org.zinnia.protocol.document;
+
+import java.util.List;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * A record that is stored as one JSON file. Its {@code type} field is its class name in snake case,
+ * without the suffix "Document".
+ */
+public interface Document {
+  /** Returns the chain that the document claims to belong to. */
+  Digest chainId();
+
+  /**
+   * Returns what the document proves, one sentence for each element, or throws {@link
+   * InvalidDataException}. Call it through {@link Documents#verify}, which checks the chain id.
+   *
+   * @param genesisHistory the history that holds only the genesis
+   */
+  List<String> verify(EpochHistory genesisHistory);
+}

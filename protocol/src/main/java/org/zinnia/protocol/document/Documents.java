@@ -1,0 +1,155 @@
+package org.zinnia.protocol.document;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.util.DefaultIndenter;
+import tools.jackson.core.util.DefaultPrettyPrinter;
+import tools.jackson.core.util.Separators;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Reads and writes {@link Document} files. Reading checks the form and throws {@link
+ * InvalidDataException}; only {@link #verify} checks signatures.
+ */
+public final class Documents {
+  public static final int FORMAT_VERSION = 1;
+  public static final int MAXIMUM_LENGTH = 128 << 20;
+
+  private static final List<Class<? extends Document>> TYPES =
+      List.of(
+          GenesisDocument.class,
+          ReceiptDocument.class,
+          EvidenceDocument.class,
+          ReversalDocument.class);
+
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .defaultPrettyPrinter(
+              new DefaultPrettyPrinter(
+                      Separators.createDefaultInstance()
+                          .withObjectNameValueSpacing(Separators.Spacing.AFTER)
+                          .withArrayEmptySeparator(""))
+                  .withArrayIndenter(DefaultIndenter.SYSTEM_LINEFEED_INSTANCE))
+          .build();
+
+  private Documents() {}
+
+  public static void writeGenesis(Path file, Genesis genesis) throws IOException {
+    write(file, GenesisDocument.of(genesis));
+  }
+
+  public static Genesis readGenesis(Path file) throws IOException {
+    return read(file, GenesisDocument.class).genesis();
+  }
+
+  /** Creates or atomically replaces {@code file}. */
+  public static void write(Path file, Document document) throws IOException {
+    DurableFiles.replaceFile(file, format(document));
+  }
+
+  /** Reads a document of any type in this package. */
+  public static Document read(Path file) throws IOException {
+    return read(file, Document.class);
+  }
+
+  public static <T extends Document> T read(Path file, Class<T> type) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return parse(input.readNBytes(MAXIMUM_LENGTH + 1), type);
+    } catch (InvalidDataException exception) {
+      throw new InvalidDataException(file + ": " + exception.getMessage());
+    }
+  }
+
+  public static byte[] format(Document document) {
+    return formatJson(toJson(document)).getBytes(StandardCharsets.UTF_8);
+  }
+
+  public static ObjectNode toJson(Document document) {
+    ObjectNode node = MAPPER.createObjectNode();
+    node.put("type", getTypeName(document.getClass())).put("version", FORMAT_VERSION);
+    return node.setAll(RecordMapper.toJson(document));
+  }
+
+  /** {@code type} is a document record, or {@code Document.class} for any type in this package. */
+  public static <T extends Document> T parse(byte[] content, Class<T> type) {
+    if (!(parseJson(content) instanceof ObjectNode node)) {
+      throw new InvalidDataException("the document is not a JSON object");
+    }
+    JsonNode typeName = node.path("type");
+    List<Class<? extends Document>> expectedTypes = type == Document.class ? TYPES : List.of(type);
+    List<String> expectedNames = expectedTypes.stream().map(Documents::getTypeName).toList();
+    int index = typeName.isString() ? expectedNames.indexOf(typeName.stringValue()) : -1;
+    InvalidDataException.require(
+        index >= 0, "the type field is [%s], expected one of %s", typeName, expectedNames);
+    JsonNode version = node.path("version");
+    InvalidDataException.require(
+        version.isInt() && version.intValue() == FORMAT_VERSION,
+        "the version field is [%s], expected %d",
+        version,
+        FORMAT_VERSION);
+    return type.cast(
+        RecordMapper.fromJson(node.remove(List.of("type", "version")), expectedTypes.get(index)));
+  }
+
+  /** Returns indented JSON with a final line break. */
+  public static String formatJson(JsonNode node) {
+    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(node) + "\n";
+  }
+
+  /** Rejects duplicate keys, trailing content and more than {@link #MAXIMUM_LENGTH} bytes. */
+  public static JsonNode parseJson(byte[] content) {
+    InvalidDataException.require(
+        content.length <= MAXIMUM_LENGTH,
+        "the document is larger than the limit of %d bytes",
+        MAXIMUM_LENGTH);
+    try {
+      return MAPPER.readTree(content);
+    } catch (JacksonException exception) {
+      String line =
+          exception.getLocation() == null ? "" : " at line " + exception.getLocation().getLineNr();
+      throw new InvalidDataException("invalid JSON" + line + ": " + exception.getOriginalMessage());
+    }
+  }
+
+  /**
+   * Returns what {@code document} proves, or throws {@link InvalidDataException} with the cause.
+   */
+  public static List<String> verify(Document document, Genesis genesis) {
+    EpochHistory history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
+    InvalidDataException.require(
+        document.chainId().equals(history.getChainId()),
+        "the document is for chain %s, but the genesis is chain %s",
+        document.chainId().toHex(),
+        history.getChainId().toHex());
+    return document.verify(history);
+  }
+
+  /** Returns {@code history} extended by {@code records}, or throws if one is invalid. */
+  public static EpochHistory appendRecords(EpochHistory history, List<EpochRecord> records) {
+    EpochHistory result = history;
+    for (EpochRecord record : records) {
+      result = result.appendRecord(record);
+    }
+    return result;
+  }
+
+  public static String getTypeName(Class<? extends Document> type) {
+    return RecordMapper.toSnakeCase(type.getSimpleName().replaceFirst("Document$", ""));
+  }
+}
