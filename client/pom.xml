@@ -59,6 +59,11 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <classifier>${native.classifier}</classifier>
     </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
   </dependencies>
 
   <build>
@@ -69,7 +74,6 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
-          <failOnMissingSources>false</failOnMissingSources>
           <binaryMavenPlugins>
             <binaryMavenPlugin>
               <groupId>io.grpc</groupId>
