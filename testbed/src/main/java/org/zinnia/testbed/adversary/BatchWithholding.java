@@ -1,0 +1,34 @@
+package org.zinnia.testbed.adversary;
+
+import org.zinnia.protocol.entry.Batch;
+import java.util.function.BiConsumer;
+import java.util.List;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.crypto.PublicKey;
+
+/** See {@link MisbehaviorMode#WITHHOLD_BATCHES}. */
+final class BatchWithholding extends Misbehavior {
+  BatchWithholding(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
+    super(MisbehaviorMode.WITHHOLD_BATCHES, context, output);
+  }
+
+  @Override
+  void sendOutbound(List<PublicKey> peers, Message message) {
+    if (message instanceof Message.BatchMessage(Batch batch)) {
+      int leader = context.getLeader(context.getView());
+      boolean isForLeader = (batch.getDigest().word0() & 1) == 0;
+      sendAltered(peers.stream().filter(peer -> (context.findBank(peer) == leader) == isForLeader).toList(), message);
+    } else {
+      super.sendOutbound(peers, message);
+    }
+  }
+
+  @Override
+  boolean acceptInbound(PublicKey peer, Message message) {
+    if (message instanceof Message.BatchRequest) {
+      recordDeviation();
+      return false;
+    }
+    return true;
+  }
+}

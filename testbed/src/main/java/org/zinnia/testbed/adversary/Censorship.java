@@ -1,0 +1,22 @@
+package org.zinnia.testbed.adversary;
+
+import java.util.function.BiConsumer;
+import java.util.List;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.crypto.PublicKey;
+
+/** See {@link MisbehaviorMode#CENSOR}. */
+final class Censorship extends Misbehavior {
+  Censorship(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
+    super(MisbehaviorMode.CENSOR, context, output);
+  }
+
+  @Override
+  boolean acceptInbound(PublicKey peer, Message message) {
+    if (message instanceof Message.BatchMessage && context.getLeader(context.getView()) == context.getBank()) {
+      recordDeviation();
+      return false;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,25 @@
+package org.zinnia.testbed.adversary;
+
+import java.util.function.BiConsumer;
+import java.util.List;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.chain.Vote;
+
+/** See {@link MisbehaviorMode#EQUIVOCATE}. It applies to both consensus instances. */
+final class Equivocation extends Misbehavior {
+  Equivocation(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
+    super(MisbehaviorMode.EQUIVOCATE, context, output);
+  }
+
+  @Override
+  void sendOutbound(List<PublicKey> peers, Message message) {
+    if (message instanceof Message.Proposal proposal) {
+      sendAltered(selectHalf(peers, 0), context.createConflictingProposal(proposal));
+    } else if (message instanceof Message.VoteMessage(Vote vote) && vote.statement().kind().isBlockVote()) {
+      Vote conflictingVote = context.signStatement(Forgery.changeBlockHash(vote.statement(), 0));
+      sendAltered(selectHalf(peers, 0), new Message.VoteMessage(conflictingVote));
+    }
+    super.sendOutbound(peers, message);
+  }
+}

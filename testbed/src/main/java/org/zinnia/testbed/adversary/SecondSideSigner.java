@@ -1,0 +1,197 @@
+package org.zinnia.testbed.adversary;
+
+import org.zinnia.protocol.committee.BankSet;
+import java.util.function.BooleanSupplier;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.zinnia.consensus.message.Message;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import java.util.TreeMap;
+import org.zinnia.protocol.chain.Vote;
+
+/**
+ * Keeps the second side of a fork live without a ledger or a block tree. It repeats the votes and
+ * the gossip of that side's honest replicas under its own key, and times out the other views.
+ */
+final class SecondSideSigner {
+  private static final int MAXIMUM_SIGNED_COUNT = 1024;
+  private static final int MAXIMUM_TIMEOUT_VIEW_COUNT = 256;
+
+  private final AdversaryCommand.Fork plan;
+  private final AttackContext context;
+  private final ViewAssignment views;
+  private final BooleanSupplier isSigning;
+  private final ViewTracker tracker;
+  private final @Nullable HiddenCertificateCollector hiddenCollector;
+  private final LinkedHashSet<Statement> signedStatements = new LinkedHashSet<>();
+  private final NavigableMap<Long, VoteSet> timeouts = new TreeMap<>();
+  private Message.@Nullable Status status;
+  private Message.@Nullable BatchAcknowledgement acknowledgement;
+  private Message.@Nullable Proposal conflictingProposal;
+  private BankSet startViewCommitters = BankSet.EMPTY;
+  private long votedView;
+  private long timeoutView;
+  private long newViewView;
+  private long gossipMillis;
+
+  SecondSideSigner(AdversaryCommand.Fork plan, AttackContext context, ViewAssignment views, BooleanSupplier isSigning) {
+    this.plan = plan;
+    this.context = context;
+    this.views = views;
+    this.isSigning = isSigning;
+    tracker = new ViewTracker(context.getCommittee().getEpoch());
+    hiddenCollector =
+        plan.mode() == ForkMode.HIDDEN_CERTIFICATE
+            ? new HiddenCertificateCollector(plan, context, views.getStartView())
+            : null;
+  }
+
+  /** Takes a message from {@code bank}, an honest replica of the second side. */
+  void onSideMessage(int bank, Message message) {
+    tracker.observeMessage(message);
+    switch (message) {
+      case Message.Status latest -> status = latest;
+      case Message.BatchAcknowledgement latest -> acknowledgement = latest;
+      case Message.Hello(long nonce) -> sendStatus(BankSet.of(bank), nonce);
+      case Message.Timeout timeout -> addTimeout(timeout.vote());
+      default -> {}
+    }
+    Vote vote = Messages.findVote(message);
+    if (hiddenCollector != null) {
+      hiddenCollector.onSideMessage(bank, message);
+    }
+    if (vote != null && tracker.isMainChain(vote.statement())) {
+      repeatVote(vote);
+    }
+    advanceView();
+  }
+
+  /** Returns whether {@code message} is a withheld commit vote, which the wrapped replica must not see. */
+  boolean consumePrivateVote(Message message) {
+    return hiddenCollector != null && hiddenCollector.addCommitVote(message);
+  }
+
+  /** Takes the wrapped replica's proposal in the view that both sides vote in. */
+  void offerProposal(Message.Proposal proposal) {
+    if (conflictingProposal == null) {
+      conflictingProposal = context.createConflictingProposal(proposal);
+      context.sendToBanks(plan.secondSide(), conflictingProposal);
+    }
+  }
+
+  void addTimeout(Vote vote) {
+    Statement statement = vote.statement();
+    if (!tracker.isMainChain(statement) || statement.getView() < tracker.getView()) {
+      return;
+    }
+    timeouts.headMap(tracker.getView()).clear();
+    VoteSet votes = timeouts.computeIfAbsent(statement.getView(), _ -> new VoteSet(statement));
+    votes.addVote(vote);
+    if (timeouts.size() > MAXIMUM_TIMEOUT_VIEW_COUNT) {
+      timeouts.pollLastEntry();
+    }
+    if (context.getCommittee().isSufficient(votes.getSigners())) {
+      tracker.observeCertificate(votes.createCertificate());
+      advanceView();
+    }
+  }
+
+  void runTasks() {
+    if (context.getTimeMillis() >= gossipMillis + context.getConfig().gossipIntervalMillis()) {
+      gossipMillis = context.getTimeMillis();
+      sendStatus(plan.secondSide(), 0);
+      if (acknowledgement != null) {
+        context.sendToBanks(plan.secondSide(), acknowledgement);
+        acknowledgement = null;
+      }
+      if (conflictingProposal != null && tracker.getView() == views.getStartView()) {
+        context.sendToBanks(plan.secondSide(), conflictingProposal);
+      }
+      if (hiddenCollector != null) {
+        hiddenCollector.requestBlock();
+      }
+      // Repeats the current timeout or new-view message, in case it was lost.
+      timeoutView = 0;
+      newViewView = 0;
+    }
+    advanceView();
+  }
+
+  private void repeatVote(Vote vote) {
+    Statement statement = vote.statement();
+    if (statement.kind().isCheckpoint() && hiddenCollector == null) {
+      signOnce(statement);
+    }
+    if (!statement.kind().isBlockVote() || !views.isVotingOnSecondSide(statement.getView())) {
+      return;
+    }
+    if (statement.kind() == StatementKind.COMMIT && statement.getView() == views.getStartView()) {
+      startViewCommitters = startViewCommitters.add(vote.bank());
+    }
+    if (hiddenCollector != null && !hiddenCollector.isPreparable(statement)) {
+      return;
+    }
+    if (votedView == 0) {
+      context.reportEvent(new AdversaryEvent.SideSigned(1, statement));
+    }
+    votedView = Math.max(votedView, statement.getView());
+    signOnce(statement.withKind(StatementKind.PREPARE));
+    if (hiddenCollector == null) {
+      signOnce(statement.withKind(StatementKind.COMMIT));
+    }
+  }
+
+  private void signOnce(Statement statement) {
+    if (signedStatements.add(statement)) {
+      context.sendToBanks(plan.secondSide(), new Message.VoteMessage(context.signStatement(statement)));
+      if (signedStatements.size() > MAXIMUM_SIGNED_COUNT) {
+        signedStatements.removeFirst();
+      }
+    }
+  }
+
+  private void advanceView() {
+    long view = tracker.getView();
+    if (!isSigning.getAsBoolean()) {
+      return;
+    }
+    Certificate viewEntry = tracker.getViewEntry();
+    if (shouldTimeOut(view)) {
+      if (timeoutView < view) {
+        timeoutView = view;
+        Vote vote = context.signStatement(Statement.forTimeout(tracker.getEpoch(), Instance.MAIN, view));
+        context.sendToBanks(plan.secondSide(), new Message.Timeout(vote, viewEntry));
+        context.sendToBanks(plan.getDoubleSigners(), new Message.Timeout(vote, null));
+        addTimeout(vote);
+      }
+    } else if (viewEntry != null && votedView < view && newViewView < view) {
+      newViewView = view;
+      BankSet leader = BankSet.of(context.getLeader(view)).intersect(plan.secondSide());
+      context.sendToBanks(leader, new Message.NewView(viewEntry, null));
+    }
+  }
+
+  private boolean shouldTimeOut(long view) {
+    if (hiddenCollector != null) {
+      return view < views.getStartView();
+    }
+    VoteSet votes = timeouts.get(view);
+    boolean isLedByAdversary = !plan.secondSide().contains(context.getLeader(view));
+    return !views.isVotingOnSecondSide(view)
+        || (isLedByAdversary && startViewCommitters.containsAll(plan.secondSide()))
+        || (votes != null && 2 * votes.getSigners().intersect(plan.secondSide()).size() > plan.secondSide().size());
+  }
+
+  private void sendStatus(BankSet banks, long nonce) {
+    if (status != null) {
+      context.sendToBanks(banks, new Message.Status(
+          nonce, status.epoch(), status.provenSeats(), status.proofCount(), status.reporters(),
+          status.changeNumber(), status.hasWaiver(), status.certificates(), List.of()));
+    }
+  }
+}

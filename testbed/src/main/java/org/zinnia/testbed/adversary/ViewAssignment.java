@@ -1,0 +1,49 @@
+package org.zinnia.testbed.adversary;
+
+import org.zinnia.protocol.committee.BankSet;
+
+/**
+ * Says on which side the malicious replicas vote in each view of a fork. They send timeouts on the
+ * other. Every malicious replica derives the same assignment, so they need no coordination.
+ */
+final class ViewAssignment {
+  private final AdversaryCommand.Fork plan;
+  private final AttackContext context;
+  private final long startView;
+
+  /** {@code lastCommonView} is the view in which the malicious replicas stopped voting. */
+  ViewAssignment(AdversaryCommand.Fork plan, AttackContext context, long lastCommonView) {
+    this.plan = plan;
+    this.context = context;
+    BankSet startLeaders =
+        switch (plan.mode()) {
+          case SAME_VIEW -> plan.getDoubleSigners();
+          case CROSS_VIEW -> context.getCommittee().getBanks();
+          case HIDDEN_CERTIFICATE -> plan.secondSide();
+        };
+    long view = lastCommonView + 1;
+    long lastCandidate = lastCommonView + context.getCommittee().getSize();
+    while (view < lastCandidate && !startLeaders.contains(context.getLeader(view))) {
+      view++;
+    }
+    startView = view;
+  }
+
+  /** Returns the first view that gets malicious votes. */
+  long getStartView() {
+    return startView;
+  }
+
+  boolean isVotingOnFirstSide(long view) {
+    return view >= startView && !plan.secondSide().contains(context.getLeader(view));
+  }
+
+  boolean isVotingOnSecondSide(long view) {
+    boolean isLedBySide = view >= startView && plan.secondSide().contains(context.getLeader(view));
+    return switch (plan.mode()) {
+      case SAME_VIEW -> view == startView || isLedBySide;
+      case CROSS_VIEW -> isLedBySide;
+      case HIDDEN_CERTIFICATE -> view == startView;
+    };
+  }
+}
