@@ -1,6 +1,7 @@
 package org.zinnia.protocol.document;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 
@@ -9,8 +10,8 @@ import org.zinnia.protocol.hash.Digest;
  * without the suffix "Document".
  */
 public interface Document {
-  /** Returns the chain that the document claims to belong to. */
-  Digest chainId();
+  /** Returns the chain that the document claims to belong to, or null if it names none. */
+  @Nullable Digest chainId();
 
   /**
    * Returns what the document proves, one sentence for each element, or throws {@link

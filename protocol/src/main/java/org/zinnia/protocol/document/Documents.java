@@ -11,6 +11,7 @@ import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.hash.Digest;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.util.DefaultIndenter;
@@ -34,7 +35,8 @@ public final class Documents {
           GenesisDocument.class,
           ReceiptDocument.class,
           EvidenceDocument.class,
-          ReversalDocument.class);
+          ReversalDocument.class,
+          MemberDocument.class);
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -132,11 +134,12 @@ public final class Documents {
    */
   public static List<String> verify(Document document, Genesis genesis) {
     EpochHistory history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
-    InvalidDataException.require(
-        document.chainId().equals(history.getChainId()),
-        "the document is for chain %s, but the genesis is chain %s",
-        document.chainId().toHex(),
-        history.getChainId().toHex());
+    Digest chainId = document.chainId();
+    if (chainId != null && !chainId.equals(history.getChainId())) {
+      throw new InvalidDataException(
+          "the document is for chain %s, but the genesis is chain %s"
+              .formatted(chainId.toHex(), history.getChainId().toHex()));
+    }
     return document.verify(history);
   }
 

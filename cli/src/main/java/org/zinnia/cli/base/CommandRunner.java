@@ -1,0 +1,105 @@
+package org.zinnia.cli.base;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.Documents;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Runs a command and turns each exception into a one-line message and an exit code. */
+public final class CommandRunner {
+  private CommandRunner() {}
+
+  /** Runs {@code root} with {@code arguments}, and ends the process with its exit code. */
+  public static void runAndExit(BaseCommand root, String[] arguments) {
+    System.exit(createCommandLine(root).execute(arguments));
+  }
+
+  public static CommandLine createCommandLine(BaseCommand root) {
+    return new CommandLine(root)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(CommandRunner::reportUsageError)
+        .setExecutionExceptionHandler(
+            (exception, commandLine, result) ->
+                reportError(commandLine, classifyException(exception), result.originalArgs()));
+  }
+
+  private static int reportUsageError(ParameterException exception, String[] arguments) {
+    CommandLine commandLine = exception.getCommandLine();
+    reportError(
+        commandLine,
+        new CommandException(ExitCodes.USAGE, String.valueOf(exception.getMessage())),
+        List.of(arguments));
+    UnmatchedArgumentException.printSuggestions(exception, commandLine.getErr());
+    commandLine
+        .getErr()
+        .println("Run '" + commandLine.getCommandSpec().qualifiedName() + " --help' for usage.");
+    commandLine.getErr().flush();
+    return ExitCodes.USAGE;
+  }
+
+  private static int reportError(
+      CommandLine commandLine, CommandException error, List<String> arguments) {
+    String message = String.valueOf(error.getMessage());
+    commandLine
+        .getErr()
+        .println(
+            commandLine.getCommandSpec().qualifiedName()
+                + ": "
+                + BaseCommand.escapeControlCharacters(message));
+    commandLine.getErr().flush();
+    if (arguments.contains("--json")) {
+      commandLine
+          .getOut()
+          .print(
+              Documents.formatJson(
+                  BaseCommand.createObject()
+                      .put("error", message)
+                      .put("exit_code", error.getExitCode())));
+      commandLine.getOut().flush();
+    }
+    return error.getExitCode();
+  }
+
+  private static CommandException classifyException(Throwable exception) {
+    boolean isWrapper =
+        exception instanceof UncheckedIOException
+            || exception instanceof CompletionException
+            || exception instanceof ExecutionException;
+    if (isWrapper && exception.getCause() != null) {
+      return classifyException(exception.getCause());
+    }
+    String message =
+        Objects.requireNonNullElse(exception.getMessage(), exception.getClass().getSimpleName());
+    return switch (exception) {
+      case CommandException error -> error;
+      case InvalidDataException _, IllegalArgumentException _ ->
+          new CommandException(ExitCodes.INVALID, message);
+      case NoSuchFileException _ ->
+          new CommandException(ExitCodes.USAGE, message + ": no such file or directory");
+      case FileAlreadyExistsException _ ->
+          new CommandException(ExitCodes.INVALID, message + ": already exists");
+      case AccessDeniedException _ ->
+          new CommandException(ExitCodes.UNAVAILABLE, message + ": permission denied");
+      case IOException _ -> new CommandException(ExitCodes.UNAVAILABLE, message);
+      default ->
+          new CommandException(
+              ExitCodes.UNAVAILABLE, "internal error: " + describeOrigin(exception));
+    };
+  }
+
+  private static String describeOrigin(Throwable exception) {
+    StackTraceElement[] frames = exception.getStackTrace();
+    return frames.length == 0 ? exception.toString() : exception + " in " + frames[0];
+  }
+}

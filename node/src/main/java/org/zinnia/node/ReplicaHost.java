@@ -1,0 +1,53 @@
+package org.zinnia.node;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.Executor;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.ledger.GatewayKeys;
+import org.zinnia.protocol.crypto.SigningKey;
+
+/**
+ * The running replica, as the gateway and operator APIs see it. Every method is thread-safe.
+ *
+ * <p>After a storage failure the host discards the replica and later loads a new one, with a new
+ * store and new gateway keys, so callers must not retain those. In between, the status is {@code
+ * SYNCING} with the failure as its reason.
+ */
+public interface ReplicaHost {
+  /**
+   * Adds a listener, which outlives a discarded replica. A discard is announced by {@code
+   * onStatusChanged}, and a load by {@code onHeadChanged} and {@code onStatusChanged}. A loaded
+   * replica can be at a lower height than the discarded one.
+   */
+  void addListener(ReplicaListener listener);
+
+  /** Returns the status as of the last change of state, or of at most 100 ms ago. */
+  ReplicaStatus getStatus();
+
+  ChainHead getHead();
+
+  /** Reads can throw {@link java.io.UncheckedIOException} while no replica is loaded. */
+  ChainStore getStore();
+
+  GatewayKeys getGatewayKeys();
+
+  /** Returns whether free space is below {@code minimum_free_bytes}; writes are then refused. */
+  boolean isDiskLow();
+
+  NodeConfig getConfig();
+
+  /** Returns the key that authenticates this node's TLS connections. */
+  SigningKey getTransportKey();
+
+  EventLoop getCoreLoop();
+
+  /** Returns the loops for sockets, which is the core loop alone if {@code worker_threads} is 0. */
+  EventLoopGroup getIoGroup();
+
+  /** Returns the executor for disk reads and hashing. Each caller bounds its own queued tasks. */
+  Executor getBackgroundExecutor();
+}

@@ -1,0 +1,64 @@
+package org.zinnia.protocol.document;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * A bank's statement of its name, keys and addresses, signed by its admin key. A genesis is built
+ * from these, and an observer presents one to its peers.
+ */
+public record MemberDocument(Member member, Signature signature) implements Document, Encodable {
+  public static MemberDocument sign(Member member, SigningKey adminKey) {
+    return new MemberDocument(member, adminKey.sign(member.createSignedBytes()));
+  }
+
+  public static MemberDocument read(ByteReader reader) {
+    return new MemberDocument(Member.read(reader), reader.readSignature());
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.write(member).writeSignature(signature);
+  }
+
+  @Override
+  public @Nullable Digest chainId() {
+    return null;
+  }
+
+  public void verifySignature(SignatureVerifier verifier) {
+    InvalidDataException.require(
+        verifier.verify(member.adminKey(), member.createSignedBytes(), signature),
+        "the member statement is not signed by its admin key %s",
+        member.adminKey());
+  }
+
+  /** Returns the bank whose admin key in the newest epoch signed this statement, or throws. */
+  public int verifyBank(EpochHistory history) {
+    int bank = history.getCommittee().getAdminKeys().indexOf(member.adminKey());
+    InvalidDataException.require(
+        bank >= 0, "key %s is not the admin key of a bank", member.adminKey());
+    verifySignature(history.getVerifier().signatureVerifier());
+    return bank;
+  }
+
+  @Override
+  public List<String> verify(EpochHistory genesisHistory) {
+    return List.of(
+        "The admin key of bank %d signed this statement of replica key %s and transport key %s."
+            .formatted(
+                verifyBank(genesisHistory),
+                member.replica().replicaKey(),
+                member.replica().transportKey()));
+  }
+}
