@@ -1,9 +1,9 @@
 package org.zinnia.ledger;
 
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.FullBlock;
-import org.jspecify.annotations.Nullable;
 
 /** Read access to stored main-chain blocks. Every method returns null for what is not stored. */
 public interface BlockSource {

@@ -8,12 +8,14 @@ import org.zinnia.protocol.crypto.PublicKey;
  *
  * @param usedIntervals the used sequence numbers: ascending, disjoint and not adjacent
  */
-public record GatewayState(int gatewayId, PublicKey key, boolean isRevoked, List<Interval> usedIntervals) {
+public record GatewayState(
+    int gatewayId, PublicKey key, boolean isRevoked, List<Interval> usedIntervals) {
   /** The sequence numbers from {@code start}, inclusive, to {@code end}, exclusive. */
   public record Interval(long start, long end) {}
 
   public boolean isUsed(long sequence) {
-    return usedIntervals.stream().anyMatch(interval -> interval.start <= sequence && sequence < interval.end);
+    return usedIntervals.stream()
+        .anyMatch(interval -> interval.start <= sequence && sequence < interval.end);
   }
 
   public long getFirstUnusedSequence() {

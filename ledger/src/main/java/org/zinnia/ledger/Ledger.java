@@ -1,31 +1,193 @@
 package org.zinnia.ledger;
 
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.chain.CertificateVerifier;
-import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.protocol.committee.Genesis;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.hash.Digest;
 
+/**
+ * The replicated state machine. It has one writer thread and executes in place: the caller undoes
+ * speculative blocks that do not commit.
+ */
 public final class Ledger {
-  public static final int SEQUENCE_GAP_BOUND = 65_536;
-  public static Ledger fromGenesis(Genesis genesis, CertificateVerifier verifier) { throw new UnsupportedOperationException(); }
-  public static Ledger fromSnapshot(LedgerSnapshot snapshot, CertificateVerifier verifier, GatewayKeys keys) { throw new UnsupportedOperationException(); }
-  public int getEpoch() { throw new UnsupportedOperationException(); }
-  public long getHeight() { throw new UnsupportedOperationException(); }
-  public byte[] execute(List<Batch> batches) { throw new UnsupportedOperationException(); }
-  public byte[] executeCertified(List<Batch> batches, byte[] certifiedOutcomes) { throw new UnsupportedOperationException(); }
-  public void undo(List<Batch> batches, byte[] outcomes) { throw new UnsupportedOperationException(); }
-  public void beginEpoch(Decision decision, BlockSource blocks) { throw new UnsupportedOperationException(); }
-  public boolean isReplaying() { throw new UnsupportedOperationException(); }
-  public List<Batch> getReplayBatches() { throw new UnsupportedOperationException(); }
-  public long getReplayBlocksRemaining() { throw new UnsupportedOperationException(); }
-  public List<PublicKey> getAdminKeys(long height) { throw new UnsupportedOperationException(); }
-  public @Nullable Outcome checkAdmission(Batch batch, int index) { throw new UnsupportedOperationException(); }
-  public @Nullable Account getAccount(long accountId) { throw new UnsupportedOperationException(); }
-  public @Nullable GatewayState getGateway(int gatewayId) { throw new UnsupportedOperationException(); }
-  public GatewayKeys getGatewayKeys() { throw new UnsupportedOperationException(); }
-  public LedgerSnapshot takeSnapshot() { throw new UnsupportedOperationException(); }
+  public static final int SEQUENCE_GAP_BOUND = LedgerLimits.SEQUENCE_GAP_BOUND;
+
+  private final Digest chainId;
+  private final LedgerState state;
+  private final GatewayKeys keys;
+  private final AdminExecutor adminExecutor;
+  private final BlockExecutor executor;
+  private final ReplayQueue replayQueue = new ReplayQueue();
+  private int epoch;
+  private long height;
+
+  /** The start of the epoch or the height of the snapshot, whichever came last. */
+  private long lowestHeight;
+
+  private Ledger(
+      LedgerState state, CertificateVerifier verifier, GatewayKeys keys, int epoch, long height) {
+    this.state = state;
+    this.keys = keys;
+    this.epoch = epoch;
+    this.height = height;
+    chainId = verifier.chainId();
+    lowestHeight = height;
+    adminExecutor = new AdminExecutor(state, keys, verifier.signatureVerifier());
+    executor = new BlockExecutor(state, adminExecutor);
+    keys.replaceKeys(state.collectValidKeys());
+  }
+
+  /**
+   * Throws {@link InvalidDataException} for invalid ids, ranges or amounts. Only {@link
+   * GenesisValidator} checks the keys.
+   */
+  public static Ledger fromGenesis(Genesis genesis, CertificateVerifier verifier) {
+    return new Ledger(GenesisLoader.loadState(genesis), verifier, new GatewayKeys(verifier), 0, 0);
+  }
+
+  /** Replaces the content of {@code keys}, which an earlier ledger must no longer write. */
+  public static Ledger fromSnapshot(
+      LedgerSnapshot snapshot, CertificateVerifier verifier, GatewayKeys keys) {
+    InvalidDataException.require(
+        snapshot.getChainId().equals(verifier.chainId()),
+        "snapshot is of chain %s, expected %s",
+        snapshot.getChainId(),
+        verifier.chainId());
+    return new Ledger(
+        snapshot.createState(), verifier, keys, snapshot.getEpoch(), snapshot.getHeight());
+  }
+
+  public int getEpoch() {
+    return epoch;
+  }
+
+  public long getHeight() {
+    return height;
+  }
+
+  /**
+   * Executes the next block and returns one {@link Outcome} code for each entry. During a replay it
+   * throws {@link InvalidDataException}, and changes nothing, unless the entries are those of
+   * {@link #getReplayBatches}.
+   */
+  public byte[] execute(List<Batch> batches) {
+    return executeBlock(
+        batches,
+        isReplaying()
+            ? keys.createVerdicts(replayQueue.getNextBlock(epoch)::selectKey)
+            : keys.createVerdicts());
+  }
+
+  /**
+   * Like {@link #execute}, but takes the signature verdicts from {@code certifiedOutcomes}. The
+   * caller compares the result with them.
+   */
+  public byte[] executeCertified(List<Batch> batches, byte[] certifiedOutcomes) {
+    requireOutcomeCount(batches, certifiedOutcomes);
+    return executeBlock(batches, SignatureVerdicts.fromOutcomes(certifiedOutcomes));
+  }
+
+  /** Undoes the last block, given the outcomes that its execution returned. */
+  public void undo(List<Batch> batches, byte[] outcomes) {
+    if (height == lowestHeight) {
+      throw new IllegalStateException(
+          "cannot undo height=" + height + ": the epoch or the snapshot starts there");
+    }
+    requireOutcomeCount(batches, outcomes);
+    executor.undoBlock(batches, outcomes);
+    height--;
+    replayQueue.undoBlock(height - lowestHeight);
+  }
+
+  /**
+   * Starts the next epoch at the winner's height and queues the displaced entries. Until the replay
+   * ends, {@code blocks} must serve the displaced blocks and the committed blocks from the lowest
+   * fork to the winner.
+   */
+  public void beginEpoch(Decision decision, BlockSource blocks) {
+    if (decision.winner().height() != height) {
+      throw new IllegalStateException(
+          "height=" + height + " is not the winner's height " + decision.winner().height());
+    }
+    DisplacedBlocks displaced = new DisplacedBlocks(decision, blocks);
+    replayQueue.beginEpoch(
+        displaced.getBlockCount() == 0 ? null : new Replay(displaced, state, executor));
+    epoch++;
+    lowestHeight = height;
+  }
+
+  /** Returns whether the next block must consist of {@link #getReplayBatches}. */
+  public boolean isReplaying() {
+    return !replayQueue.isEmpty();
+  }
+
+  /**
+   * Returns the next replay block. It is empty if all the entries that it consumes are left out.
+   */
+  public List<Batch> getReplayBatches() {
+    return replayQueue.getNextBlock(epoch).getBatches();
+  }
+
+  /** Returns the displaced blocks that are still queued. It is positive exactly while replaying. */
+  public long getReplayBlocksRemaining() {
+    return replayQueue.getBlocksRemaining();
+  }
+
+  /** Returns each bank's admin key after the executed block at {@code blockHeight}. */
+  public List<PublicKey> getAdminKeys(long blockHeight) {
+    return state.getBanks().stream().map(bank -> bank.getAdminKey(blockHeight)).toList();
+  }
+
+  /** Returns why the next ordinary block would skip the entry, or null if it would not. */
+  public @Nullable Outcome checkAdmission(Batch batch, int index) {
+    return executor.findSkipReason(batch, index, index, epoch, keys.createVerdicts());
+  }
+
+  public @Nullable Account getAccount(long accountId) {
+    return state.getAccounts().getAccount(accountId);
+  }
+
+  public @Nullable GatewayState getGateway(int gatewayId) {
+    Gateway gateway = state.findGateway(gatewayId);
+    return gateway == null ? null : gateway.toRecord().state();
+  }
+
+  public GatewayKeys getGatewayKeys() {
+    return keys;
+  }
+
+  /** Shares the account pages with the result and hashes nothing. Not allowed during a replay. */
+  public LedgerSnapshot takeSnapshot() {
+    if (isReplaying()) {
+      throw new IllegalStateException(
+          "cannot take a snapshot during the replay at height=" + height);
+    }
+    List<BankRecord> banks = state.getBanks().stream().map(Bank::toRecord).toList();
+    return new LedgerSnapshot(
+        new SnapshotContent(chainId, epoch, height, banks, state.getAccounts().freezePages()));
+  }
+
+  private byte[] executeBlock(List<Batch> batches, SignatureVerdicts verdicts) {
+    ReplayBlock replayBlock = isReplaying() ? replayQueue.getNextBlock(epoch) : null;
+    if (replayBlock != null && !replayBlock.hasSameEntries(batches)) {
+      throw new InvalidDataException(
+          "the block at height " + (height + 1) + " is not the next replay block");
+    }
+    adminExecutor.beginBlock(++height, replayBlock != null);
+    return replayBlock == null
+        ? executor.executeBlock(batches, epoch, verdicts)
+        : replayQueue.executeBlock(replayBlock, verdicts);
+  }
+
+  private static void requireOutcomeCount(List<Batch> batches, byte[] outcomes) {
+    int entryCount = BlockExecutor.countEntries(batches);
+    InvalidDataException.require(
+        outcomes.length == entryCount, "%d outcomes for %d entries", outcomes.length, entryCount);
+  }
 }

@@ -40,7 +40,6 @@ public record AccountProof(long accountId, Page page, int chunkIndex, int chunkC
    * The state chunk of {@link #SIZE} consecutive account ids. {@code runs} cover all of them, and
    * {@code balances} has one element for each, zero where the account is not open.
    */
-  @SuppressWarnings("ArrayRecordComponent") // Shares the ledger's array; equals compares content.
   public record Page(long firstAccountId, List<Run> runs, long[] balances) implements Encodable {
     public static final int SIZE = 512;
     public static final int FORMAT_VERSION = 1;

@@ -1,0 +1,176 @@
+package org.zinnia.ledger;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.RepaymentIndex.Payment;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Outcome;
+
+/**
+ * The replay of one decision: a pass over its displaced blocks, then passes over deferred entries.
+ */
+final class Replay {
+  /**
+   * @param offset see {@link ReplayBlock#getNextOffset}
+   * @param hasProgress whether this pass has applied an entry
+   * @param isFinalPass whether this pass rejects instead of deferring
+   * @param deferredCount how many entries this pass has deferred
+   */
+  private record Cursor(
+      int pass,
+      long offset,
+      boolean hasProgress,
+      boolean isFinalPass,
+      int deferredCount,
+      boolean isFinished) {}
+
+  private final DisplacedBlocks blocks;
+  private final LedgerState state;
+  private final BlockExecutor executor;
+
+  /** The initial cursor and the cursor after each executed block. */
+  private final List<Cursor> cursors =
+      new ArrayList<>(List.of(new Cursor(0, 0, false, false, 0, false)));
+
+  /** The addresses that each pass deferred. */
+  private final List<LongArrayList> deferredByPass = new ArrayList<>();
+
+  /** Payments that must not be repeated, each with the number of blocks executed before its own. */
+  private final Map<Payment, Integer> paidPayments = new HashMap<>();
+
+  private @Nullable RepaymentIndex repaymentIndex;
+
+  Replay(DisplacedBlocks blocks, LedgerState state, BlockExecutor executor) {
+    this.blocks = blocks;
+    this.state = state;
+    this.executor = executor;
+    for (int pass = 0; pass <= LedgerLimits.MAXIMUM_RETRY_PASSES; pass++) {
+      deferredByPass.add(new LongArrayList());
+    }
+  }
+
+  boolean isFinished() {
+    return cursors.getLast().isFinished;
+  }
+
+  /** Returns the displaced blocks that the first pass has not finished, and 1 in a retry pass. */
+  long getBlocksRemaining() {
+    Cursor cursor = cursors.getLast();
+    if (cursor.isFinished) {
+      return 0;
+    }
+    return cursor.pass == 0 ? blocks.getBlockCount() - ReplayBlock.getBlockIndex(cursor.offset) : 1;
+  }
+
+  ReplayBlock createNextBlock(int epoch) {
+    Cursor cursor = cursors.getLast();
+    return cursor.pass == 0
+        ? ReplayBlock.createForFirstPass(epoch, blocks, state, cursor.offset)
+        : ReplayBlock.createForRetryPass(
+            epoch, blocks, state, deferredByPass.get(cursor.pass - 1), (int) cursor.offset);
+  }
+
+  byte[] executeBlock(ReplayBlock block, SignatureVerdicts verdicts) {
+    byte[] outcomes =
+        executor.executeEntries(
+            block.getBatches(),
+            (batch, index, position) -> replayEntry(block, batch, index, position, verdicts));
+    advanceCursor(block, outcomes);
+    return outcomes;
+  }
+
+  /** Restores the cursor from before the last executed block. */
+  void rewindCursor() {
+    cursors.removeLast();
+    Cursor cursor = cursors.getLast();
+    deferredByPass.get(cursor.pass).size(cursor.deferredCount);
+    paidPayments.values().removeIf(blockCount -> blockCount == getExecutedBlockCount());
+  }
+
+  private int getExecutedBlockCount() {
+    return cursors.size() - 1;
+  }
+
+  private Outcome replayEntry(
+      ReplayBlock block, Batch batch, int index, int position, SignatureVerdicts verdicts) {
+    Gateway gateway = state.findGateway(batch.getGatewayId(index));
+    if (gateway == null) {
+      return Outcome.SKIPPED_UNKNOWN_KEY;
+    }
+    long sequence = batch.getSequence(index);
+    Outcome original = block.getOriginalOutcome(position);
+    if (gateway.isUsed(sequence)) {
+      if (original != Outcome.APPLIED) {
+        recordPaidPayment(batch, index);
+      }
+      return Outcome.SKIPPED_SEQUENCE_USED;
+    }
+    if (block.needsSignatureCheck(gateway, position)
+        && !verdicts.isSigned(batch, index, position, gateway.getKey())) {
+      return Outcome.SKIPPED_INVALID_SIGNATURE;
+    }
+    // A rejected or cancelled entry keeps its outcome, because its sender may have paid again.
+    Outcome outcome = original == Outcome.APPLIED ? reapplyEntry(gateway, batch, index) : original;
+    if (outcome != Outcome.SKIPPED_DEFERRED) {
+      gateway.consumeSequence(sequence);
+    }
+    return outcome;
+  }
+
+  private Outcome reapplyEntry(Gateway gateway, Batch batch, int index) {
+    if (gateway.isRevoked()) {
+      return Outcome.REJECTED_GATEWAY_REVOKED;
+    }
+    Cursor cursor = cursors.getLast();
+    // The rule concerns transfers after the rejection, and a deferred one has already passed it.
+    if (cursor.pass == 0
+        && !paidPayments.isEmpty()
+        && paidPayments.containsKey(Payment.fromEntry(batch, index))) {
+      return Outcome.REJECTED_DUPLICATE_REPAYMENT;
+    }
+    Outcome outcome = executor.applyOperation(gateway, batch, index);
+    return outcome == Outcome.REJECTED_INSUFFICIENT_FUNDS && !cursor.isFinalPass
+        ? Outcome.SKIPPED_DEFERRED
+        : outcome;
+  }
+
+  private void recordPaidPayment(Batch batch, int index) {
+    if (repaymentIndex == null) {
+      repaymentIndex = new RepaymentIndex(blocks, state);
+    }
+    Payment payment = repaymentIndex.findAppliedPayment(batch, index);
+    if (payment != null) {
+      paidPayments.putIfAbsent(payment, getExecutedBlockCount());
+    }
+  }
+
+  private void advanceCursor(ReplayBlock block, byte[] outcomes) {
+    Cursor cursor = cursors.getLast();
+    LongArrayList deferred = deferredByPass.get(cursor.pass);
+    boolean hasProgress = cursor.hasProgress;
+    for (int position = 0; position < outcomes.length; position++) {
+      hasProgress |= outcomes[position] == Outcome.APPLIED.getCode();
+      if (outcomes[position] == Outcome.SKIPPED_DEFERRED.getCode()) {
+        deferred.add(block.getAddress(position));
+      }
+    }
+    if (block.isEndOfPass()) {
+      int nextPass = cursor.pass + 1;
+      boolean isFinalPass = !hasProgress || nextPass == LedgerLimits.MAXIMUM_RETRY_PASSES;
+      cursors.add(new Cursor(nextPass, 0, false, isFinalPass, 0, deferred.isEmpty()));
+    } else {
+      cursors.add(
+          new Cursor(
+              cursor.pass,
+              block.getNextOffset(),
+              hasProgress,
+              cursor.isFinalPass,
+              deferred.size(),
+              false));
+    }
+  }
+}
