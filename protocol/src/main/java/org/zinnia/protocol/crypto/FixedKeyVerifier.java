@@ -41,7 +41,7 @@ public final class FixedKeyVerifier implements SignatureVerifier {
 
   private final TableStore tables;
   private final Supplier<Batch> batchSource;
-  private final ConcurrentMap<PublicKey, Integer> firstEntries = new ConcurrentHashMap<>();
+  private final ConcurrentMap<PublicKey, Integer> tableAddresses = new ConcurrentHashMap<>();
 
   /** {@code batchSource} must return a batch that no other thread is using. */
   FixedKeyVerifier(TableSize tableSize, int keyCapacity, Supplier<Batch> batchSource) {
@@ -89,23 +89,23 @@ public final class FixedKeyVerifier implements SignatureVerifier {
 
   /** Returns the number of keys that have a table. */
   public int getRegisteredKeyCount() {
-    return firstEntries.size();
+    return tableAddresses.size();
   }
 
   /** Builds the table for {@code key}, unless it exists, the key is invalid or capacity is full. */
   @Override
   public void registerKey(PublicKey key) {
-    firstEntries.computeIfAbsent(
+    tableAddresses.computeIfAbsent(
         key,
         absentKey -> {
-          int firstEntry = tables.addKey(absentKey.bytes);
-          return firstEntry == TableStore.NO_TABLE ? null : firstEntry;
+          int tableAddress = tables.addKey(absentKey.bytes);
+          return tableAddress == TableStore.NO_TABLE ? null : tableAddress;
         });
   }
 
   @Override
   public boolean isValidKey(PublicKey key) {
-    return firstEntries.containsKey(key) || LibraryVerifier.INSTANCE.isValidKey(key);
+    return tableAddresses.containsKey(key) || LibraryVerifier.INSTANCE.isValidKey(key);
   }
 
   @Override
@@ -127,13 +127,13 @@ public final class FixedKeyVerifier implements SignatureVerifier {
     Batch batch = batchSource.get();
     int slotCount = 0;
     for (int i = 0; i < count; i++) {
-      Integer firstEntry = firstEntries.get(keys[i]);
-      if (firstEntry == null || messageLength > MAX_MESSAGE_LENGTH) {
+      Integer tableAddress = tableAddresses.get(keys[i]);
+      if (tableAddress == null || messageLength > MAX_MESSAGE_LENGTH) {
         results[i] =
             BatchArguments.verifyElement(
                 LibraryVerifier.INSTANCE, i, keys, messages, messageLength, signatures);
       } else {
-        batch.setSlot(slotCount++, i, keys[i].bytes, firstEntry);
+        batch.setSlot(slotCount++, i, keys[i].bytes, tableAddress);
       }
       if (slotCount == Batch.CAPACITY || (i == count - 1 && slotCount > 0)) {
         batch.verify(tables, slotCount, messages, messageLength, signatures, results);

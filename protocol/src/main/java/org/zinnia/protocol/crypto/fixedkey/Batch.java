@@ -20,7 +20,7 @@ public final class Batch {
 
   private final Kernel kernel;
   private final int[] indexes = new int[CAPACITY];
-  private final int[] firstEntries = new int[CAPACITY];
+  private final int[] tableAddresses = new int[CAPACITY];
   private final byte[] keys = new byte[CAPACITY * POINT_LENGTH];
   private final Point[] sums = TableBuilder.createPoints(CAPACITY);
   private final long[][] denominators = new long[CAPACITY][];
@@ -39,8 +39,7 @@ public final class Batch {
   public Batch(Kernel kernel) {
     this.kernel = kernel;
     this.digests = new long[kernel.getGroupSize() * Scalars.DIGEST_WORD_COUNT];
-    // Each of the two combs has at most one block for each row.
-    this.references = new int[kernel.getGroupSize() * 2 * Comb.ROW_COUNT * Comb.COLUMN_COUNT];
+    this.references = new int[kernel.getGroupSize() * TableStore.MAX_BLOCK_COUNT * Comb.COLUMN_COUNT];
     Arrays.setAll(denominators, i -> sums[i].z);
   }
 
@@ -48,11 +47,11 @@ public final class Batch {
    * Assigns a signature to {@code slot}.
    *
    * @param index its position in the arrays that are passed to {@link #verify}
-   * @param firstEntry the result of {@link TableStore#addKey} for {@code key}
+   * @param tableAddress the result of {@link TableStore#addKey} for {@code key}
    */
-  public void setSlot(int slot, int index, byte[] key, int firstEntry) {
+  public void setSlot(int slot, int index, byte[] key, int tableAddress) {
     indexes[slot] = index;
-    firstEntries[slot] = firstEntry;
+    tableAddresses[slot] = tableAddress;
     System.arraycopy(key, 0, keys, slot * POINT_LENGTH, POINT_LENGTH);
   }
 
@@ -108,14 +107,14 @@ public final class Batch {
   private boolean recodeScalars(TableStore tables, int slot, int groupIndex, byte[] signatures) {
     int offset = groupIndex * tables.getBlockCount() * Comb.COLUMN_COUNT;
     Scalars.reduceDigest(scalar, digests, groupIndex * Scalars.DIGEST_WORD_COUNT, scalarScratch);
-    tables.getKeyComb().recode(scalar, firstEntries[slot], references, offset);
+    tables.getKeyComb().recode(scalar, tableAddresses[slot], references, offset);
 
     offset += tables.getKeyComb().getBlockCount() * Comb.COLUMN_COUNT;
     int scalarOffset = indexes[slot] * SIGNATURE_LENGTH + POINT_LENGTH;
     Words.readWords(scalar, 0, signatures, scalarOffset, Scalars.WORD_COUNT);
     boolean isCanonical = Scalars.isBelowOrder(scalar);
     // Any 256 bits recode to valid references, so a rejected S needs no separate path.
-    TableStore.BASE_COMB.recode(scalar, TableStore.BASE_FIRST_ENTRY, references, offset);
+    TableStore.BASE_COMB.recode(scalar, TableStore.BASE_ADDRESS, references, offset);
     return isCanonical;
   }
 
@@ -124,9 +123,9 @@ public final class Batch {
     long checksum = 0;
     int end = count * tables.getBlockCount() * Comb.COLUMN_COUNT;
     for (int first = 0; first < end; first += Comb.COLUMN_COUNT) {
-      long[] slab = tables.getSlab(references[first] >>> 1);
+      long[] slab = tables.getSlab(references[first]);
       for (int column = 0; column < Comb.COLUMN_COUNT; column++) {
-        int offset = TableStore.getWordOffset(references[first + column] >>> 1);
+        int offset = TableStore.getWordOffset(references[first + column]);
         checksum += slab[offset] + slab[offset + Point.ENTRY_WORD_COUNT - 1];
       }
     }

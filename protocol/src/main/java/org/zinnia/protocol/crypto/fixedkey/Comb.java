@@ -1,6 +1,7 @@
 package org.zinnia.protocol.crypto.fixedkey;
 
 import java.util.Arrays;
+import org.zinnia.protocol.crypto.curve.Point;
 import org.zinnia.protocol.crypto.curve.Scalars;
 
 /**
@@ -13,7 +14,7 @@ import org.zinnia.protocol.crypto.curve.Scalars;
  * positive; the other sums are their negations. A multiplication then takes one addition for each
  * block and column, and one doubling between columns.
  *
- * <p>A <i>reference</i> is twice the index of an entry, plus 1 if the entry is to be subtracted.
+ * <p>A <i>reference</i> is the {@link TableStore} address of an entry, which is even, plus 1 if the entry is to be subtracted.
  */
 public final class Comb {
   static final int COLUMN_COUNT = 8;
@@ -49,9 +50,9 @@ public final class Comb {
    * COLUMN_COUNT + column]}. The table's point must have order L.
    *
    * @param scalar a value below L; overwritten
-   * @param firstEntry the index of the table's first entry
+   * @param tableAddress the address of the table's first entry
    */
-  void recode(long[] scalar, int firstEntry, int[] references, int offset) {
+  void recode(long[] scalar, int tableAddress, int[] references, int offset) {
     // For odd k, bit i of (k + 2^256 - 1) / 2 is set exactly if term i is positive.
     Scalars.makeOdd(scalar);
     long rows0 = transposeBits((scalar[0] >>> 1) | (scalar[1] << 63));
@@ -69,18 +70,18 @@ public final class Comb {
               | ((int) (rows24 >>> shift) << 24);
     }
     int firstRow = 0;
-    int blockEntry = firstEntry;
+    int blockAddress = tableAddress;
     for (int block = 0; block < rowCounts.length; block++) {
       int indexBits = rowCounts[block] - 1;
       int indexMask = (1 << indexBits) - 1;
       for (int column = 0; column < COLUMN_COUNT; column++) {
         int digit = references[lastBlockOffset + column] >>> firstRow;
         int signBit = ~(digit >>> indexBits) & 1;
-        int entry = blockEntry + ((digit ^ -signBit) & indexMask);
-        references[offset + block * COLUMN_COUNT + column] = 2 * entry + signBit;
+        int address = blockAddress + ((digit ^ -signBit) & indexMask) * Point.ENTRY_WORD_COUNT;
+        references[offset + block * COLUMN_COUNT + column] = address | signBit;
       }
       firstRow += rowCounts[block];
-      blockEntry += 1 << indexBits;
+      blockAddress += Point.ENTRY_WORD_COUNT << indexBits;
     }
   }
 

@@ -48,9 +48,8 @@ public final class ScalarKernel implements Kernel {
       for (int column = Comb.COLUMN_COUNT - 1; column >= 0; column--) {
         for (int block = 0; block < blockCount; block++) {
           int reference = references[(i * blockCount + block) * Comb.COLUMN_COUNT + column];
-          int entry = reference >>> 1;
           sum.addEntry(
-              tables.getSlab(entry), TableStore.getWordOffset(entry), reference & 1, scratch);
+              tables.getSlab(reference), TableStore.getWordOffset(reference), reference & 1, scratch);
         }
         if (column > 0) {
           sum.doubleInPlace(scratch);

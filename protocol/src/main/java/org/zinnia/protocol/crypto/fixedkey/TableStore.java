@@ -6,7 +6,7 @@ import org.zinnia.protocol.crypto.curve.Point;
 import org.zinnia.protocol.crypto.curve.PointDecoder;
 
 /**
- * The tables of the base point and of a bounded number of keys, addressed by entry index.
+ * The tables of the base point and of a bounded number of keys. The <i>address</i> of an entry combines the index of its slab with its word offset in that slab.
  *
  * <p>Tables are packed into slabs of 6 MiB, which are allocated on demand. A garbage collector does
  * not scan primitive arrays, and G1 and ZGC do not copy arrays of this size.
@@ -17,20 +17,24 @@ public final class TableStore {
   /** The result of {@link #addKey} if no table was built. */
   public static final int NO_TABLE = -1;
 
-  /** Keeps every reference of {@link Comb} within an int. */
-  public static final int MAX_KEY_CAPACITY = 1 << 20;
+  /** Keeps every address within a positive int. */
+  public static final int MAX_KEY_CAPACITY = 1 << 17;
 
   static final Comb BASE_COMB = new Comb(16, 16);
-  static final int BASE_FIRST_ENTRY = 0;
+  static final int MAX_BLOCK_COUNT = 8;
 
-  private static final int SLAB_ENTRY_BITS = 16;
-  private static final int SLAB_ENTRY_MASK = (1 << SLAB_ENTRY_BITS) - 1;
+  private static final int OFFSET_BITS = 20;
+
+  /** Slightly less than 6 MiB, so that the array header needs no extra heap region. */
+  private static final int MAX_SLAB_ENTRY_COUNT = (1 << 16) - 1;
 
   /**
    * With the 16-byte array header, this aligns a slab that starts a heap region to 64 bytes. An
    * entry then spans two cache lines, never three.
    */
   private static final int PADDING_WORDS = 6;
+
+  static final int BASE_ADDRESS = PADDING_WORDS;
 
   private static final BlockingQueue<TableBuilder> IDLE_BUILDERS = new ArrayBlockingQueue<>(8);
   private static final long[] BASE_SLAB = createBaseSlab();
@@ -48,20 +52,19 @@ public final class TableStore {
     }
     this.keyComb = keyComb;
     this.keyCapacity = keyCapacity;
-    // One table fewer than the index range allows, so that the header needs no extra heap region.
-    this.keysPerSlab = SLAB_ENTRY_MASK / keyComb.getEntryCount();
+    this.keysPerSlab = MAX_SLAB_ENTRY_COUNT / keyComb.getEntryCount();
     this.slabs = new long[1 + Math.ceilDiv(keyCapacity, keysPerSlab)][];
     slabs[0] = BASE_SLAB;
   }
 
   private static long[] createBaseSlab() {
-    long[] slab = new long[getWordOffset(0) + BASE_COMB.getEntryCount() * Point.ENTRY_WORD_COUNT];
-    buildTable(PointDecoder.createBasePoint(), BASE_COMB, slab, BASE_FIRST_ENTRY);
+    long[] slab = new long[getTableOffset(BASE_COMB, 1)];
+    buildTable(PointDecoder.createBasePoint(), BASE_COMB, slab, BASE_ADDRESS);
     return slab;
   }
 
   /**
-   * Builds the table of the negated key and returns the index of its first entry. Returns {@link
+   * Builds the table of the negated key and returns its address. Returns {@link
    * #NO_TABLE} if the store is full or {@code key} does not encode a point of prime order.
    */
   public int addKey(byte[] key) {
@@ -69,12 +72,12 @@ public final class TableStore {
     if (point == null) {
       return NO_TABLE;
     }
-    int firstEntry = reserveTable();
-    if (firstEntry != NO_TABLE) {
+    int address = reserveTable();
+    if (address != NO_TABLE) {
       point.negate();
-      buildTable(point, keyComb, getSlab(firstEntry), firstEntry);
+      buildTable(point, keyComb, getSlab(address), address);
     }
-    return firstEntry;
+    return address;
   }
 
   private synchronized boolean isFull() {
@@ -89,16 +92,20 @@ public final class TableStore {
     int tableIndex = keyCount % keysPerSlab;
     if (tableIndex == 0) {
       int tableCount = Math.min(keysPerSlab, keyCapacity - keyCount);
-      slabs[slabIndex] = new long[getWordOffset(tableCount * keyComb.getEntryCount())];
+      slabs[slabIndex] = new long[getTableOffset(keyComb, tableCount)];
     }
     keyCount++;
-    return (slabIndex << SLAB_ENTRY_BITS) + tableIndex * keyComb.getEntryCount();
+    return (slabIndex << OFFSET_BITS) + getTableOffset(keyComb, tableIndex);
   }
 
-  private static void buildTable(Point point, Comb comb, long[] slab, int firstEntry) {
+  private static int getTableOffset(Comb comb, int tableIndex) {
+    return PADDING_WORDS + tableIndex * comb.getEntryCount() * Point.ENTRY_WORD_COUNT;
+  }
+
+  private static void buildTable(Point point, Comb comb, long[] slab, int address) {
     TableBuilder idleBuilder = IDLE_BUILDERS.poll();
     TableBuilder builder = idleBuilder == null ? new TableBuilder() : idleBuilder;
-    builder.buildTable(point, comb, slab, getWordOffset(firstEntry));
+    builder.buildTable(point, comb, slab, getWordOffset(address));
     boolean unused = IDLE_BUILDERS.offer(builder);
   }
 
@@ -111,11 +118,12 @@ public final class TableStore {
     return keyComb.getBlockCount() + BASE_COMB.getBlockCount();
   }
 
-  long[] getSlab(int entry) {
-    return slabs[entry >>> SLAB_ENTRY_BITS];
+  long[] getSlab(int address) {
+    return slabs[address >>> OFFSET_BITS];
   }
 
-  static int getWordOffset(int entry) {
-    return PADDING_WORDS + (entry & SLAB_ENTRY_MASK) * Point.ENTRY_WORD_COUNT;
+  /** Also accepts a {@link Comb} reference, whose sign bit it drops. */
+  static int getWordOffset(int address) {
+    return address & ((1 << OFFSET_BITS) - 2);
   }
 }

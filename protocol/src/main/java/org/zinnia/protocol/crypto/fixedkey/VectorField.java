@@ -3,6 +3,7 @@ package org.zinnia.protocol.crypto.fixedkey;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
+import java.util.stream.LongStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -51,6 +52,9 @@ final class VectorField {
 
   private static final long MASK_42 = (1L << 42) - 1;
   private static final long MASK_43 = (1L << 43) - 1;
+
+  /** The even positions of two concatenated vectors, followed by the odd positions. */
+  private static final long[] UNZIP_INDEXES = LongStream.range(0, 2L * LANES).map(i -> 2 * (i % LANES) + i / LANES).toArray();
 
   private VectorField() {}
 
@@ -202,14 +206,25 @@ g5.fma(negatedFactor, f5).intoArray(r, difference + 5 * LANES);
   }
 
   /**
-   * Converts four vectors of words, packed by {@link Field#pack}. The bits of limb k become the
+   * Converts consecutive elements, one for each lane, packed by {@link Field#pack}. The bits of limb k become the
    * fraction of the double 2^(o(k) + 52), which is then subtracted.
    */
   static void unpack(double[] r, int out, long[] words, int offset) {
-LongVector w0 = LongVector.fromArray(WORD_SPECIES, words, offset);
-LongVector w1 = LongVector.fromArray(WORD_SPECIES, words, offset + LANES);
-LongVector w2 = LongVector.fromArray(WORD_SPECIES, words, offset + 2 * LANES);
-LongVector w3 = LongVector.fromArray(WORD_SPECIES, words, offset + 3 * LANES);
+LongVector even = LongVector.fromArray(WORD_SPECIES, UNZIP_INDEXES, 0);
+LongVector odd = LongVector.fromArray(WORD_SPECIES, UNZIP_INDEXES, LANES);
+LongVector v0 = LongVector.fromArray(WORD_SPECIES, words, offset);
+LongVector v1 = LongVector.fromArray(WORD_SPECIES, words, offset + LANES);
+LongVector v2 = LongVector.fromArray(WORD_SPECIES, words, offset + 2 * LANES);
+LongVector v3 = LongVector.fromArray(WORD_SPECIES, words, offset + 3 * LANES);
+// Separating even from odd positions twice puts word i of every element in vector wi.
+LongVector lowEven = even.selectFrom(v0, v1);
+LongVector lowOdd = odd.selectFrom(v0, v1);
+LongVector highEven = even.selectFrom(v2, v3);
+LongVector highOdd = odd.selectFrom(v2, v3);
+LongVector w0 = even.selectFrom(lowEven, highEven);
+LongVector w1 = even.selectFrom(lowOdd, highOdd);
+LongVector w2 = odd.selectFrom(lowEven, highEven);
+LongVector w3 = odd.selectFrom(lowOdd, highOdd);
 LongVector bits0 = w0.and(MASK_43).or(1075L << 52);
 LongVector bits1 = w0.lanewise(LSHR, 43).or(w1.lanewise(LSHL, 21)).and(MASK_42).or(1118L << 52);
 LongVector bits2 = w1.lanewise(LSHR, 21).and(MASK_43).or(1160L << 52);

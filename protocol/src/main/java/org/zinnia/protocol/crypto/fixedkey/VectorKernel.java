@@ -4,6 +4,8 @@ import static org.zinnia.protocol.crypto.fixedkey.VectorField.ELEMENT_SIZE;
 import static org.zinnia.protocol.crypto.fixedkey.VectorField.LANES;
 
 import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
 import org.zinnia.protocol.crypto.curve.Field;
 import org.zinnia.protocol.crypto.curve.Point;
 
@@ -36,11 +38,15 @@ public final class VectorKernel implements Kernel {
   private static final int TWOS = ONES + LANES;
   private static final int SIGNS = TWOS + LANES;
 
+  private static final VectorSpecies<Long> PACKED_SPECIES = LongVector.SPECIES_256;
   private static final int PACKED_SIZE = Field.WORD_COUNT * LANES;
 
-  private final double[] registers = new double[SIGNS + LANES];
-  private final long[] stagedWords = new long[Point.ENTRY_WORD_COUNT * LANES];
-  private final int[] laneOffsets = new int[LANES];
+  // A step is the addition of one entry in every lane.
+  private static final int STEP_SIZE = Point.ENTRY_WORD_COUNT * LANES;
+  private static final int MAX_STEP_COUNT = TableStore.MAX_BLOCK_COUNT * Comb.COLUMN_COUNT;
+
+  private final double[] registers = new double[SIGNS + MAX_STEP_COUNT * LANES];
+  private final long[] stagedWords = new long[MAX_STEP_COUNT * STEP_SIZE];
   private final VectorSha512 sha512 = new VectorSha512();
   private final Point partialSum = new Point();
   private final Point.Scratch scratch = new Point.Scratch();
@@ -70,12 +76,13 @@ public final class VectorKernel implements Kernel {
       lanesPerSignature--;
     }
     int blocksPerLane = blockCount / lanesPerSignature;
-    for (int lane = 0; lane < LANES; lane++) {
-      // A lane that is still idle repeats the work of lane 0.
-      boolean isIdle = lane >= count * lanesPerSignature;
-      laneOffsets[lane] = isIdle ? 0 : lane * blocksPerLane * Comb.COLUMN_COUNT;
+    for (int lane = 0; lane < count * lanesPerSignature; lane++) {
+      for (int block = 0; block < blocksPerLane; block++) {
+        int first = (lane * blocksPerLane + block) * Comb.COLUMN_COUNT;
+        stageBlock(tables.getSlab(references[first]), references, first, block, lane);
+      }
     }
-    evaluateCombs(tables, references, blocksPerLane);
+    evaluateCombs(blocksPerLane);
     for (int i = 0; i < count; i++) {
       Point sum = sums[firstSum + i];
       extractPoint(sum, i * lanesPerSignature);
@@ -86,62 +93,54 @@ public final class VectorKernel implements Kernel {
     }
   }
 
-  private void evaluateCombs(TableStore tables, int[] references, int blocksPerLane) {
+  /** Lanes that are idle add stale entries, and their results are ignored. */
+  private void evaluateCombs(int blocksPerLane) {
     Arrays.fill(registers, X, T + ELEMENT_SIZE, 0);
     Arrays.fill(registers, Y, Y + LANES, 1);
     Arrays.fill(registers, Z, Z + LANES, 1);
-    stageEntries(tables, references, Comb.COLUMN_COUNT - 1);
     for (int column = Comb.COLUMN_COUNT - 1; column >= 0; column--) {
       for (int block = 0; block < blocksPerLane; block++) {
-        startAddition();
-        // The next entries are staged early: a vector load stalls on recent scalar stores.
-        if (block + 1 < blocksPerLane) {
-          stageEntries(tables, references, (block + 1) * Comb.COLUMN_COUNT + column);
-          multiplyOutputs(true);
-        } else if (column > 0) {
-          stageEntries(tables, references, column - 1);
-          multiplyOutputs(false);
-          startDoubling();
-          multiplyOutputs(true);
-        } else {
-          multiplyOutputs(true);
-        }
+        boolean precedesDoubling = block == blocksPerLane - 1 && column > 0;
+        startAddition(block * Comb.COLUMN_COUNT + column);
+        multiplyOutputs(!precedesDoubling);
+      }
+      if (column > 0) {
+        startDoubling();
+        multiplyOutputs(true);
       }
     }
   }
 
-  /** Transposes one entry for each lane into {@code stagedWords}, and its sign into SIGNS. */
-  private void stageEntries(TableStore tables, int[] references, int referenceOffset) {
-    for (int lane = 0; lane < LANES; lane++) {
-      int reference = references[laneOffsets[lane] + referenceOffset];
-      int signBit = reference & 1;
-      long[] slab = tables.getSlab(reference >>> 1);
-      int offset = TableStore.getWordOffset(reference >>> 1);
+  /** Copies the entries of one block to {@code stagedWords}, and their signs to SIGNS. */
+  private void stageBlock(long[] slab, int[] references, int first, int block, int lane) {
+    long[] words = stagedWords;
+    int firstStep = block * Comb.COLUMN_COUNT;
+    for (int column = 0; column < Comb.COLUMN_COUNT; column++) {
+      int reference = references[first + column];
+      int source = TableStore.getWordOffset(reference);
+      int target = (firstStep + column) * STEP_SIZE + lane * Field.WORD_COUNT;
       // Negation swaps y + x with y - x.
-      stageElement(lane, slab, offset + signBit * Field.WORD_COUNT);
-      stageElement(PACKED_SIZE + lane, slab, offset + (1 - signBit) * Field.WORD_COUNT);
-      stageElement(2 * PACKED_SIZE + lane, slab, offset + 2 * Field.WORD_COUNT);
-      registers[SIGNS + lane] = 1 - 2 * signBit;
+      int swap = (reference & 1) * Field.WORD_COUNT;
+      LongVector.fromArray(PACKED_SPECIES, slab, source + swap).intoArray(words, target);
+      LongVector.fromArray(PACKED_SPECIES, slab, source + Field.WORD_COUNT - swap).intoArray(words, target + PACKED_SIZE);
+      LongVector.fromArray(PACKED_SPECIES, slab, source + 2 * Field.WORD_COUNT).intoArray(words, target + 2 * PACKED_SIZE);
+    }
+    for (int column = 0; column < Comb.COLUMN_COUNT; column++) {
+      registers[SIGNS + (firstStep + column) * LANES + lane] = 1 - 2 * (references[first + column] & 1);
     }
   }
 
-  private void stageElement(int target, long[] slab, int offset) {
-    for (int word = 0; word < Field.WORD_COUNT; word++) {
-      stagedWords[target + word * LANES] = slab[offset + word];
-    }
-  }
-
-  private void startAddition() {
+  private void startAddition(int step) {
     double[] r = registers;
-    VectorField.unpack(r, C, stagedWords, 2 * PACKED_SIZE);
-    VectorField.unpack(r, A, stagedWords, PACKED_SIZE);
-    VectorField.unpack(r, B, stagedWords, 0);
+    VectorField.unpack(r, C, stagedWords, step * STEP_SIZE + 2 * PACKED_SIZE);
+    VectorField.unpack(r, A, stagedWords, step * STEP_SIZE + PACKED_SIZE);
+    VectorField.unpack(r, B, stagedWords, step * STEP_SIZE);
     VectorField.addAndSubtract(r, H, E, Y, X, ONES);
     VectorField.multiply(r, A, E, A); // 2 * 2
     VectorField.multiply(r, B, H, B); // 2 * 2
     VectorField.multiply(r, C, T, C); // 1 * 2
     VectorField.addAndSubtract(r, H, E, B, A, ONES);
-    VectorField.addAndSubtract(r, G, F, Z, C, SIGNS);
+    VectorField.addAndSubtract(r, G, F, Z, C, SIGNS + step * LANES);
   }
 
   /** Computes the negations of E and G, which negates all four outputs and so keeps the point. */
