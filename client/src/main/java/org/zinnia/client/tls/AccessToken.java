@@ -1,19 +1,19 @@
 package org.zinnia.client.tls;
 
+import io.grpc.Metadata;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.chain.CertificateVerifier;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Domain;
-import java.time.Duration;
-import java.util.HexFormat;
-import org.zinnia.protocol.entry.Ids;
-import java.time.Instant;
 import org.zinnia.protocol.codec.InvalidDataException;
-import io.grpc.Metadata;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * Authenticates calls as one gateway, or as a bank's admin identity. It is bound to one replica's
@@ -34,34 +34,50 @@ public record AccessToken(int gatewayId, long expirySeconds, Signature signature
       Digest chainId, PublicKey transportKey, int gatewayId, Instant expiry, SigningKey key) {
     long expirySeconds = expiry.getEpochSecond();
     return new AccessToken(
-        gatewayId, expirySeconds, key.sign(createSignedBytes(chainId, transportKey, gatewayId, expirySeconds)));
+        gatewayId,
+        expirySeconds,
+        key.sign(createSignedBytes(chainId, transportKey, gatewayId, expirySeconds)));
   }
 
-  /** Throws {@link InvalidDataException} unless {@code header} has the form of {@link #formatHeader}. */
+  /**
+   * Throws {@link InvalidDataException} unless {@code header} has the form of {@link
+   * #formatHeader}.
+   */
   public static AccessToken parseHeader(String header) {
     InvalidDataException.require(
-        header.matches(SCHEME + "[0-9a-f]{154}"), "authorization is not \"Bearer\" and 154 hexadecimal digits");
+        header.matches(SCHEME + "[0-9a-f]{154}"),
+        "authorization is not \"Bearer\" and 154 hexadecimal digits");
     return ByteReader.decode(
         HexFormat.of().parseHex(header, SCHEME.length(), header.length()),
         reader -> {
           reader.readVersion("access token", FORMAT_VERSION);
-          return new AccessToken(reader.readInt(), reader.readCounter("expirySeconds"), reader.readSignature());
+          return new AccessToken(
+              reader.readInt(), reader.readCounter("expirySeconds"), reader.readSignature());
         });
   }
 
   public String formatHeader() {
     ByteWriter writer =
-        new ByteWriter().writeByte(FORMAT_VERSION).writeInt(gatewayId).writeLong(expirySeconds).writeSignature(signature);
+        new ByteWriter()
+            .writeByte(FORMAT_VERSION)
+            .writeInt(gatewayId)
+            .writeLong(expirySeconds)
+            .writeSignature(signature);
     return SCHEME + HexFormat.of().formatHex(writer.toBytes());
   }
 
-  /** Throws {@link InvalidDataException} unless {@code key} signed this token and it is valid at {@code now}. */
-  public void verify(CertificateVerifier verifier, PublicKey transportKey, PublicKey key, Instant now) {
+  /**
+   * Throws {@link InvalidDataException} unless {@code key} signed this token and it is valid at
+   * {@code now}.
+   */
+  public void verify(
+      CertificateVerifier verifier, PublicKey transportKey, PublicKey key, Instant now) {
     long remainingSeconds = expirySeconds - now.getEpochSecond();
     InvalidDataException.require(
         remainingSeconds > 0 && remainingSeconds <= MAXIMUM_LIFETIME.toSeconds(),
         "the access token expires in %d s by the replica's clock, expected 1..%d",
-        remainingSeconds, MAXIMUM_LIFETIME.toSeconds());
+        remainingSeconds,
+        MAXIMUM_LIFETIME.toSeconds());
     byte[] message = createSignedBytes(verifier.chainId(), transportKey, gatewayId, expirySeconds);
     InvalidDataException.require(
         verifier.signatureVerifier().verify(key, message, signature),
@@ -69,8 +85,15 @@ public record AccessToken(int gatewayId, long expirySeconds, Signature signature
         Ids.formatGatewayId(gatewayId));
   }
 
-  private static byte[] createSignedBytes(Digest chainId, PublicKey transportKey, int gatewayId, long expirySeconds) {
-    return Domain.TLS_IDENTITY.createWriter().writeByte(PURPOSE).write(chainId).writeKey(transportKey)
-        .writeInt(gatewayId).writeLong(expirySeconds).toBytes();
+  private static byte[] createSignedBytes(
+      Digest chainId, PublicKey transportKey, int gatewayId, long expirySeconds) {
+    return Domain.TLS_IDENTITY
+        .createWriter()
+        .writeByte(PURPOSE)
+        .write(chainId)
+        .writeKey(transportKey)
+        .writeInt(gatewayId)
+        .writeLong(expirySeconds)
+        .toBytes();
   }
 }

@@ -1,24 +1,15 @@
 package org.zinnia.client.tls;
 
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.codec.ByteWriter;
-import java.security.cert.CertificateException;
-import java.util.Collection;
-import java.util.Date;
-import org.zinnia.protocol.codec.Domain;
-import java.util.HexFormat;
 import java.io.IOException;
-import java.time.Instant;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.crypto.LibraryVerifier;
-import java.util.List;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.crypto.Signature;
-import org.zinnia.protocol.crypto.SigningKey;
-import java.security.cert.X509Certificate;
-
 import java.math.BigInteger;
 import java.security.KeyPair;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -27,6 +18,14 @@ import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Domain;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.crypto.SigningKey;
 
 /**
  * Binds a certificate's key to an identity key. The binding is a subject alternative name of type
@@ -43,21 +42,36 @@ final class IdentityCertificates {
   private IdentityCertificates() {}
 
   @SuppressWarnings("JavaUtilDate") // The certificate builder has no overload for Instant.
-  static X509Certificate createCertificate(KeyPair keyPair, SigningKey identityKey, byte[] attachment) {
-    Signature signature = identityKey.sign(createSignedBytes(keyPair.getPublic().getEncoded(), attachment));
-    byte[] binding = new ByteWriter().writeByte(FORMAT_VERSION).writeKey(identityKey.getPublicKey())
-        .writeSizedBytes(attachment).writeSignature(signature).toBytes();
+  static X509Certificate createCertificate(
+      KeyPair keyPair, SigningKey identityKey, byte[] attachment) {
+    Signature signature =
+        identityKey.sign(createSignedBytes(keyPair.getPublic().getEncoded(), attachment));
+    byte[] binding =
+        new ByteWriter()
+            .writeByte(FORMAT_VERSION)
+            .writeKey(identityKey.getPublicKey())
+            .writeSizedBytes(attachment)
+            .writeSignature(signature)
+            .toBytes();
     GeneralName[] names = {
       new GeneralName(GeneralName.dNSName, TlsIdentity.SERVER_NAME),
-      new GeneralName(GeneralName.uniformResourceIdentifier, URI_PREFIX + HexFormat.of().formatHex(binding))
+      new GeneralName(
+          GeneralName.uniformResourceIdentifier, URI_PREFIX + HexFormat.of().formatHex(binding))
     };
     X500Name subject = new X500Name("CN=" + TlsIdentity.SERVER_NAME);
     try {
-      return new JcaX509CertificateConverter().getCertificate(
-          new JcaX509v3CertificateBuilder(
-                  subject, BigInteger.ONE, Date.from(Instant.EPOCH), Date.from(NO_EXPIRATION), subject, keyPair.getPublic())
-              .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
-              .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keyPair.getPrivate())));
+      return new JcaX509CertificateConverter()
+          .getCertificate(
+              new JcaX509v3CertificateBuilder(
+                      subject,
+                      BigInteger.ONE,
+                      Date.from(Instant.EPOCH),
+                      Date.from(NO_EXPIRATION),
+                      subject,
+                      keyPair.getPublic())
+                  .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
+                  .build(
+                      new JcaContentSignerBuilder("SHA256withECDSA").build(keyPair.getPrivate())));
     } catch (CertificateException | IOException | OperatorCreationException exception) {
       throw new IllegalStateException("cannot create a P-256 certificate", exception);
     }
@@ -66,9 +80,11 @@ final class IdentityCertificates {
   static RemoteIdentity verifyCertificate(X509Certificate certificate) throws CertificateException {
     byte[] certificateKey = certificate.getPublicKey().getEncoded();
     try {
-      return ByteReader.decode(findBinding(certificate), reader -> readBinding(reader, certificateKey));
+      return ByteReader.decode(
+          findBinding(certificate), reader -> readBinding(reader, certificateKey));
     } catch (InvalidDataException | IllegalArgumentException exception) {
-      throw new CertificateException("invalid identity in the certificate: " + exception.getMessage(), exception);
+      throw new CertificateException(
+          "invalid identity in the certificate: " + exception.getMessage(), exception);
     }
   }
 
@@ -77,8 +93,10 @@ final class IdentityCertificates {
     PublicKey key = reader.readKey();
     byte[] attachment = reader.readSizedBytes("attachment", TlsIdentity.MAXIMUM_ATTACHMENT_LENGTH);
     InvalidDataException.require(
-        LibraryVerifier.INSTANCE.verify(key, createSignedBytes(certificateKey, attachment), reader.readSignature()),
-        "key %s did not sign the certificate's key", key);
+        LibraryVerifier.INSTANCE.verify(
+            key, createSignedBytes(certificateKey, attachment), reader.readSignature()),
+        "key %s did not sign the certificate's key",
+        key);
     return new RemoteIdentity(key, attachment);
   }
 
@@ -93,7 +111,11 @@ final class IdentityCertificates {
   }
 
   private static byte[] createSignedBytes(byte[] certificateKey, byte[] attachment) {
-    return Domain.TLS_IDENTITY.createWriter().writeByte(PURPOSE)
-        .writeSizedBytes(certificateKey).writeSizedBytes(attachment).toBytes();
+    return Domain.TLS_IDENTITY
+        .createWriter()
+        .writeByte(PURPOSE)
+        .writeSizedBytes(certificateKey)
+        .writeSizedBytes(attachment)
+        .toBytes();
   }
 }

@@ -1,24 +1,23 @@
 package org.zinnia.client.tls;
 
-import java.security.cert.CertificateException;
-import io.netty.handler.ssl.ClientAuth;
 import io.grpc.netty.GrpcSslContexts;
-import java.util.function.Predicate;
-import org.zinnia.protocol.crypto.PublicKey;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
-import org.zinnia.protocol.crypto.SigningKey;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.security.cert.X509Certificate;
-
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
 
 /**
  * TLS 1.3 contexts in which an endpoint is identified by an Ed25519 key. BoringSSL rejects Ed25519
@@ -42,7 +41,9 @@ public final class TlsIdentity {
     return create(identityKey, new byte[0]);
   }
 
-  /** The remote end receives {@code attachment}, signed by {@code identityKey}, in the handshake. */
+  /**
+   * The remote end receives {@code attachment}, signed by {@code identityKey}, in the handshake.
+   */
   public static TlsIdentity create(SigningKey identityKey, byte[] attachment) {
     if (attachment.length > MAXIMUM_ATTACHMENT_LENGTH) {
       throw new IllegalArgumentException(
@@ -53,7 +54,8 @@ public final class TlsIdentity {
       generator.initialize(new ECGenParameterSpec("secp256r1"));
       KeyPair keyPair = generator.generateKeyPair();
       return new TlsIdentity(
-          keyPair.getPrivate(), IdentityCertificates.createCertificate(keyPair, identityKey, attachment));
+          keyPair.getPrivate(),
+          IdentityCertificates.createCertificate(keyPair, identityKey, attachment));
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException("cannot generate a P-256 key", exception);
     }
@@ -63,7 +65,8 @@ public final class TlsIdentity {
   public SslContext createMutualServerContext(Predicate<RemoteIdentity> isAccepted) {
     return buildContext(
         SslContextBuilder.forServer(certificateKey, certificate)
-            .clientAuth(ClientAuth.REQUIRE).trustManager(new IdentityTrustManager(isAccepted)));
+            .clientAuth(ClientAuth.REQUIRE)
+            .trustManager(new IdentityTrustManager(isAccepted)));
   }
 
   /** Returns a client context that presents this identity and accepts only {@code serverKey}. */
@@ -74,18 +77,22 @@ public final class TlsIdentity {
   /** Returns an HTTP/2 server context without client certificates; see {@link AccessToken}. */
   public SslContext createGrpcServerContext() {
     return buildContext(
-        GrpcSslContexts.configure(SslContextBuilder.forServer(certificateKey, certificate), SslProvider.OPENSSL));
+        GrpcSslContexts.configure(
+            SslContextBuilder.forServer(certificateKey, certificate), SslProvider.OPENSSL));
   }
 
   /** Returns an HTTP/2 client context that accepts only {@code serverKey}. */
   public static SslContext createGrpcClientContext(PublicKey serverKey) {
-    return buildContext(GrpcSslContexts.configure(createPinningBuilder(serverKey), SslProvider.OPENSSL));
+    return buildContext(
+        GrpcSslContexts.configure(createPinningBuilder(serverKey), SslProvider.OPENSSL));
   }
 
   /** Returns the identity of the other end, after a successful handshake. */
-  public static RemoteIdentity extractRemoteIdentity(SSLSession session) throws SSLPeerUnverifiedException {
+  public static RemoteIdentity extractRemoteIdentity(SSLSession session)
+      throws SSLPeerUnverifiedException {
     try {
-      return IdentityCertificates.verifyCertificate((X509Certificate) session.getPeerCertificates()[0]);
+      return IdentityCertificates.verifyCertificate(
+          (X509Certificate) session.getPeerCertificates()[0]);
     } catch (CertificateException exception) {
       throw new SSLPeerUnverifiedException(exception.getMessage(), exception);
     }

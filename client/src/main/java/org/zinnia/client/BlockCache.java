@@ -1,0 +1,50 @@
+package org.zinnia.client;
+
+import com.google.common.collect.MapMaker;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.ConcurrentMap;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * The verified block proofs that some receipt still refers to. Replicas hold different certificates
+ * of one block; any verified one of the same epoch and kind stands for the others. Thread-safe.
+ */
+final class BlockCache {
+  private static final int HEADER_LENGTH =
+      BlockHeader.createRoot(Digest.ZERO, 0, Instance.MAIN).encode().length;
+
+  private record Key(ByteString header, int certificateEpoch, boolean isFinal) {}
+
+  private final ConcurrentMap<Key, TrackedBlock> blocks = new MapMaker().weakValues().makeMap();
+
+  /** Throws {@link InvalidDataException} if the block is not cached and its proof is invalid. */
+  TrackedBlock verifyBlock(Wire.BlockReceipts receipts, EpochHistory history) {
+    ByteString bytes = receipts.getBlockProof();
+    ByteString header = bytes.substring(0, Math.min(HEADER_LENGTH, bytes.size()));
+    boolean isFinal = receipts.getFinality() == Wire.Finality.FINALITY_FINAL;
+    TrackedBlock block = blocks.get(new Key(header, receipts.getCertificateEpoch(), isFinal));
+    return block != null
+        ? block
+        : verifyBlock(WireCodec.decodeValue(bytes, BlockProof::read), history);
+  }
+
+  TrackedBlock verifyBlock(BlockProof proof, EpochHistory history) {
+    history.verifyBlockProof(proof);
+    return addVerifiedBlock(proof);
+  }
+
+  TrackedBlock addVerifiedBlock(BlockProof proof) {
+    Key key =
+        new Key(
+            WireCodec.encodeValue(proof.header()),
+            proof.certificate().statement().epoch(),
+            proof.isFinal());
+    return blocks.computeIfAbsent(key, _ -> new TrackedBlock(proof));
+  }
+}

@@ -1,0 +1,248 @@
+package org.zinnia.client;
+
+import io.grpc.Status;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/**
+ * Keeps one stream to a replica that delivers receipts, and sends the outbox through it. Only a
+ * verified receipt counts as progress, so silence and false refusals both end in a failover.
+ */
+final class EntrySender implements ReplicaSelector.Handler {
+  /** How many timeouts one entry may wait while the replica delivers receipts for others. */
+  private static final int OMISSION_TIMEOUT_FACTOR = 3;
+
+  private static final int LOOKUP_TIMEOUT_FACTOR = 5;
+  private static final int MAXIMUM_INTERRUPTION_COUNT = 2;
+
+  private final Caller caller;
+  private final Outbox outbox;
+  private final GatewayListener listener;
+  private final ReplicaSelector selector;
+  private final long timeoutMillis;
+  private EpochHistory history;
+  private @Nullable SubmitStream stream;
+  private boolean isFlushScheduled;
+  private boolean isClosed;
+  private Wire.ReplicaState lastState = Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED;
+  private String lastError = "";
+
+  EntrySender(
+      Caller caller,
+      Outbox outbox,
+      GatewayListener listener,
+      List<Integer> order,
+      long timeoutMillis) {
+    this.caller = caller;
+    this.outbox = outbox;
+    this.listener = listener;
+    this.timeoutMillis = timeoutMillis;
+    selector = new ReplicaSelector(caller, this, order);
+    history = caller.getRuntime().getHistory();
+  }
+
+  void start() {
+    onReplicaFound(selector.listCandidates(ClientLoop.getTimeMillis()).getFirst());
+  }
+
+  void close() {
+    isClosed = true;
+    closeStream();
+  }
+
+  int getBank() {
+    return stream == null ? -1 : stream.bank;
+  }
+
+  Wire.ReplicaState getLastState() {
+    return lastState;
+  }
+
+  String getLastError() {
+    return lastError;
+  }
+
+  /** Sends after the tasks that are already queued, so that a burst becomes one message. */
+  void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      caller.getLoop().execute(this::flushOutbox);
+    }
+  }
+
+  void runTasks(long nowMillis) {
+    followEpoch();
+    SubmitStream current = stream;
+    if (current == null || !current.isWritable) {
+      selector.searchReplicas(getBank(), nowMillis);
+    } else if (hasTimedOut(current, nowMillis)) {
+      abandonReplica(current, "no receipt within the timeout");
+    } else {
+      selector.searchHome(current.bank, nowMillis);
+    }
+  }
+
+  @Override
+  public void onReplicaFound(int bank) {
+    if (!isClosed) {
+      closeStream();
+      selector.stopSearch(ClientLoop.getTimeMillis());
+      stream = new SubmitStream(caller, bank, this::handleResponse, this::handleClose);
+      scheduleFlush();
+    }
+  }
+
+  @Override
+  public void onProbeRefused(int bank, Wire.ReplicaState state, String cause) {
+    if (stream == null && state != Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED) {
+      lastState = state;
+      recordError(bank, cause);
+    }
+  }
+
+  private void flushOutbox() {
+    isFlushScheduled = false;
+    followEpoch();
+    SubmitStream current = stream;
+    if (current != null && current.isWritable) {
+      long nowMillis = ClientLoop.getTimeMillis();
+      Wire.SubmitRequest request =
+          outbox.createRequest(current.window.getSize(nowMillis), history.getEpoch(), nowMillis);
+      if (request != null) {
+        current.sendRequest(request);
+        flushIfUnsent();
+      }
+    }
+  }
+
+  private void flushIfUnsent() {
+    if (outbox.entries.hasUnsent() || outbox.lookups.hasUnsent()) {
+      scheduleFlush();
+    }
+  }
+
+  private boolean hasTimedOut(SubmitStream current, long nowMillis) {
+    long waitMillis = outbox.entries.getWaitMillis(nowMillis);
+    return Math.min(waitMillis, nowMillis - current.lastReceiptMillis) > timeoutMillis
+        || waitMillis > OMISSION_TIMEOUT_FACTOR * timeoutMillis
+        || outbox.lookups.getWaitMillis(nowMillis) > LOOKUP_TIMEOUT_FACTOR * timeoutMillis;
+  }
+
+  private void followEpoch() {
+    EpochHistory newest = caller.getRuntime().getHistory();
+    if (newest != history) {
+      history = newest;
+      selector.clearSuspensions();
+      outbox.requeueAll();
+      if (stream != null
+          && !stream.replica.equals(newest.getCommittee().getSeats().get(stream.bank))) {
+        closeStream();
+      }
+      scheduleFlush();
+      listener.onEpochChanged(newest);
+    }
+  }
+
+  private void handleResponse(Wire.SubmitResponse response) {
+    SubmitStream current = Objects.requireNonNull(stream);
+    long nowMillis = ClientLoop.getTimeMillis();
+    try {
+      caller.getRuntime().acceptEpochRecords(response.getView());
+      response
+          .getBlocksList()
+          .forEach(receipts -> outbox.acceptReceipts(receipts, current, nowMillis));
+    } catch (InvalidDataException exception) {
+      abandonReplica(current, "invalid response: " + exception.getMessage());
+      return;
+    }
+    if (current.lastReceiptMillis == nowMillis) {
+      lastError = "";
+      selector.recordProgress();
+    }
+    response.getUnusedSequencesList().forEach(outbox::resubmitUnused);
+    response.getRefusalsList().forEach(refusal -> handleRefusal(current, refusal, nowMillis));
+    followEpoch();
+    if (stream == current) {
+      followState(current, response.getView(), nowMillis);
+      flushIfUnsent();
+    }
+  }
+
+  private void followState(SubmitStream current, Wire.ReplicaView view, long nowMillis) {
+    lastState = view.getState();
+    boolean isWritable =
+        lastState == Wire.ReplicaState.REPLICA_STATE_ACTIVE
+            && view.getEpoch() == history.getEpoch();
+    if (isWritable == current.isWritable) {
+      return;
+    }
+    current.isWritable = isWritable;
+    if (isWritable) {
+      selector.stopSearch(nowMillis);
+    } else if (++current.interruptionCount > MAXIMUM_INTERRUPTION_COUNT) {
+      abandonReplica(current, "its state keeps changing without a receipt");
+    } else {
+      recordError(current.bank, "not writable: " + lastState + " in epoch " + view.getEpoch());
+      current.window = new SendWindow();
+      outbox.requeueAll();
+      selector.postponeSearch(nowMillis);
+    }
+  }
+
+  private void handleRefusal(SubmitStream current, Wire.Refusal refusal, long nowMillis) {
+    listener.onRefusal(current.bank, refusal);
+    for (long sequence : refusal.getSequencesList()) {
+      outbox.entries.requeueRefused(sequence);
+      outbox.lookups.requeueRefused(sequence);
+    }
+    String cause = "refused: " + refusal.getReason() + " in " + refusal.getState();
+    if (refusal.getRetryable()) {
+      recordError(current.bank, cause);
+      caller
+          .getLoop()
+          .scheduleAt(
+              current.window.recordRefusal(refusal.getRetryAfterMillis(), nowMillis),
+              this::scheduleFlush);
+    } else if (stream == current) {
+      abandonReplica(current, cause);
+    }
+  }
+
+  private void handleClose(Status status) {
+    int bank = getBank();
+    long nowMillis = ClientLoop.getTimeMillis();
+    recordError(bank, Caller.describeFailure(status.asRuntimeException()));
+    if (outbox.entries.getWaitMillis(nowMillis) > timeoutMillis / 2
+        || status.getCode() != Status.Code.UNAVAILABLE) {
+      selector.recordFault(bank, nowMillis);
+    } else {
+      selector.recordDisconnect(bank, nowMillis);
+    }
+    closeStream();
+    selector.searchReplicas(bank, nowMillis);
+  }
+
+  private void abandonReplica(SubmitStream current, String cause) {
+    long nowMillis = ClientLoop.getTimeMillis();
+    recordError(current.bank, cause);
+    selector.recordFault(current.bank, nowMillis);
+    closeStream();
+    selector.searchReplicas(current.bank, nowMillis);
+  }
+
+  private void closeStream() {
+    if (stream != null) {
+      stream.close();
+      stream = null;
+      outbox.requeueAll();
+    }
+  }
+
+  private void recordError(int bank, String cause) {
+    lastError = "replica " + bank + ": " + cause;
+  }
+}

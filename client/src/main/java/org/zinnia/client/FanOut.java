@@ -1,0 +1,113 @@
+package org.zinnia.client;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.InvalidDataException;
+
+/** One request to several replicas. A verifier returns the answer, null for none, or throws. */
+final class FanOut<ResponseT> {
+  static final long CALL_TIMEOUT_MILLIS = 5_000;
+
+  private static final Set<Status.Code> REFUSAL_CODES =
+      Set.of(
+          Status.Code.INVALID_ARGUMENT, Status.Code.PERMISSION_DENIED, Status.Code.UNAUTHENTICATED);
+
+  private record Reply<T>(int bank, @Nullable T response, @Nullable Throwable failure) {}
+
+  private final List<Integer> banks;
+  private final IntFunction<CompletableFuture<ResponseT>> callStarter;
+  private final BlockingQueue<Reply<ResponseT>> replies = new LinkedBlockingQueue<>();
+  private final List<String> refusals = new ArrayList<>();
+  private final List<String> failures = new ArrayList<>();
+  private int validCount;
+  private int reachableFailureCount;
+
+  FanOut(List<Integer> banks, IntFunction<CompletableFuture<ResponseT>> callStarter) {
+    this.banks = banks;
+    this.callStarter = callStarter;
+  }
+
+  /**
+   * Returns the first bank's answer, or else the first answer of any other, or null if none has
+   * one.
+   */
+  <T> @Nullable T findAnswer(Function<ResponseT, @Nullable T> verifier) {
+    startCall(banks.getFirst());
+    for (int index = 0; index < banks.size(); index++) {
+      T answer = takeAnswer(verifier);
+      if (answer != null) {
+        return answer;
+      }
+      if (index == 0) {
+        banks.subList(1, banks.size()).forEach(this::startCall);
+      }
+    }
+    requireValidResponse();
+    return null;
+  }
+
+  <T> List<T> collectAnswers(Function<ResponseT, @Nullable T> verifier) {
+    banks.forEach(this::startCall);
+    List<T> answers = new ArrayList<>();
+    for (int index = 0; index < banks.size(); index++) {
+      T answer = takeAnswer(verifier);
+      if (answer != null) {
+        answers.add(answer);
+      }
+    }
+    requireValidResponse();
+    return answers;
+  }
+
+  private void startCall(int bank) {
+    callStarter
+        .apply(bank)
+        .orTimeout(2 * CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .whenComplete((response, failure) -> replies.add(new Reply<>(bank, response, failure)));
+  }
+
+  private <T> @Nullable T takeAnswer(Function<ResponseT, @Nullable T> verifier) {
+    Reply<ResponseT> reply = Uninterruptibles.takeUninterruptibly(replies);
+    String prefix = "replica " + reply.bank + ": ";
+    if (reply.failure != null) {
+      Status status = Status.fromThrowable(reply.failure);
+      if (REFUSAL_CODES.contains(status.getCode())) {
+        refusals.add(prefix + status.getDescription());
+      } else {
+        failures.add(prefix + Caller.describeFailure(reply.failure));
+        reachableFailureCount += status.getCode() == Status.Code.FAILED_PRECONDITION ? 1 : 0;
+      }
+      return null;
+    }
+    try {
+      T answer = verifier.apply(Objects.requireNonNull(reply.response));
+      validCount++;
+      return answer;
+    } catch (InvalidDataException exception) {
+      failures.add(prefix + "invalid response: " + exception.getMessage());
+      return null;
+    }
+  }
+
+  private void requireValidResponse() {
+    if (validCount > 0) {
+      return;
+    }
+    if (refusals.size() > reachableFailureCount) {
+      throw new InvalidDataException(refusals.getFirst());
+    }
+    throw new UnavailableException(
+        "none of " + banks.size() + " replicas gave a valid answer; " + failures.getFirst());
+  }
+}

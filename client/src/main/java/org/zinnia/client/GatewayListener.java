@@ -1,0 +1,30 @@
+package org.zinnia.client;
+
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/** Notifications from a {@link GatewayClient}, on its event loop. They must not block. */
+public interface GatewayListener {
+  GatewayListener NONE = new GatewayListener() {};
+
+  /**
+   * The replica of {@code bank} delivered a verified receipt: the first, or one after a recovery.
+   */
+  default void onReceipt(Submission submission, Receipt receipt, int bank) {}
+
+  default void onFinal(Submission submission, Receipt receipt) {}
+
+  /** The outcome of the refused entries is unknown. The client retries them. */
+  default void onRefusal(int bank, Wire.Refusal refusal) {}
+
+  /**
+   * A recovery displaced the submission's saved receipt. {@code proof} is verified and has the
+   * current receipt; its disposition tells whether the outcome changed. A crash can repeat the
+   * call.
+   */
+  default void onReversal(Submission submission, ReversalProof proof) {}
+
+  default void onEpochChanged(EpochHistory history) {}
+}

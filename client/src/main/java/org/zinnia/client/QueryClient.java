@@ -1,0 +1,364 @@
+package org.zinnia.client;
+
+import io.grpc.MethodDescriptor;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * Blocking reads and submissions of evidence. It asks the caller's own replica first and then all
+ * others, and verifies whatever has a proof; a method that returns a {@link Wire} message returns
+ * one replica's claim. Thread-safe; do not call it from a listener.
+ *
+ * <p>A method throws {@link InvalidDataException} if most replicas that answer refuse the request
+ * or the credentials, and {@link UnavailableException} if none gives a valid answer for another
+ * reason.
+ */
+public final class QueryClient {
+  /** An account as of the checkpoint that {@code checkpoint} certifies. */
+  public record ProvenAccount(AccountProof proof, Certificate checkpoint, boolean isStale) {}
+
+  /** Exactly one component is set: the receipt with a newer block proof, or its reversal proof. */
+  public record ReceiptStatus(@Nullable Receipt inHistory, @Nullable ReversalProof reversal) {}
+
+  private final ClientRuntime runtime;
+  private final @Nullable Credentials credentials;
+  private final Caller caller;
+  private final @Nullable Integer onlyBank;
+
+  /** Without {@code credentials}, transfers, gateways, accounts and events cannot be read. */
+  public QueryClient(ClientRuntime runtime, @Nullable Credentials credentials) {
+    this(runtime, credentials, null);
+  }
+
+  private QueryClient(
+      ClientRuntime runtime, @Nullable Credentials credentials, @Nullable Integer onlyBank) {
+    this.runtime = runtime;
+    this.credentials = credentials;
+    this.caller = new Caller(runtime, credentials);
+    this.onlyBank = onlyBank;
+  }
+
+  /** Returns a client that asks only the replica of {@code bank}, even if that is excluded. */
+  public QueryClient atBank(int bank) {
+    runtime.findReplica(bank);
+    return new QueryClient(runtime, credentials, bank);
+  }
+
+  public Wire.GetStatusResponse getStatus() {
+    Wire.GetStatusRequest request =
+        Wire.GetStatusRequest.newBuilder().setKnownEpoch(getEpoch()).build();
+    return Objects.requireNonNull(
+        createFanOut(
+                GatewayServiceGrpc.getGetStatusMethod(), request, Wire.GetStatusResponse::getView)
+            .findAnswer(response -> response));
+  }
+
+  /** Fetches and verifies the newest epoch records that any replica has. */
+  public EpochHistory listEpochs() {
+    int knownEpoch;
+    do {
+      knownEpoch = getEpoch();
+      createEpochsFanOut().collectAnswers(response -> response);
+    } while (getEpoch() > knownEpoch);
+    return runtime.getHistory();
+  }
+
+  /** Returns the verified proofs of misbehavior of one replica that has any. */
+  public List<Proof> listProofs() {
+    List<Proof> proofs =
+        createEpochsFanOut()
+            .findAnswer(
+                response -> {
+                  List<Proof> decoded = WireCodec.decodeProofs(response.getProofsList());
+                  decoded.forEach(proof -> proof.verify(runtime.getHistory().getVerifier()));
+                  return decoded.isEmpty() ? null : decoded;
+                });
+    return proofs == null ? List.of() : proofs;
+  }
+
+  /**
+   * Returns the verified receipt, or null if no replica has one, which leaves the outcome unknown.
+   * The disposition and previous outcome are in {@code response}, unverified.
+   */
+  public @Nullable TransferReading getTransfer(int gatewayId, long sequence) {
+    Wire.GetTransferRequest request =
+        Wire.GetTransferRequest.newBuilder()
+            .setKnownEpoch(getEpoch())
+            .setGatewayId(gatewayId)
+            .setSequence(sequence)
+            .build();
+    return createFanOut(
+            GatewayServiceGrpc.getGetTransferMethod(), request, Wire.GetTransferResponse::getView)
+        .findAnswer(
+            response -> {
+              if (response.getReceipt().isEmpty()) {
+                return null;
+              }
+              Receipt receipt = WireCodec.decodeValue(response.getReceipt(), Receipt::read);
+              receipt.verify(runtime.getHistory());
+              InvalidDataException.require(
+                  receipt.content().gatewayId() == gatewayId
+                      && receipt.content().sequence() == sequence,
+                  "the receipt is for another gateway or sequence number");
+              // A saved receipt of a closed epoch may be displaced; an honest replica has a newer
+              // proof.
+              InvalidDataException.require(
+                  receipt.blockProof().isFinal() || receipt.getEpoch() == getEpoch(),
+                  "the receipt is certified in closed epoch %d",
+                  receipt.getEpoch());
+              return new TransferReading(receipt, response);
+            });
+  }
+
+  /** A verified receipt, and the response that carried it. */
+  public record TransferReading(Receipt receipt, Wire.GetTransferResponse response) {}
+
+  /** The response has no gateway if the replica knows none with {@code gatewayId}. */
+  public Wire.GetGatewayResponse getGateway(int gatewayId) {
+    return Objects.requireNonNull(createGatewayFanOut(gatewayId).findAnswer(response -> response));
+  }
+
+  /** Returns the gateways of the caller's bank as of the last checkpoint. */
+  public Wire.GetGatewayResponse listGateways() {
+    return Objects.requireNonNull(createGatewayFanOut(null).findAnswer(response -> response));
+  }
+
+  /**
+   * Returns the number after the gateway's highest used one, for a client without a journal. It is
+   * the median over the replicas, so a minority of those that answer cannot move it.
+   */
+  public long findNextSequence(int gatewayId) {
+    List<Long> answers =
+        createGatewayFanOut(gatewayId)
+            .collectAnswers(
+                response ->
+                    response.getGatewaysList().stream()
+                        .flatMap(gateway -> gateway.getUsedSequencesList().stream())
+                        .mapToLong(Wire.Gateway.Interval::getEnd)
+                        .max()
+                        .orElse(0));
+    return answers.stream().sorted().toList().get(answers.size() / 2);
+  }
+
+  /** The response has no account if the replica knows none with {@code accountId}. */
+  public Wire.GetAccountResponse getAccount(long accountId) {
+    return Objects.requireNonNull(
+        createAccountFanOut(accountId, false).findAnswer(response -> response));
+  }
+
+  /** Returns null if no replica has the account in its last checkpoint. */
+  public @Nullable ProvenAccount getProvenAccount(long accountId) {
+    return createAccountFanOut(accountId, true)
+        .findAnswer(
+            response -> {
+              if (response.getAccountProof().isEmpty()) {
+                return null;
+              }
+              AccountProof proof =
+                  WireCodec.decodeValue(response.getAccountProof(), AccountProof::read);
+              Certificate checkpoint =
+                  WireCodec.decodeValue(response.getCheckpoint(), Certificate::read);
+              Statement statement = checkpoint.statement();
+              InvalidDataException.require(
+                  statement.kind() == StatementKind.CONFIRM && proof.accountId() == accountId,
+                  "the proof is for another account, or has no checkpoint certificate");
+              EpochHistory history = runtime.getHistory();
+              history
+                  .getVerifier()
+                  .verifyCertificate(
+                      checkpoint, history.getCommittee(statement.epoch()).getCheckpointRule());
+              proof.verify(statement.dataDigest());
+              return new ProvenAccount(proof, checkpoint, response.getView().getStale());
+            });
+  }
+
+  /**
+   * Presents {@code receipt} to every replica as evidence. Returns null if none accounts for it
+   * yet.
+   */
+  public @Nullable ReceiptStatus submitReceipt(Receipt receipt) {
+    Wire.SubmitReceiptRequest request =
+        Wire.SubmitReceiptRequest.newBuilder()
+            .setKnownEpoch(getEpoch())
+            .setReceipt(WireCodec.encodeValue(receipt))
+            .build();
+    // Sorted by how conclusive they are: the replicas of one branch of a fork hold a block that is
+    // displaced later.
+    return createFanOut(
+            GatewayServiceGrpc.getSubmitReceiptMethod(),
+            request,
+            Wire.SubmitReceiptResponse::getView)
+        .collectAnswers(response -> verifyReceiptStatus(receipt, response))
+        .stream()
+        .filter(
+            status ->
+                status.inHistory == null
+                    || status.inHistory.blockProof().isFinal()
+                    || status.inHistory.getEpoch() == getEpoch())
+        .max(
+            Comparator.comparing((ReceiptStatus status) -> status.reversal != null)
+                .thenComparing(
+                    status ->
+                        status.reversal != null
+                            ? status.reversal.current() != null
+                            : Objects.requireNonNull(status.inHistory).blockProof().isFinal()))
+        .orElse(null);
+  }
+
+  /** Sends {@code change} to every replica and returns how many accepted it. */
+  public int submitCommitteeChange(CommitteeChange change) {
+    return submitGovernance(
+        Wire.SubmitGovernanceRequest.newBuilder()
+            .setCommitteeChange(WireCodec.encodeValue(change)));
+  }
+
+  /** Sends {@code waiver} to every replica and returns how many accepted it. */
+  public int submitWaiver(Waiver waiver) {
+    return submitGovernance(
+        Wire.SubmitGovernanceRequest.newBuilder().setWaiver(WireCodec.encodeValue(waiver)));
+  }
+
+  /** Sends {@code proof} to every replica and returns how many accepted it. */
+  public int submitProof(Proof proof) {
+    return submitGovernance(
+        Wire.SubmitGovernanceRequest.newBuilder().setProof(WireCodec.encodeValue(proof)));
+  }
+
+  /**
+   * Opens the event feed of the caller's bank at one replica: that of {@link #atBank}, or the
+   * bank's own.
+   *
+   * @param cursor that of the last processed batch, or the default instance to start at height 1
+   */
+  public EventFeed watchEvents(Wire.EventCursor cursor, boolean includeSaved) {
+    if (credentials == null) {
+      throw new IllegalStateException("watchEvents needs credentials");
+    }
+    return new EventFeed(runtime, credentials, listBanks().getFirst(), cursor, includeSaved);
+  }
+
+  private int submitGovernance(Wire.SubmitGovernanceRequest.Builder request) {
+    return createFanOut(
+            GatewayServiceGrpc.getSubmitGovernanceMethod(),
+            request.build(),
+            _ -> Wire.ReplicaView.getDefaultInstance())
+        .collectAnswers(response -> response)
+        .size();
+  }
+
+  private @Nullable ReceiptStatus verifyReceiptStatus(
+      Receipt receipt, Wire.SubmitReceiptResponse response) {
+    if (response.hasBlockProof()) {
+      BlockProof proof = WireCodec.decodeValue(response.getBlockProof(), BlockProof::read);
+      InvalidDataException.require(
+          proof.header().equals(receipt.blockProof().header()), "the proof is of another block");
+      Receipt upgraded =
+          new Receipt(
+              receipt.content(),
+              receipt.outcome(),
+              receipt.leafIndex(),
+              receipt.resultsPath(),
+              proof);
+      upgraded.verify(runtime.getHistory());
+      return new ReceiptStatus(upgraded, null);
+    }
+    if (response.hasReversalProof()) {
+      ReversalProof proof = WireCodec.decodeValue(response.getReversalProof(), ReversalProof::read);
+      InvalidDataException.require(
+          Arrays.equals(proof.displacedReceipt().encode(), receipt.encode()),
+          "the reversal proof is of another receipt");
+      proof.verify(runtime.getHistory());
+      return new ReceiptStatus(null, proof);
+    }
+    return null;
+  }
+
+  private FanOut<Wire.ListEpochsResponse> createEpochsFanOut() {
+    Wire.ListEpochsRequest request =
+        Wire.ListEpochsRequest.newBuilder().setKnownEpoch(getEpoch()).build();
+    return createFanOut(
+        GatewayServiceGrpc.getListEpochsMethod(), request, Wire.ListEpochsResponse::getView);
+  }
+
+  private FanOut<Wire.GetGatewayResponse> createGatewayFanOut(@Nullable Integer gatewayId) {
+    Wire.GetGatewayRequest.Builder request =
+        Wire.GetGatewayRequest.newBuilder().setKnownEpoch(getEpoch());
+    if (gatewayId != null) {
+      request.setGatewayId(gatewayId);
+    }
+    return createFanOut(
+        GatewayServiceGrpc.getGetGatewayMethod(),
+        request.build(),
+        Wire.GetGatewayResponse::getView);
+  }
+
+  private FanOut<Wire.GetAccountResponse> createAccountFanOut(long accountId, boolean withProof) {
+    Wire.GetAccountRequest request =
+        Wire.GetAccountRequest.newBuilder()
+            .setKnownEpoch(getEpoch())
+            .setAccountId(accountId)
+            .setWithProof(withProof)
+            .build();
+    return createFanOut(
+        GatewayServiceGrpc.getGetAccountMethod(), request, Wire.GetAccountResponse::getView);
+  }
+
+  private <RequestT, ResponseT> FanOut<ResponseT> createFanOut(
+      MethodDescriptor<RequestT, ResponseT> method,
+      RequestT request,
+      Function<ResponseT, Wire.ReplicaView> viewGetter) {
+    return new FanOut<>(
+        listBanks(),
+        bank ->
+            CompletableFuture.completedFuture(bank)
+                .thenComposeAsync(
+                    _ ->
+                        caller.callReplica(bank, method, request, true, FanOut.CALL_TIMEOUT_MILLIS),
+                    caller.getLoop())
+                .thenApplyAsync(
+                    response -> {
+                      runtime.acceptEpochRecords(viewGetter.apply(response));
+                      return response;
+                    },
+                    runtime.getWorkers()));
+  }
+
+  private List<Integer> listBanks() {
+    if (onlyBank != null) {
+      return List.of(onlyBank);
+    }
+    EpochHistory history = runtime.getHistory();
+    List<Integer> home =
+        credentials == null ? List.of() : List.of(Ids.getGatewayBank(credentials.gatewayId()));
+    return ReplicaSelector.completeOrder(
+            home, history.getGenesis().members().size(), System.nanoTime())
+        .stream()
+        .filter(history.getCommittee().getBanks()::contains)
+        .toList();
+  }
+
+  private int getEpoch() {
+    return runtime.getHistory().getEpoch();
+  }
+}

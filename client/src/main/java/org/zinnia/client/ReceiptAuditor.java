@@ -1,0 +1,275 @@
+package org.zinnia.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * Follows saved receipts until each is final or displaced. It asks a replica of another bank, so
+ * that every question is also a cross-check, and it changes that replica when it gets no answers.
+ */
+final class ReceiptAuditor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReceiptAuditor.class);
+  private static final long ROUND_MILLIS = 1_000;
+  private static final long PRESENTATION_INTERVAL_MILLIS = 5_000;
+  private static final long ROTATION_INTERVAL_MILLIS = 60_000;
+  private static final long CALL_TIMEOUT_MILLIS = 4_000;
+
+  /**
+   * Longer than a checkpoint interval: a replica that has no answer by then may be withholding it.
+   */
+  private static final long OVERDUE_MILLIS = 8_000;
+
+  interface Handler {
+    void onFinal(Submission submission, BlockProof finalProof);
+
+    void onDisplaced(Submission submission, TrackedBlock.Displacement displacement);
+  }
+
+  /** The submissions of one block; {@code receipt} stands for all of them. */
+  private record Group(
+      TrackedBlock block, Receipt receipt, long savedMillis, List<Submission> submissions) {}
+
+  private final Caller caller;
+  private final Handler handler;
+  private final List<Integer> order;
+  private final List<Group> groups = new ArrayList<>();
+  private int cursor;
+  private int submissionCount;
+  private int unaccountedCount;
+  private int accountedEpoch;
+  private boolean isQueryOutstanding;
+  private long nextRoundMillis;
+  private long nextPresentationMillis;
+  private long nextRotationMillis;
+
+  /**
+   * {@code order} has each bank once; the first is the home, which is asked only if it is alone.
+   */
+  ReceiptAuditor(Caller caller, Handler handler, List<Integer> order) {
+    this.caller = caller;
+    this.handler = handler;
+    this.order = order;
+  }
+
+  void trackReceipt(Submission submission, Receipt receipt, TrackedBlock block) {
+    if (groups.isEmpty() || groups.getLast().block != block) {
+      groups.add(new Group(block, receipt, ClientLoop.getTimeMillis(), new ArrayList<>(1)));
+    }
+    groups.getLast().submissions.add(submission);
+    submissionCount++;
+    unaccountedCount += block.getCertificateEpoch() < accountedEpoch ? 1 : 0;
+  }
+
+  int getSubmissionCount() {
+    return submissionCount;
+  }
+
+  /** Returns how many tracked receipts were certified in an epoch before {@code epoch}. */
+  int countUnaccounted(int epoch) {
+    if (epoch != accountedEpoch) {
+      accountedEpoch = epoch;
+      unaccountedCount =
+          groups.stream()
+              .filter(group -> group.block.getCertificateEpoch() < epoch)
+              .mapToInt(group -> group.submissions.size())
+              .sum();
+    }
+    return unaccountedCount;
+  }
+
+  /** With {@code maySend} false, it only applies what other clients of the runtime have learned. */
+  void runTasks(long nowMillis, int submitBank, boolean maySend) {
+    if (nowMillis < nextRoundMillis || groups.isEmpty()) {
+      return;
+    }
+    nextRoundMillis = nowMillis + ROUND_MILLIS;
+    applyResolutions(maySend);
+    if (maySend && !groups.isEmpty() && !isQueryOutstanding) {
+      int bank = selectBank(submitBank, nowMillis);
+      if (nowMillis >= nextPresentationMillis && groups.getLast().block.claimPresentation()) {
+        nextPresentationMillis = nowMillis + PRESENTATION_INTERVAL_MILLIS;
+        presentReceipt(bank, groups.getLast().receipt);
+      }
+      queryBlocks(bank, nowMillis);
+    }
+  }
+
+  private void applyResolutions(boolean maySend) {
+    List<Group> resolved = new ArrayList<>();
+    groups.removeIf(
+        group ->
+            (group.block.getFinalProof() != null || group.block.getDisplacement() != null)
+                && resolved.add(group));
+    Group highestDisplaced = null;
+    for (Group group : resolved) {
+      submissionCount -= group.submissions.size();
+      unaccountedCount -=
+          group.block.getCertificateEpoch() < accountedEpoch ? group.submissions.size() : 0;
+      BlockProof finalProof = group.block.getFinalProof();
+      if (finalProof != null) {
+        group.submissions.forEach(submission -> handler.onFinal(submission, finalProof));
+      } else {
+        TrackedBlock.Displacement displacement =
+            Objects.requireNonNull(group.block.getDisplacement());
+        group.submissions.forEach(submission -> handler.onDisplaced(submission, displacement));
+        highestDisplaced = selectHigher(highestDisplaced, group);
+      }
+    }
+    // The payee's replica publishes reversals only under a commit certificate that it knows.
+    if (maySend && highestDisplaced != null && highestDisplaced.block.claimBroadcast()) {
+      for (int bank : getHistory().getCommittee().getBanks().toArray()) {
+        presentReceipt(bank, highestDisplaced.receipt);
+      }
+    }
+  }
+
+  private int selectBank(int submitBank, long nowMillis) {
+    if (nowMillis >= nextRotationMillis) {
+      nextRotationMillis = nowMillis + ROTATION_INTERVAL_MILLIS;
+      cursor++;
+    }
+    BankSet seats = getHistory().getCommittee().getBanks();
+    for (int attempt = 0; attempt < order.size(); attempt++, cursor++) {
+      int bank = order.get(Math.floorMod(cursor, order.size()));
+      if (seats.contains(bank)
+          && bank != order.getFirst()
+          && bank != submitBank
+          && !caller.isLinkCut(bank)) {
+        return bank;
+      }
+    }
+    return submitBank >= 0 ? submitBank : seats.toArray()[0];
+  }
+
+  private void queryBlocks(int bank, long nowMillis) {
+    List<Group> claimed = new ArrayList<>();
+    Wire.ResolveBlocksRequest.Builder request =
+        Wire.ResolveBlocksRequest.newBuilder().setKnownEpoch(getHistory().getEpoch());
+    for (int index = 0;
+        index < groups.size() && claimed.size() < Limits.MAXIMUM_RESOLVE_COUNT;
+        index++) {
+      Group group = groups.get(index);
+      if (group.block.claimQuery(nowMillis / ROUND_MILLIS)) {
+        claimed.add(group);
+        request.addBlocks(
+            Wire.ResolveBlocksRequest.Block.newBuilder()
+                .setBlockId(WireCodec.encodeValue(group.block.getId()))
+                .setCertificateEpoch(group.block.getCertificateEpoch()));
+      }
+    }
+    if (claimed.isEmpty()) {
+      return;
+    }
+    isQueryOutstanding = true;
+    caller
+        .callReplica(
+            bank,
+            GatewayServiceGrpc.getResolveBlocksMethod(),
+            request.build(),
+            false,
+            CALL_TIMEOUT_MILLIS)
+        .thenApplyAsync(
+            response -> verifyResolutions(claimed, response), caller.getRuntime().getWorkers())
+        .whenCompleteAsync(
+            (conflicting, failure) -> finishQuery(bank, claimed, conflicting, failure),
+            caller.getLoop());
+  }
+
+  /** Runs on a worker. Returns the highest block that the replica reports as conflicting. */
+  private @Nullable Group verifyResolutions(
+      List<Group> claimed, Wire.ResolveBlocksResponse response) {
+    caller.getRuntime().acceptEpochRecords(response.getView());
+    InvalidDataException.require(
+        response.getResolutionsCount() == claimed.size(),
+        "%d resolutions for %d blocks",
+        response.getResolutionsCount(),
+        claimed.size());
+    BlockProof checkpoint = null;
+    if (!response.getCheckpoint().isEmpty()) {
+      checkpoint = WireCodec.decodeValue(response.getCheckpoint(), BlockProof::read);
+      InvalidDataException.require(
+          checkpoint.isFinal(), "the checkpoint has no checkpoint certificate");
+      getHistory().verifyBlockProof(checkpoint);
+    }
+    List<Proof> proofs = WireCodec.decodeProofs(response.getProofsList());
+    Group highestConflicting = null;
+    for (int index = 0; index < claimed.size(); index++) {
+      Group group = claimed.get(index);
+      Wire.BlockResolution resolution = response.getResolutions(index);
+      Wire.BlockResolution.Status status = resolution.getStatus();
+      if (status == Wire.BlockResolution.Status.STATUS_FINAL && checkpoint != null) {
+        group.block.acceptFinalPath(checkpoint, WireCodec.decodePath(resolution.getHistoryPath()));
+      } else if (status == Wire.BlockResolution.Status.STATUS_DISPLACED
+          && group.block.getDisplacement() == null) {
+        group.block.acceptDisplacement(
+            group.receipt,
+            new TrackedBlock.Displacement(
+                WireCodec.decodeDisplacement(resolution.getDisplacement()), proofs),
+            getHistory());
+      } else if (status == Wire.BlockResolution.Status.STATUS_CONFLICTING) {
+        highestConflicting = selectHigher(highestConflicting, group);
+      }
+    }
+    return highestConflicting;
+  }
+
+  private void finishQuery(
+      int bank, List<Group> claimed, @Nullable Group conflicting, @Nullable Throwable failure) {
+    isQueryOutstanding = false;
+    nextRoundMillis = failure == null ? nextRoundMillis : 0;
+    if (conflicting != null) {
+      presentReceipt(bank, conflicting.receipt);
+    }
+    long overdueMillis = ClientLoop.getTimeMillis() - OVERDUE_MILLIS;
+    boolean isOverdue =
+        claimed.stream()
+            .anyMatch(
+                group ->
+                    group.savedMillis < overdueMillis
+                        && group.block.getFinalProof() == null
+                        && group.block.getDisplacement() == null);
+    if (failure != null) {
+      LOGGER.debug("replica {} did not resolve blocks: {}", bank, Caller.describeFailure(failure));
+    }
+    if (failure != null || isOverdue) {
+      nextRotationMillis = 0;
+    }
+    applyResolutions(true);
+  }
+
+  private void presentReceipt(int bank, Receipt receipt) {
+    Wire.SubmitReceiptRequest request =
+        Wire.SubmitReceiptRequest.newBuilder()
+            .setKnownEpoch(getHistory().getEpoch())
+            .setReceipt(WireCodec.encodeValue(receipt))
+            .setEvidenceOnly(true)
+            .build();
+    // A lost presentation needs no retry: the block stays unresolved and is asked about again.
+    caller.callReplica(
+        bank, GatewayServiceGrpc.getSubmitReceiptMethod(), request, false, CALL_TIMEOUT_MILLIS);
+  }
+
+  private EpochHistory getHistory() {
+    return caller.getRuntime().getHistory();
+  }
+
+  private static Group selectHigher(@Nullable Group first, Group second) {
+    return first != null && first.block.getId().height() > second.block.getId().height()
+        ? first
+        : second;
+  }
+}

@@ -1,0 +1,59 @@
+package org.zinnia.client;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.NettyTransport;
+import org.zinnia.client.tls.TlsIdentity;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
+
+/** Creates connections to replicas, and holds the shared ones that unary calls use. Thread-safe. */
+final class ReplicaChannels {
+  private static final long IDLE_TIMEOUT_SECONDS = 60;
+
+  private final EventLoopGroup eventLoops;
+  private final Executor blockingExecutor;
+  private final Map<PublicKey, SslContext> contexts = new ConcurrentHashMap<>();
+  private final Map<ReplicaIdentity, ManagedChannel> sharedChannels = new ConcurrentHashMap<>();
+
+  ReplicaChannels(EventLoopGroup eventLoops, Executor blockingExecutor) {
+    this.eventLoops = eventLoops;
+    this.blockingExecutor = blockingExecutor;
+  }
+
+  ManagedChannel getSharedChannel(ReplicaIdentity replica) {
+    return sharedChannels.computeIfAbsent(replica, _ -> createChannel(replica, eventLoops.next()));
+  }
+
+  /** The caller shuts the channel down. */
+  ManagedChannel createChannel(ReplicaIdentity replica, EventLoop eventLoop) {
+    HostAndPort address = HostAndPort.fromString(replica.gatewayAddress());
+    return NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
+        .eventLoopGroup(eventLoop)
+        .channelType(NettyTransport.getChannelType())
+        .sslContext(
+            contexts.computeIfAbsent(replica.transportKey(), TlsIdentity::createGrpcClientContext))
+        .overrideAuthority(TlsIdentity.SERVER_NAME)
+        .directExecutor()
+        .offloadExecutor(blockingExecutor)
+        .disableRetry()
+        .disableServiceConfigLookUp()
+        .idleTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .flowControlWindow(NettyTransport.FLOW_CONTROL_WINDOW)
+        .maxInboundMessageSize(Limits.MAXIMUM_RESPONSE_BYTES)
+        .build();
+  }
+
+  void close() {
+    sharedChannels.values().forEach(ManagedChannel::shutdownNow);
+  }
+}

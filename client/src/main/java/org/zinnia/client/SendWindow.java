@@ -1,0 +1,43 @@
+package org.zinnia.client;
+
+import java.util.concurrent.ThreadLocalRandom;
+import org.zinnia.client.grpc.Limits;
+
+/**
+ * Limits the entries in flight on one stream. It doubles with each round trip until an overload.
+ */
+final class SendWindow {
+  private static final int INITIAL_SIZE = 64;
+  private static final int MINIMUM_SIZE = 8;
+  private static final long MINIMUM_PAUSE_MILLIS = 20;
+  private static final long MAXIMUM_PAUSE_MILLIS = 1_000;
+
+  private int size = INITIAL_SIZE;
+  private int threshold = Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
+  private int receiptCount;
+  private long resumeMillis;
+
+  /** Returns 0 during a pause. */
+  int getSize(long nowMillis) {
+    return nowMillis < resumeMillis ? 0 : size;
+  }
+
+  /** Above the threshold the window grows by a quarter for each round trip. */
+  void recordReceipt(boolean hasBacklog) {
+    if (hasBacklog && (size < threshold || ++receiptCount % 4 == 0)) {
+      size = Math.min(size + 1, Limits.MAXIMUM_GATEWAY_PENDING_COUNT);
+    }
+  }
+
+  /** Halves the window once for each pause, and returns the end of the pause. */
+  long recordRefusal(long retryAfterMillis, long nowMillis) {
+    if (nowMillis >= resumeMillis) {
+      size = Math.max(size / 2, MINIMUM_SIZE);
+      threshold = size;
+      long pauseMillis = Math.clamp(retryAfterMillis, MINIMUM_PAUSE_MILLIS, MAXIMUM_PAUSE_MILLIS);
+      resumeMillis =
+          nowMillis + pauseMillis + ThreadLocalRandom.current().nextLong(pauseMillis / 2);
+    }
+    return resumeMillis;
+  }
+}

@@ -1,0 +1,53 @@
+package org.zinnia.client;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * What is proven about a submission.
+ *
+ * @param receipt verified; null if the outcome is unknown
+ * @param disposition set if a recovery displaced an earlier receipt
+ * @param previousOutcome the outcome on that earlier receipt
+ */
+public record SubmissionResult(
+    @Nullable Receipt receipt,
+    @Nullable Disposition disposition,
+    @Nullable Outcome previousOutcome) {
+  public static final SubmissionResult UNKNOWN = new SubmissionResult(null, null, null);
+
+  /** The reason for a rejection is {@link Receipt#outcome}. */
+  public enum Kind {
+    /** The entry may have executed, or may still execute. */
+    UNKNOWN,
+    APPLIED,
+    REJECTED,
+    CANCELLED
+  }
+
+  public enum Finality {
+    SAVED,
+    FINAL
+  }
+
+  public Kind getOutcome() {
+    if (receipt == null) {
+      return Kind.UNKNOWN;
+    }
+    return switch (receipt.outcome()) {
+      case APPLIED -> Kind.APPLIED;
+      case CANCELLED -> Kind.CANCELLED;
+      default -> Kind.REJECTED;
+    };
+  }
+
+  /** Returns null if the outcome is unknown. */
+  public @Nullable Finality getFinality() {
+    if (receipt == null) {
+      return null;
+    }
+    return receipt.blockProof().isFinal() ? Finality.FINAL : Finality.SAVED;
+  }
+}

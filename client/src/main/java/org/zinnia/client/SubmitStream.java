@@ -1,0 +1,57 @@
+package org.zinnia.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import java.util.function.Consumer;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+
+/**
+ * A SubmitTransfers stream on its own connection, and what its replica has claimed and delivered.
+ */
+final class SubmitStream {
+  final int bank;
+  final ReplicaIdentity replica;
+
+  private final ManagedChannel channel;
+  private final ShapedCall<Wire.SubmitRequest, Wire.SubmitResponse> call;
+
+  SendWindow window = new SendWindow();
+
+  /** Assumed until the first response, so that a new connection costs no extra round trip. */
+  boolean isWritable = true;
+
+  long lastReceiptMillis;
+
+  /** How often the replica has stopped being writable since its last receipt. */
+  int interruptionCount;
+
+  SubmitStream(
+      Caller caller, int bank, Consumer<Wire.SubmitResponse> onResponse, Consumer<Status> onClose) {
+    ClientRuntime runtime = caller.getRuntime();
+    this.bank = bank;
+    replica = runtime.findReplica(bank);
+    channel = runtime.getChannels().createChannel(replica, caller.getLoop().getEventLoop());
+    call =
+        new ShapedCall<>(
+            channel.newCall(GatewayServiceGrpc.getSubmitTransfersMethod(), CallOptions.DEFAULT),
+            caller,
+            bank,
+            onResponse,
+            onClose);
+    call.start(caller.createHeaders(replica));
+    call.send(
+        Wire.SubmitRequest.newBuilder().setKnownEpoch(runtime.getHistory().getEpoch()).build());
+  }
+
+  void sendRequest(Wire.SubmitRequest request) {
+    call.send(request);
+  }
+
+  void close() {
+    call.cancel();
+    channel.shutdownNow();
+  }
+}

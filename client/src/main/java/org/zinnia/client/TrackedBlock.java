@@ -1,0 +1,99 @@
+package org.zinnia.client;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * A block with a verified proof, and what is known of its fate. The clients of one runtime share
+ * it, so that one question and one verification serve all its receipts. Thread-safe.
+ */
+final class TrackedBlock {
+  /** The verified parts of a reversal proof that all receipts of the block have in common. */
+  record Displacement(ReversalProof.@Nullable Displacement survivingBlock, List<Proof> proofs) {}
+
+  private final BlockProof proof;
+  private final BlockId id;
+  private final AtomicLong lastQueryRound = new AtomicLong(-1);
+  private final AtomicBoolean isPresented = new AtomicBoolean();
+  private final AtomicBoolean isBroadcast = new AtomicBoolean();
+  private volatile @Nullable BlockProof finalProof;
+  private volatile @Nullable Displacement displacement;
+
+  TrackedBlock(BlockProof proof) {
+    this.proof = proof;
+    id = proof.header().computeId();
+    finalProof = proof.isFinal() ? proof : null;
+  }
+
+  BlockProof getProof() {
+    return proof;
+  }
+
+  BlockId getId() {
+    return id;
+  }
+
+  int getCertificateEpoch() {
+    return proof.certificate().statement().epoch();
+  }
+
+  @Nullable BlockProof getFinalProof() {
+    return finalProof;
+  }
+
+  @Nullable Displacement getDisplacement() {
+    return displacement;
+  }
+
+  /**
+   * Throws unless {@code path} shows this block under {@code checkpoint}, a verified final proof.
+   */
+  void acceptFinalPath(BlockProof checkpoint, List<Digest> path) {
+    if (checkpoint.header().equals(proof.header())) {
+      finalProof = checkpoint;
+    } else {
+      InvalidDataException.require(
+          checkpoint.descendant() == null, "the checkpoint proof is not of the checkpoint block");
+      checkpoint.header().verifyAncestor(id, path);
+      finalProof =
+          new BlockProof(
+              proof.header(),
+              new BlockProof.Descendant(checkpoint.header(), path),
+              checkpoint.certificate());
+    }
+  }
+
+  /**
+   * Throws unless {@code candidate} completes a reversal proof for {@code receipt} of this block.
+   */
+  void acceptDisplacement(Receipt receipt, Displacement candidate, EpochHistory history) {
+    new ReversalProof(receipt, candidate.survivingBlock, candidate.proofs, null).verify(history);
+    displacement = candidate;
+  }
+
+  /** Returns true for the first caller in each round, which then asks about this block. */
+  boolean claimQuery(long round) {
+    long lastRound = lastQueryRound.get();
+    return lastRound < round && lastQueryRound.compareAndSet(lastRound, round);
+  }
+
+  /** Returns true once: that caller presents a receipt as a routine cross-check. */
+  boolean claimPresentation() {
+    return isPresented.compareAndSet(false, true);
+  }
+
+  /** Returns true once: that caller presents a receipt to every replica. */
+  boolean claimBroadcast() {
+    return isBroadcast.compareAndSet(false, true);
+  }
+}

@@ -1,0 +1,16 @@
+package org.zinnia.client.grpc;
+
+/** The sizes that both ends of the gateway API enforce. */
+public final class Limits {
+  /** For the entries of one request, and separately for its lookups. */
+  public static final int MAXIMUM_REQUEST_ENTRY_COUNT = 4096;
+
+  /** Entries of one gateway that one replica holds without a receipt. */
+  public static final int MAXIMUM_GATEWAY_PENDING_COUNT = 8192;
+
+  public static final int MAXIMUM_RESOLVE_COUNT = 1024;
+  public static final int MAXIMUM_REQUEST_BYTES = 1 << 20;
+  public static final int MAXIMUM_RESPONSE_BYTES = 64 << 20;
+
+  private Limits() {}
+}

@@ -1,0 +1,138 @@
+package org.zinnia.client.grpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/** Converts between protocol types and messages. Decoding throws {@link InvalidDataException}. */
+public final class WireCodec {
+  private WireCodec() {}
+
+  public static ByteString encodeValue(Encodable value) {
+    return UnsafeByteOperations.unsafeWrap(value.encode());
+  }
+
+  public static List<ByteString> encodeValues(List<? extends Encodable> values) {
+    return values.stream().map(WireCodec::encodeValue).toList();
+  }
+
+  public static <T> T decodeValue(ByteString bytes, Function<ByteReader, T> decoder) {
+    return ByteReader.decode(bytes.asReadOnlyByteBuffer(), decoder);
+  }
+
+  public static List<Proof> decodeProofs(List<ByteString> proofs) {
+    InvalidDataException.require(
+        proofs.size() <= 2 * Ids.MAXIMUM_BANK_COUNT, "%d proofs are too many", proofs.size());
+    return proofs.stream().map(proof -> decodeValue(proof, Proof::read)).toList();
+  }
+
+  public static ByteString encodePath(List<Digest> path) {
+    byte[] hashes = new byte[path.size() * Digest.LENGTH];
+    for (int index = 0; index < path.size(); index++) {
+      path.get(index).copyTo(hashes, index * Digest.LENGTH);
+    }
+    return UnsafeByteOperations.unsafeWrap(hashes);
+  }
+
+  public static List<Digest> decodePath(ByteString hashes) {
+    return new PackedPath(hashes.toByteArray());
+  }
+
+  public static ByteString encodeDisplacement(ReversalProof.@Nullable Displacement displacement) {
+    return displacement == null
+        ? ByteString.EMPTY
+        : encodeValue(displacement.survivingHash()).concat(encodePath(displacement.historyPath()));
+  }
+
+  public static ReversalProof.@Nullable Displacement decodeDisplacement(ByteString bytes) {
+    List<Digest> hashes = decodePath(bytes);
+    return hashes.isEmpty()
+        ? null
+        : new ReversalProof.Displacement(
+            hashes.getFirst(), List.copyOf(hashes.subList(1, hashes.size())));
+  }
+
+  /** Returns the receipts of a block without any result yet. */
+  public static Wire.BlockReceipts encodeBlockProof(BlockProof proof) {
+    return Wire.BlockReceipts.newBuilder()
+        .setBlockProof(encodeValue(proof))
+        .setFinality(encodeFinality(proof))
+        .setCertificateEpoch(proof.certificate().statement().epoch())
+        .build();
+  }
+
+  public static Wire.EntryResult.Builder encodeResult(
+      ByteString content, Outcome outcome, int leafIndex, List<Digest> resultsPath) {
+    return Wire.EntryResult.newBuilder()
+        .setContent(content)
+        .setOutcome(encodeOutcome(outcome))
+        .setReason(encodeReason(outcome))
+        .setLeafIndex(leafIndex)
+        .setResultsPath(encodePath(resultsPath));
+  }
+
+  /** Returns the receipt of {@code result} without verifying it. */
+  public static Receipt decodeResult(Wire.EntryResult result, BlockProof proof) {
+    return new Receipt(
+        decodeValue(result.getContent(), EntryContent::read),
+        decodeOutcome(result),
+        result.getLeafIndex(),
+        decodePath(result.getResultsPath()),
+        proof);
+  }
+
+  public static Wire.Outcome encodeOutcome(@Nullable Outcome outcome) {
+    if (outcome == null || outcome.isSkipped()) {
+      return Wire.Outcome.OUTCOME_UNKNOWN;
+    }
+    return switch (outcome) {
+      case APPLIED -> Wire.Outcome.OUTCOME_APPLIED;
+      case CANCELLED -> Wire.Outcome.OUTCOME_CANCELLED;
+      default -> Wire.Outcome.OUTCOME_REJECTED;
+    };
+  }
+
+  public static Wire.RejectionReason encodeReason(Outcome outcome) {
+    return Objects.requireNonNull(
+        Wire.RejectionReason.forNumber(outcome.isRejected() ? outcome.getCode() : 0));
+  }
+
+  public static Wire.Finality encodeFinality(BlockProof proof) {
+    return proof.isFinal() ? Wire.Finality.FINALITY_FINAL : Wire.Finality.FINALITY_SAVED;
+  }
+
+  public static Wire.Disposition encodeDisposition(Disposition disposition) {
+    return Wire.Disposition.valueOf("DISPOSITION_" + disposition);
+  }
+
+  private static Outcome decodeOutcome(Wire.EntryResult result) {
+    int reason = result.getReasonValue();
+    return switch (result.getOutcome()) {
+      case OUTCOME_APPLIED -> Outcome.APPLIED;
+      case OUTCOME_CANCELLED -> Outcome.CANCELLED;
+      default -> {
+        if (reason != (byte) reason
+            || !Outcome.isValidCode((byte) reason)
+            || !Outcome.fromCode((byte) reason).isRejected()) {
+          throw new InvalidDataException("a receipt cannot have rejection reason " + reason);
+        }
+        yield Outcome.fromCode((byte) reason);
+      }
+    };
+  }
+}

@@ -1,0 +1,79 @@
+package org.zinnia.client.journal;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.InvalidDataException;
+
+/**
+ * An append-only file of checksummed frames. The writer syncs each appended frame before the next,
+ * so a crash can tear only the last one.
+ */
+final class FrameFile {
+  /** The payload length, the payload checksum, and the checksum of those two. */
+  private static final int HEADER_LENGTH = 12;
+
+  private FrameFile() {}
+
+  static void writeFrame(FileChannel file, ByteBuffer payload) throws IOException {
+    ByteBuffer header =
+        ByteBuffer.allocate(HEADER_LENGTH)
+            .putInt(payload.remaining())
+            .putInt(computeChecksum(payload));
+    header.putInt(computeChecksum(header.slice(0, 8))).flip();
+    ByteBuffer[] buffers = {header, payload};
+    while (header.hasRemaining() || payload.hasRemaining()) {
+      file.write(buffers);
+    }
+  }
+
+  /**
+   * Passes each payload to {@code consumer} and returns the length of the intact frames. Throws
+   * {@link InvalidDataException} if an intact frame follows a damaged one, which no crash causes.
+   */
+  static long readFrames(FileChannel file, Consumer<ByteBuffer> consumer) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+      long offset = 0;
+      for (ByteBuffer payload = findPayload(bytes, 0);
+          payload != null;
+          payload = findPayload(bytes, offset)) {
+        offset += HEADER_LENGTH + payload.remaining();
+        consumer.accept(payload);
+      }
+      for (long later = offset + 1; later < bytes.byteSize(); later++) {
+        if (findPayload(bytes, later) != null) {
+          throw new InvalidDataException("the frame at offset " + offset + " is corrupt");
+        }
+      }
+      return offset;
+    }
+  }
+
+  private static @Nullable ByteBuffer findPayload(MemorySegment bytes, long offset) {
+    long remaining = bytes.byteSize() - offset - HEADER_LENGTH;
+    if (remaining < 0) {
+      return null;
+    }
+    ByteBuffer header = bytes.asSlice(offset, HEADER_LENGTH).asByteBuffer();
+    int length = header.getInt(0);
+    if (length <= 0
+        || length > remaining
+        || header.getInt(8) != computeChecksum(header.slice(0, 8))) {
+      return null;
+    }
+    ByteBuffer payload = bytes.asSlice(offset + HEADER_LENGTH, length).asByteBuffer();
+    return header.getInt(4) == computeChecksum(payload) ? payload : null;
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.duplicate());
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,74 @@
+package org.zinnia.client.journal;
+
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * The whole state of one submission. A later entry with the same sequence number replaces it.
+ *
+ * @param receipt the saved receipt; null before it and once the submission is final
+ * @param finalMillis the wall-clock time at which it became final, or {@link #NOT_FINAL}
+ */
+public record JournalEntry(
+    @Nullable String idempotencyKey,
+    EntryContent content,
+    boolean isCancelRequested,
+    @Nullable Receipt receipt,
+    @Nullable Disposition disposition,
+    @Nullable Outcome previousOutcome,
+    long finalMillis)
+    implements Encodable {
+  public static final long NOT_FINAL = -1;
+  private static final int MAXIMUM_KEY_LENGTH = 256;
+
+  /** Throws unless {@code key} survives the journal's encoding. */
+  public static void checkKey(String key) {
+    byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+    if (bytes.length == 0
+        || bytes.length > MAXIMUM_KEY_LENGTH
+        || !new String(bytes, StandardCharsets.UTF_8).equals(key)) {
+      throw new IllegalArgumentException(
+          "idempotencyKey has "
+              + bytes.length
+              + " bytes, expected 1.."
+              + MAXIMUM_KEY_LENGTH
+              + " bytes of valid UTF-8");
+    }
+  }
+
+  static JournalEntry read(ByteReader reader) {
+    return new JournalEntry(
+        reader.readOptional(field -> field.readString("idempotencyKey", MAXIMUM_KEY_LENGTH)),
+        EntryContent.read(reader),
+        reader.readBoolean(),
+        reader.readOptional(Receipt::read),
+        reader.readOptional(field -> field.readEnum(Disposition.values())),
+        reader.readOptional(Outcome::read),
+        reader.readLong());
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    String key = idempotencyKey;
+    Disposition value = disposition;
+    writer
+        .writeOptional(key == null ? null : field -> field.writeString(key))
+        .write(content)
+        .writeBoolean(isCancelRequested)
+        .writeOptional(receipt)
+        .writeOptional(value == null ? null : field -> field.writeByte(value.ordinal()))
+        .writeOptional(previousOutcome)
+        .writeLong(finalMillis);
+  }
+
+  public boolean isFinal() {
+    return finalMillis != NOT_FINAL;
+  }
+}
