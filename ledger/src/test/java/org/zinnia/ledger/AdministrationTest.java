@@ -1,0 +1,219 @@
+package org.zinnia.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.ledger.Fixtures.ADMIN;
+import static org.zinnia.ledger.Fixtures.CANCEL;
+import static org.zinnia.ledger.Fixtures.EUR;
+import static org.zinnia.ledger.Fixtures.NEW_GATEWAY;
+import static org.zinnia.ledger.Fixtures.PAYEE;
+import static org.zinnia.ledger.Fixtures.PAYEE_GATEWAY;
+import static org.zinnia.ledger.Fixtures.PAYER;
+import static org.zinnia.ledger.Fixtures.UNOPENED;
+import static org.zinnia.ledger.Fixtures.USD;
+import static org.zinnia.ledger.Fixtures.createBatches;
+import static org.zinnia.ledger.Fixtures.createEntry;
+import static org.zinnia.ledger.Fixtures.createGenesis;
+import static org.zinnia.ledger.Fixtures.createPayment;
+import static org.zinnia.ledger.Fixtures.createRefund;
+import static org.zinnia.ledger.Fixtures.createRegistration;
+import static org.zinnia.ledger.Fixtures.decodeOutcomes;
+import static org.zinnia.ledger.Fixtures.getDefaultKey;
+import static org.zinnia.ledger.Fixtures.signEntry;
+import static org.zinnia.protocol.entry.Outcome.APPLIED;
+import static org.zinnia.protocol.entry.Outcome.CANCELLED;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_LIMIT_EXCEEDED;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_NOT_AUTHORIZED;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_UNKNOWN_GATEWAY;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_INVALID_SIGNATURE;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_GAP;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_UNKNOWN_KEY;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+
+class AdministrationTest {
+  private static final PublicKey NEW_KEY = FakeVerifier.createKey("new");
+
+  private final TestChain chain = new TestChain();
+
+  @Test
+  void appliesKeyChangesWithinOneBatch() {
+    assertThat(
+            chain.executeEntries(
+                createRegistration(0, NEW_GATEWAY, NEW_KEY),
+                signEntry(NEW_KEY, NEW_GATEWAY, 0, CANCEL),
+                createEntry(ADMIN, 1, new Operation.RevokeGateway(NEW_GATEWAY)),
+                signEntry(NEW_KEY, NEW_GATEWAY, 1, CANCEL),
+                createRegistration(2, NEW_GATEWAY, getDefaultKey(NEW_GATEWAY))))
+        .containsExactly(APPLIED, CANCELLED, APPLIED, SKIPPED_UNKNOWN_KEY, REJECTED_ALREADY_EXISTS);
+    assertThat(chain.verifier.registeredKeys).containsExactly(NEW_KEY);
+    assertThat(chain.ledger.getGatewayKeys().getKey(NEW_GATEWAY)).isNull();
+  }
+
+  @Test
+  void rejectsOtherBanksAndInvalidValues() {
+    assertThat(
+            chain.executeEntries(
+                createRegistration(0, Ids.createGatewayId(1, 2), NEW_KEY),
+                createEntry(ADMIN, 1, new Operation.RevokeGateway(PAYEE_GATEWAY)),
+                createEntry(ADMIN, 2, new Operation.RevokeGateway(ADMIN)),
+                createEntry(ADMIN, 3, new Operation.OpenAccount(PAYEE + 9, EUR)),
+                createRegistration(4, NEW_GATEWAY, FakeVerifier.INVALID_KEY),
+                createEntry(ADMIN, 5, new Operation.RotateAdminKey(FakeVerifier.INVALID_KEY)),
+                createEntry(ADMIN, 6, new Operation.OpenAccount(UNOPENED, 0)),
+                createEntry(ADMIN, 7, new Operation.ApproveFundingAccount(UNOPENED, EUR, -1)),
+                createEntry(ADMIN, 8, new Operation.ApproveFundingAccount(-1, EUR, 1)),
+                createEntry(ADMIN, 9, new Operation.RevokeGateway(NEW_GATEWAY)),
+                createEntry(ADMIN, 10, new Operation.OpenAccount(PAYER, USD))))
+        .containsExactly(
+            REJECTED_NOT_AUTHORIZED,
+            REJECTED_NOT_AUTHORIZED,
+            REJECTED_NOT_AUTHORIZED,
+            REJECTED_NOT_AUTHORIZED,
+            REJECTED_MALFORMED,
+            REJECTED_MALFORMED,
+            REJECTED_MALFORMED,
+            REJECTED_MALFORMED,
+            REJECTED_MALFORMED,
+            REJECTED_UNKNOWN_GATEWAY,
+            REJECTED_ALREADY_EXISTS);
+  }
+
+  @Test
+  void keepsTheAdminKeyHistory() {
+    chain.executeEntries();
+    assertThat(
+            chain.executeEntries(
+                createEntry(ADMIN, 0, new Operation.RotateAdminKey(NEW_KEY)),
+                createEntry(ADMIN, 1, CANCEL),
+                signEntry(NEW_KEY, ADMIN, 1, new Operation.RotateAdminKey(getDefaultKey(ADMIN)))))
+        .containsExactly(APPLIED, SKIPPED_INVALID_SIGNATURE, REJECTED_ALREADY_EXISTS);
+    var restored = chain.restoreLedger(chain.ledger.takeSnapshot());
+    assertThat(restored.getAdminKeys(1))
+        .isEqualTo(createGenesis().createCommittee().getAdminKeys());
+    assertThat(restored.getAdminKeys(2).getFirst()).isEqualTo(NEW_KEY);
+  }
+
+  @Test
+  void opensAFundingAccountOnAQuorumOfIdenticalApprovals() {
+    assertThat(
+            chain.executeEntries(
+                createApproval(0, 0, 500),
+                createApproval(0, 1, 500),
+                createApproval(1, 0, 500),
+                createApproval(2, 0, 501)))
+        .containsExactly(APPLIED, REJECTED_ALREADY_EXISTS, APPLIED, APPLIED);
+    assertThat(chain.ledger.getAccount(UNOPENED)).isNull();
+    assertThat(chain.executeEntries(createApproval(3, 0, 500))).containsExactly(APPLIED);
+    assertThat(chain.executeEntries(createApproval(2, 1, 500), createApproval(3, 1, 501)))
+        .containsExactly(APPLIED, REJECTED_ALREADY_EXISTS);
+    chain.rollBackTo(2);
+    assertThat(chain.ledger.getAccount(UNOPENED)).isEqualTo(new Account(UNOPENED, EUR, 0, 500));
+    chain.rollBackTo(1);
+    assertThat(chain.ledger.getAccount(UNOPENED)).isNull();
+  }
+
+  @Test
+  void limitsNewKeysInABlockAndGatewaysInABank() {
+    int blockLimit = LedgerLimits.MAXIMUM_NEW_KEYS_PER_BANK_AND_BLOCK;
+    assertThat(chain.executeEntries(createRegistrations(2, blockLimit + 1)))
+        .endsWith(APPLIED, REJECTED_LIMIT_EXCEEDED);
+    chain.rollBackTo(0);
+    List<Outcome> outcomes = List.of();
+    for (int count = 0; count < LedgerLimits.MAXIMUM_GATEWAYS_PER_BANK; count += blockLimit) {
+      outcomes = chain.executeEntries(createRegistrations(2 + count, blockLimit));
+    }
+    assertThat(outcomes).endsWith(APPLIED, REJECTED_LIMIT_EXCEEDED);
+    var restored = chain.restoreLedger(chain.ledger.takeSnapshot());
+    assertThat(restored.takeSnapshot().listGateways(0))
+        .hasSize(LedgerLimits.MAXIMUM_GATEWAYS_PER_BANK);
+  }
+
+  @Test
+  void limitsAccountPagesInABank() {
+    int accountCount = (LedgerLimits.MAXIMUM_PAGES_PER_BANK - 1) * AccountPage.SIZE;
+    var fullChain =
+        new TestChain(
+            createGenesis(new Genesis.AccountRange(AccountPage.SIZE, accountCount, EUR, 0, 0)));
+    assertThat(
+            fullChain.executeEntries(
+                createEntry(ADMIN, 0, new Operation.OpenAccount(Ids.createAccountId(0, -1), EUR)),
+                createEntry(ADMIN, 1, new Operation.OpenAccount(UNOPENED, EUR)),
+                createEntry(
+                    Ids.createAdminId(1),
+                    0,
+                    new Operation.OpenAccount(Ids.createAccountId(1, -1), EUR))))
+        .containsExactly(REJECTED_LIMIT_EXCEEDED, APPLIED, APPLIED);
+  }
+
+  @Test
+  void limitsApprovalsInABank() {
+    var approvals =
+        IntStream.rangeClosed(0, LedgerLimits.MAXIMUM_APPROVALS_PER_BANK)
+            .mapToObj(index -> createApproval(0, index, index));
+    assertThat(chain.executeEntries(approvals.toList())).endsWith(APPLIED, REJECTED_LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void acceptsOnlyAdjacentAdminNumbersAtTheIntervalLimit() {
+    assertThat(
+            chain.executeEntries(
+                createDetachedCancels(ADMIN, LedgerLimits.MAXIMUM_ADMIN_INTERVALS)))
+        .containsOnly(CANCELLED);
+    long next = chain.ledger.getGateway(ADMIN).getNextSequence();
+    assertThat(
+            chain.executeEntries(
+                createEntry(ADMIN, next + 1, CANCEL), createEntry(ADMIN, next, CANCEL)))
+        .containsExactly(SKIPPED_SEQUENCE_GAP, CANCELLED);
+  }
+
+  @Test
+  void limitsIntervalsInABankWithoutBlockingItsAdmin() {
+    int intervalsPerGateway = LedgerLimits.SEQUENCE_GAP_BOUND / 2;
+    int gatewayCount = LedgerLimits.MAXIMUM_INTERVALS_PER_BANK / intervalsPerGateway;
+    chain.executeEntries(createRegistrations(2, gatewayCount));
+    for (int index = 0; index < gatewayCount; index++) {
+      chain.executeEntries(createDetachedCancels(NEW_GATEWAY + index, intervalsPerGateway));
+    }
+    var entries =
+        List.of(
+            createPayment(5, 1),
+            createPayment(0, 1),
+            createRefund(5, 1),
+            createEntry(ADMIN, 999, CANCEL));
+    var expected = List.of(SKIPPED_SEQUENCE_GAP, APPLIED, APPLIED, CANCELLED);
+    var restored = chain.restoreLedger(chain.ledger.takeSnapshot());
+    assertThat(decodeOutcomes(restored.execute(createBatches(entries, 4)))).isEqualTo(expected);
+    assertThat(chain.executeEntries(entries)).isEqualTo(expected);
+    chain.rollBackTo(gatewayCount);
+    assertThat(chain.executeEntries(createPayment(5, 1))).containsExactly(APPLIED);
+  }
+
+  private static Entry createApproval(int bank, long sequence, long creditLimit) {
+    return createEntry(
+        Ids.createAdminId(bank),
+        sequence,
+        new Operation.ApproveFundingAccount(UNOPENED, EUR, creditLimit));
+  }
+
+  private static List<Entry> createRegistrations(int firstId, int count) {
+    return IntStream.range(firstId, firstId + count)
+        .mapToObj(id -> createRegistration(id, id, getDefaultKey(id)))
+        .toList();
+  }
+
+  private static List<Entry> createDetachedCancels(int gatewayId, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> createEntry(gatewayId, 2L * index + 1, CANCEL))
+        .toList();
+  }
+}

@@ -1,0 +1,79 @@
+package org.zinnia.ledger;
+
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+
+/** Draws entries from small domains, so that numbers, ids, keys and references collide often. */
+final class EntryGenerator {
+  static final int[] ACCOUNT_INDEXES = {0, 0, 0, 1, 1, 1, 2, 511, 512, -1};
+  static final int GATEWAY_INDEX_COUNT = 4;
+  static final int SEQUENCE_COUNT = 150;
+
+  private final Random random;
+  private final Ledger ledger;
+
+  EntryGenerator(Random random, Ledger ledger) {
+    this.random = random;
+    this.ledger = ledger;
+  }
+
+  List<Entry> generateEntries() {
+    return Stream.generate(this::generateEntry).limit(random.nextInt(120)).toList();
+  }
+
+  private Entry generateEntry() {
+    int bank = random.nextInt(Fixtures.BANK_COUNT);
+    boolean isAdministrative = random.nextInt(6) == 0;
+    int gatewayIndex =
+        random.nextInt(4) == 0 ? random.nextInt(GATEWAY_INDEX_COUNT) : isAdministrative ? 0 : 1;
+    int gatewayId = Ids.createGatewayId(bank, gatewayIndex);
+    int targetBank = random.nextInt(20) == 0 ? random.nextInt(Fixtures.BANK_COUNT) : bank;
+    Operation operation =
+        isAdministrative ? generateAdminOperation(targetBank) : generateTransfer(targetBank);
+    GatewayState gateway = ledger.getGateway(gatewayId);
+    PublicKey key = gateway == null || random.nextInt(15) == 0 ? generateKey() : gateway.key();
+    int epoch = random.nextInt(40) == 0 ? ledger.getEpoch() - 1 : ledger.getEpoch();
+    return Fixtures.signEntry(
+        epoch, key, new EntryContent(gatewayId, random.nextInt(-1, SEQUENCE_COUNT), operation));
+  }
+
+  private Operation generateTransfer(int bank) {
+    return random.nextInt(10) == 0
+        ? Fixtures.CANCEL
+        : new Operation.Transfer(
+            generateAccount(bank),
+            generateAccount(random.nextInt(Fixtures.BANK_COUNT)),
+            random.nextInt(90),
+            new UUID(0, random.nextInt(4)));
+  }
+
+  private Operation generateAdminOperation(int bank) {
+    int gatewayId = Ids.createGatewayId(bank, random.nextInt(GATEWAY_INDEX_COUNT));
+    return switch (random.nextInt(12)) {
+      case 0 -> new Operation.RevokeGateway(gatewayId);
+      case 1 -> new Operation.RotateAdminKey(generateKey());
+      case 2, 3, 4 -> new Operation.RegisterGateway(gatewayId, generateKey());
+      case 5, 6, 7 ->
+          new Operation.OpenAccount(
+              generateAccount(bank), random.nextInt(4) == 0 ? Fixtures.USD : Fixtures.EUR);
+      default ->
+          new Operation.ApproveFundingAccount(
+              Ids.createAccountId(0, 512), Fixtures.EUR, 200 + random.nextInt(2));
+    };
+  }
+
+  private long generateAccount(int bank) {
+    return Ids.createAccountId(bank, ACCOUNT_INDEXES[random.nextInt(ACCOUNT_INDEXES.length)]);
+  }
+
+  private PublicKey generateKey() {
+    return FakeVerifier.createKey("key " + random.nextInt(3));
+  }
+}

@@ -1,0 +1,133 @@
+package org.zinnia.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Genesis.AccountRange;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.hash.Digest;
+
+/** Four banks, each with gateway 1 and three euro accounts of 100, and entries for them. */
+final class Fixtures {
+  static final int BANK_COUNT = 4;
+  static final int EUR = Currency.parseCode("EUR");
+  static final int USD = Currency.parseCode("USD");
+  static final Digest CHAIN_ID = Digest.compute(new byte[] {1});
+  static final int ADMIN = Ids.createAdminId(0);
+  static final int GATEWAY = Ids.createGatewayId(0, 1);
+  static final int NEW_GATEWAY = Ids.createGatewayId(0, 2);
+  static final int PAYEE_GATEWAY = Ids.createGatewayId(1, 1);
+  static final long PAYER = Ids.createAccountId(0, 0);
+  static final long PAYEE = Ids.createAccountId(1, 0);
+  static final long OTHER_PAYEE = Ids.createAccountId(2, 0);
+  static final long UNOPENED = Ids.createAccountId(0, 9);
+  static final Operation CANCEL = new Operation.Cancel();
+
+  private Fixtures() {}
+
+  static PublicKey getDefaultKey(int gatewayId) {
+    return FakeVerifier.createKey("gateway " + gatewayId);
+  }
+
+  static Member createMember(int bank) {
+    var replica =
+        new ReplicaIdentity(
+            FakeVerifier.createKey("replica " + bank),
+            FakeVerifier.createKey("transport " + bank),
+            "localhost:" + (7000 + bank),
+            "localhost:" + (8000 + bank));
+    return new Member(
+        "Bank " + bank, "BANKZZZ" + bank, getDefaultKey(Ids.createAdminId(bank)), replica);
+  }
+
+  static Genesis createGenesis(AccountRange... extraAccounts) {
+    var members = new ArrayList<Member>();
+    var gateways = new ArrayList<Genesis.Gateway>();
+    var accounts = new ArrayList<AccountRange>();
+    for (int bank = 0; bank < BANK_COUNT; bank++) {
+      int gatewayId = Ids.createGatewayId(bank, 1);
+      members.add(createMember(bank));
+      gateways.add(new Genesis.Gateway(gatewayId, getDefaultKey(gatewayId)));
+      accounts.add(new AccountRange(Ids.createAccountId(bank, 0), 3, EUR, 100, 0));
+    }
+    accounts.addAll(List.of(extraAccounts));
+    return new Genesis("test", members, gateways, accounts);
+  }
+
+  static Entry signEntry(int epoch, PublicKey key, EntryContent content) {
+    return new Entry(
+        epoch,
+        content,
+        FakeVerifier.signMessage(key, Entry.createSignedBytes(CHAIN_ID, epoch, content)));
+  }
+
+  /** Returns an entry of epoch 0. */
+  static Entry signEntry(PublicKey key, int gatewayId, long sequence, Operation operation) {
+    return signEntry(0, key, new EntryContent(gatewayId, sequence, operation));
+  }
+
+  /** Returns an entry of epoch 0, signed with the gateway's default key. */
+  static Entry createEntry(int gatewayId, long sequence, Operation operation) {
+    return signEntry(getDefaultKey(gatewayId), gatewayId, sequence, operation);
+  }
+
+  static Entry signForEpoch(int epoch, Entry entry) {
+    return signEntry(epoch, getDefaultKey(entry.content().gatewayId()), entry.content());
+  }
+
+  static Operation createTransfer(long debitAccount, long creditAccount, long amount) {
+    return new Operation.Transfer(debitAccount, creditAccount, amount, new UUID(1, 1));
+  }
+
+  /** Returns a transfer from PAYER to PAYEE through GATEWAY. */
+  static Entry createPayment(long sequence, long amount, long reference) {
+    return createEntry(
+        GATEWAY, sequence, new Operation.Transfer(PAYER, PAYEE, amount, new UUID(0, reference)));
+  }
+
+  static Entry createPayment(long sequence, long amount) {
+    return createPayment(sequence, amount, sequence);
+  }
+
+  /** Returns a transfer from PAYEE to PAYER. */
+  static Entry createRefund(long sequence, long amount) {
+    return createEntry(PAYEE_GATEWAY, sequence, createTransfer(PAYEE, PAYER, amount));
+  }
+
+  static Entry createRegistration(long sequence, int gatewayId, PublicKey key) {
+    return createEntry(ADMIN, sequence, new Operation.RegisterGateway(gatewayId, key));
+  }
+
+  static List<Batch> createBatches(List<Entry> entries, int batchSize) {
+    var batches = new ArrayList<Batch>();
+    for (int start = 0; start < entries.size(); start += batchSize) {
+      batches.add(
+          Batch.of(0, 0, entries.subList(start, Math.min(entries.size(), start + batchSize))));
+    }
+    return batches;
+  }
+
+  static List<Outcome> decodeOutcomes(byte[] codes) {
+    return IntStream.range(0, codes.length)
+        .mapToObj(index -> Outcome.fromCode(codes[index]))
+        .toList();
+  }
+
+  static List<byte[]> listChunks(LedgerSnapshot snapshot) {
+    return IntStream.range(0, snapshot.getChunkCount())
+        .mapToObj(snapshot::getChunk)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+}

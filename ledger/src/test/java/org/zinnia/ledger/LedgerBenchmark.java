@@ -1,0 +1,154 @@
+package org.zinnia.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+
+/**
+ * Measures one thread with 31 banks, 10 million accounts and 4,030 gateways. Accounts are drawn
+ * with probability inversely proportional to their rank, and ranks are scattered over the pages.
+ * Signatures are checked in advance, as on a replica.
+ */
+public final class LedgerBenchmark {
+  private static final int BANK_COUNT = 31;
+  private static final int ACCOUNTS_PER_BANK = 322_581;
+  private static final int GATEWAYS_PER_BANK = 130;
+  private static final int BATCH_SIZE = 100;
+  private static final int BLOCK_SIZE = 10_000;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final long[] nextSequences = new long[BANK_COUNT * GATEWAYS_PER_BANK];
+  private final TestChain chain;
+
+  private LedgerBenchmark() {
+    Genesis genesis = createGenesis();
+    long start = System.nanoTime();
+    chain = new TestChain(genesis);
+    System.out.printf("genesis: %.1f ms%n", getElapsedMillis(start));
+  }
+
+  public static void main(String[] arguments) {
+    var benchmark = new LedgerBenchmark();
+    for (int round = 0; round < 8; round++) {
+      benchmark.measureCheckpointInterval(round < 6 ? 30 : 250);
+    }
+    for (int round = 0; round < 3; round++) {
+      benchmark.measureRecovery(200);
+    }
+    var chunks = Fixtures.listChunks(benchmark.chain.ledger.takeSnapshot());
+    long start = System.nanoTime();
+    LedgerSnapshot.fromChunks(chunks);
+    System.out.printf("decoding %d chunks: %.1f ms%n", chunks.size(), getElapsedMillis(start));
+    var smallGenesis = Fixtures.createGenesis();
+    start = System.nanoTime();
+    for (int count = 0; count < 100_000; count++) {
+      Ledger.fromGenesis(smallGenesis, benchmark.chain.certificateVerifier)
+          .takeSnapshot()
+          .getStateRoot();
+    }
+    System.out.printf("4-bank genesis with state root: %.1f us%n", getElapsedMillis(start) / 100);
+  }
+
+  private void measureCheckpointInterval(int blockCount) {
+    double executionMillis = 0;
+    for (int count = 0; count < blockCount; count++) {
+      var batches = generateBlock();
+      long start = System.nanoTime();
+      chain.ledger.execute(batches);
+      executionMillis += getElapsedMillis(start);
+      chain.appendBlock(List.of(), new byte[0]);
+    }
+    long start = System.nanoTime();
+    var snapshot = chain.ledger.takeSnapshot();
+    double snapshotMillis = getElapsedMillis(start);
+    start = System.nanoTime();
+    snapshot.getStateRoot();
+    System.out.printf(
+        "%d transfers: %.0f ns each, snapshot %.1f ms, state root %.1f ms%n",
+        blockCount * BLOCK_SIZE,
+        executionMillis * 1e6 / blockCount / BLOCK_SIZE,
+        snapshotMillis,
+        getElapsedMillis(start));
+  }
+
+  private void measureRecovery(int blockCount) {
+    long forkHeight = chain.ledger.getHeight();
+    for (int count = 0; count < blockCount; count++) {
+      chain.executeBatches(generateBlock());
+    }
+    long start = System.nanoTime();
+    var segment = chain.rollBackTo(forkHeight);
+    double undoMillis = getElapsedMillis(start);
+    start = System.nanoTime();
+    chain.beginEpoch(segment);
+    while (chain.ledger.isReplaying()) {
+      chain.ledger.execute(chain.ledger.getReplayBatches());
+      chain.appendBlock(List.of(), new byte[0]);
+    }
+    System.out.printf(
+        "%d displaced: undo %.0f ms, replay %.0f ms%n",
+        blockCount * BLOCK_SIZE, undoMillis, getElapsedMillis(start));
+  }
+
+  private List<Batch> generateBlock() {
+    var batches =
+        Fixtures.createBatches(
+            Stream.generate(this::generateEntry).limit(BLOCK_SIZE).toList(), BATCH_SIZE);
+    chain.ledger.getGatewayKeys().checkSignatures(batches);
+    return batches;
+  }
+
+  private Entry generateEntry() {
+    long debitAccount = generateAccount();
+    int bank = Ids.getAccountBank(debitAccount);
+    int gatewayIndex = random.nextInt(GATEWAYS_PER_BANK);
+    int gatewayId = Ids.createGatewayId(bank, gatewayIndex + 1);
+    var transfer =
+        new Operation.Transfer(debitAccount, generateAccount(), 1, new UUID(0, random.nextLong()));
+    var content =
+        new EntryContent(
+            gatewayId, nextSequences[bank * GATEWAYS_PER_BANK + gatewayIndex]++, transfer);
+    return Fixtures.signEntry(
+        chain.ledger.getEpoch(), chain.ledger.getGatewayKeys().getKey(gatewayId), content);
+  }
+
+  private long generateAccount() {
+    long accountCount = (long) BANK_COUNT * ACCOUNTS_PER_BANK;
+    long rank = (long) Math.pow((double) accountCount, random.nextDouble());
+    long index = rank * 2_654_435_761L % accountCount;
+    return Ids.createAccountId(
+        (int) (index / ACCOUNTS_PER_BANK), (int) (index % ACCOUNTS_PER_BANK));
+  }
+
+  private static Genesis createGenesis() {
+    var gateways = new ArrayList<Genesis.Gateway>();
+    var accounts = new ArrayList<Genesis.AccountRange>();
+    for (int bank = 0; bank < BANK_COUNT; bank++) {
+      for (int index = 1; index <= GATEWAYS_PER_BANK; index++) {
+        int gatewayId = Ids.createGatewayId(bank, index);
+        gateways.add(new Genesis.Gateway(gatewayId, Fixtures.getDefaultKey(gatewayId)));
+      }
+      accounts.add(
+          new Genesis.AccountRange(
+              Ids.createAccountId(bank, 0), ACCOUNTS_PER_BANK, Fixtures.EUR, 1_000_000_000, 0));
+    }
+    return new Genesis(
+        "benchmark",
+        IntStream.range(0, BANK_COUNT).mapToObj(Fixtures::createMember).toList(),
+        gateways,
+        accounts);
+  }
+
+  private static double getElapsedMillis(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e6;
+  }
+}

@@ -1,0 +1,177 @@
+package org.zinnia.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.ledger.Fixtures.BANK_COUNT;
+import static org.zinnia.ledger.Fixtures.createBatches;
+import static org.zinnia.ledger.Fixtures.createGenesis;
+import static org.zinnia.ledger.Fixtures.decodeOutcomes;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+
+class LedgerPropertyTest {
+  @Property(tries = 300)
+  void matchesTheModelAcrossForks(@ForAll long seed) {
+    var random = new Random(seed);
+    var chain = new TestChain();
+    var model = new ModelLedger(createGenesis());
+    for (int epoch = 0; epoch < 2; epoch++) {
+      executeInBoth(random, chain, model);
+      long forkHeight = chain.ledger.getHeight();
+      executeRandomBlocks(random, chain);
+      var displacedResults = listResultsAbove(chain, forkHeight);
+      var segment = chain.rollBackTo(forkHeight);
+      executeInBoth(random, chain, model);
+      long winnerHeight = chain.ledger.getHeight();
+      chain.replaySegments(segment);
+      model.replayBranch(displacedResults);
+      for (var result : listResultsAbove(chain, winnerHeight)) {
+        var content = result.entry().content();
+        assertThat(result).isEqualTo(model.getResults(content.gatewayId()).get(content.sequence()));
+      }
+      assertSameState(chain.ledger, model);
+    }
+  }
+
+  @Property(tries = 200)
+  void restoresEveryStateRootByUndo(@ForAll long seed) {
+    var random = new Random(seed);
+    var chain = new TestChain();
+    var roots = new ArrayList<>(List.of(chain.getStateRoot()));
+    for (int step = 0; step < 12; step++) {
+      if (random.nextInt(3) == 0) {
+        int height = random.nextInt(roots.size());
+        chain.rollBackTo(height);
+        roots.subList(height + 1, roots.size()).clear();
+        assertThat(chain.getStateRoot()).isEqualTo(roots.getLast());
+      } else {
+        executeRandomBlock(random, chain);
+        roots.add(chain.getStateRoot());
+      }
+    }
+    chain.rollBackTo(0);
+    assertThat(chain.getStateRoot()).isEqualTo(roots.getFirst());
+  }
+
+  /** The follower takes another route to the same chain: a restart, and no undo. */
+  @Property(tries = 300)
+  void reachesTheSameRootFromASnapshotAcrossInterruptedReplays(@ForAll long seed) {
+    var random = new Random(seed);
+    var chain = new TestChain();
+    executeRandomBlocks(random, chain);
+    var follower = chain.restoreLedger(chain.ledger.takeSnapshot());
+    for (int epoch = 0; epoch < 3; epoch++) {
+      long forkHeight = chain.ledger.getHeight();
+      var segments = new DisplacedSegment[2];
+      for (int index = 0; index < segments.length; index++) {
+        executeRandomBlocks(random, chain);
+        segments[index] = chain.rollBackTo(forkHeight);
+      }
+      executeRandomBlocks(random, chain);
+      followChain(follower, chain);
+      follower.beginEpoch(chain.beginEpoch(segments), chain);
+    }
+    chain.finishReplay();
+    followChain(follower, chain);
+    assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
+  }
+
+  @Property(tries = 200)
+  void storesNumbersAsMaximalIntervals(@ForAll long seed) {
+    var random = new Random(seed);
+    var sequences = new SequenceSet(List.of());
+    var expected = new BitSet();
+    for (int step = 0; step < 600; step++) {
+      int sequence = random.nextInt(seed % 2 == 0 ? 8 : 200);
+      assertThat(sequences.contains(sequence)).isEqualTo(expected.get(sequence));
+      if (expected.get(sequence)) {
+        sequences.remove(sequence);
+      } else {
+        sequences.add(sequence);
+      }
+      expected.flip(sequence);
+      assertThat(sequences.listIntervals())
+          .isEqualTo(
+              expected.stream()
+                  .filter(start -> start == 0 || !expected.get(start - 1))
+                  .mapToObj(start -> new GatewayState.Interval(start, expected.nextClearBit(start)))
+                  .toList());
+    }
+  }
+
+  private static void followChain(Ledger follower, TestChain chain) {
+    while (follower.getHeight() < chain.ledger.getHeight()) {
+      FullBlock block = chain.chain.get((int) follower.getHeight() + 1);
+      assertThat(follower.executeCertified(block.batches(), block.getOutcomes()))
+          .isEqualTo(block.getOutcomes());
+    }
+  }
+
+  private static void executeRandomBlocks(Random random, TestChain chain) {
+    for (int count = random.nextInt(6); count > 0; count--) {
+      if (chain.ledger.isReplaying()) {
+        chain.replayBlock();
+      } else {
+        executeRandomBlock(random, chain);
+      }
+    }
+  }
+
+  private static List<Entry> executeRandomBlock(Random random, TestChain chain) {
+    var entries = new EntryGenerator(random, chain.ledger).generateEntries();
+    var batches = createBatches(entries, random.nextInt(1, 100));
+    if (random.nextBoolean()) {
+      chain.ledger.getGatewayKeys().checkSignatures(batches);
+    }
+    chain.executeBatches(batches);
+    return entries;
+  }
+
+  private static void executeInBoth(Random random, TestChain chain, ModelLedger model) {
+    for (int count = random.nextInt(4); count > 0; count--) {
+      var expected = executeRandomBlock(random, chain).stream().map(model::executeEntry).toList();
+      assertThat(decodeOutcomes(chain.chain.getLast().getOutcomes())).isEqualTo(expected);
+    }
+  }
+
+  private static List<ModelLedger.Result> listResultsAbove(TestChain chain, long height) {
+    var results = new ArrayList<ModelLedger.Result>();
+    for (FullBlock block : chain.chain.subList((int) height + 1, chain.chain.size())) {
+      block.visitResults(
+          (batch, index, outcome, _) ->
+              results.add(new ModelLedger.Result(batch.getEntry(index), outcome)));
+    }
+    return results;
+  }
+
+  private static void assertSameState(Ledger ledger, ModelLedger model) {
+    var snapshot = ledger.takeSnapshot();
+    for (int bank = 0; bank < BANK_COUNT; bank++) {
+      for (int index : EntryGenerator.ACCOUNT_INDEXES) {
+        long id = Ids.createAccountId(bank, index);
+        assertThat(ledger.getAccount(id))
+            .isEqualTo(model.accounts.get(id))
+            .isEqualTo(snapshot.getAccount(id));
+      }
+      for (int index = 0; index < EntryGenerator.GATEWAY_INDEX_COUNT; index++) {
+        int id = Ids.createGatewayId(bank, index);
+        var gateway = ledger.getGateway(id);
+        assertThat(snapshot.getGateway(id)).isEqualTo(gateway);
+        assertThat(ledger.getGatewayKeys().getKey(id))
+            .isEqualTo(model.revokedGateways.contains(id) ? null : model.keys.get(id));
+        for (long sequence = 0; sequence < EntryGenerator.SEQUENCE_COUNT; sequence++) {
+          assertThat(gateway != null && gateway.isUsed(sequence))
+              .isEqualTo(model.getResults(id).containsKey(sequence));
+        }
+      }
+    }
+  }
+}

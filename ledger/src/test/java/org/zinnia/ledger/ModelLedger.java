@@ -1,0 +1,218 @@
+package org.zinnia.ledger;
+
+import static org.zinnia.ledger.Fixtures.BANK_COUNT;
+import static org.zinnia.ledger.Fixtures.CANCEL;
+import static org.zinnia.ledger.Fixtures.signEntry;
+import static org.zinnia.protocol.entry.Outcome.APPLIED;
+import static org.zinnia.protocol.entry.Outcome.CANCELLED;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_CURRENCY_MISMATCH;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_DUPLICATE_REPAYMENT;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_GATEWAY_REVOKED;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_INSUFFICIENT_FUNDS;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_INVALID_AMOUNT;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_NOT_AUTHORIZED;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_UNKNOWN_ACCOUNT;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_UNKNOWN_GATEWAY;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_INVALID_SIGNATURE;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_GAP;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_USED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_UNKNOWN_KEY;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_EPOCH;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+
+/** The rules with plain maps and no optimization. It has no state limits and no undo. */
+final class ModelLedger {
+  record Result(Entry entry, Outcome outcome) {}
+
+  final Map<Long, Account> accounts = new HashMap<>();
+  final Map<Integer, PublicKey> keys = new HashMap<>();
+  final Set<Integer> revokedGateways = new HashSet<>();
+  final Map<Integer, Map<Long, Result>> results = new HashMap<>();
+  private final Set<List<Object>> adminKeyHistory = new HashSet<>();
+  private final Map<Operation, Set<Integer>> approvals = new HashMap<>();
+  private int epoch;
+
+  ModelLedger(Genesis genesis) {
+    for (int bank = 0; bank < BANK_COUNT; bank++) {
+      installAdminKey(Ids.createAdminId(bank), genesis.members().get(bank).adminKey());
+    }
+    genesis.gateways().forEach(gateway -> keys.put(gateway.gatewayId(), gateway.key()));
+    for (var range : genesis.accounts()) {
+      for (long id = range.firstAccountId(); id < range.firstAccountId() + range.count(); id++) {
+        accounts.put(id, new Account(id, range.currency(), range.balance(), range.creditLimit()));
+      }
+    }
+  }
+
+  Map<Long, Result> getResults(int gatewayId) {
+    return results.computeIfAbsent(gatewayId, _ -> new HashMap<>());
+  }
+
+  Outcome executeEntry(Entry entry) {
+    var content = entry.content();
+    if (entry.epoch() != epoch) {
+      return SKIPPED_WRONG_EPOCH;
+    } else if (!keys.containsKey(content.gatewayId())
+        || revokedGateways.contains(content.gatewayId())) {
+      return SKIPPED_UNKNOWN_KEY;
+    } else if (content.sequence() < 0) {
+      return SKIPPED_SEQUENCE_GAP;
+    } else if (findResult(entry) != null) {
+      return SKIPPED_SEQUENCE_USED;
+    }
+    return isSigned(entry)
+        ? recordResult(entry, applyOperation(content))
+        : SKIPPED_INVALID_SIGNATURE;
+  }
+
+  /** Starts the next epoch and replays the results of one displaced branch. */
+  void replayBranch(List<Result> displaced) {
+    epoch++;
+    var paidPayments = new HashSet<List<Object>>();
+    List<Result> queue = displaced;
+    boolean isFinalPass = false;
+    for (int pass = 0; !queue.isEmpty(); pass++) {
+      var deferred = new ArrayList<Result>();
+      boolean hasProgress = false;
+      for (Result result : queue) {
+        Outcome outcome = replayResult(result, pass == 0 ? paidPayments : new HashSet<>());
+        if (outcome == REJECTED_INSUFFICIENT_FUNDS && result.outcome == APPLIED && !isFinalPass) {
+          deferred.add(result);
+        } else if (!outcome.isSkipped()) {
+          hasProgress |= recordResult(result.entry, outcome) == APPLIED;
+        }
+      }
+      queue = deferred;
+      isFinalPass = !hasProgress || pass + 1 == LedgerLimits.MAXIMUM_RETRY_PASSES;
+    }
+  }
+
+  private Outcome replayResult(Result displaced, Set<List<Object>> paidPayments) {
+    var content = displaced.entry.content();
+    Result surviving = findResult(displaced.entry);
+    if (surviving != null) {
+      var payment = findPayment(surviving.entry);
+      if (payment != null
+          && surviving.outcome == APPLIED
+          && displaced.outcome != APPLIED
+          && (content.operation().equals(CANCEL) || payment.equals(findPayment(displaced.entry)))) {
+        paidPayments.add(payment);
+      }
+      return SKIPPED_SEQUENCE_USED;
+    } else if (!keys.containsKey(content.gatewayId()) || !isSigned(displaced.entry)) {
+      return SKIPPED_INVALID_SIGNATURE;
+    } else if (displaced.outcome != APPLIED) {
+      return displaced.outcome;
+    } else if (revokedGateways.contains(content.gatewayId())) {
+      return REJECTED_GATEWAY_REVOKED;
+    }
+    return paidPayments.contains(findPayment(displaced.entry))
+        ? REJECTED_DUPLICATE_REPAYMENT
+        : applyOperation(content);
+  }
+
+  private Outcome applyOperation(EntryContent content) {
+    int sender = content.gatewayId();
+    int bank = Ids.getGatewayBank(sender);
+    boolean isAdmin = Ids.getGatewayIndex(sender) == 0;
+    return switch (content.operation()) {
+      case Operation.Cancel _ -> CANCELLED;
+      case Operation.Transfer transfer
+          when !isAdmin && Ids.getAccountBank(transfer.debitAccount()) == bank ->
+          applyTransfer(transfer);
+      case Operation.RegisterGateway(int id, PublicKey key)
+          when isAdmin && id != sender && Ids.getGatewayBank(id) == bank ->
+          keys.putIfAbsent(id, key) == null ? APPLIED : REJECTED_ALREADY_EXISTS;
+      case Operation.RevokeGateway(int id)
+          when isAdmin && id != sender && Ids.getGatewayBank(id) == bank ->
+          keys.containsKey(id) && revokedGateways.add(id) ? APPLIED : REJECTED_UNKNOWN_GATEWAY;
+      case Operation.OpenAccount(long id, int currency)
+          when isAdmin && Ids.getAccountBank(id) == bank ->
+          accounts.putIfAbsent(id, new Account(id, currency, 0, 0)) == null
+              ? APPLIED
+              : REJECTED_ALREADY_EXISTS;
+      case Operation.RotateAdminKey(PublicKey key) when isAdmin -> installAdminKey(sender, key);
+      case Operation.ApproveFundingAccount approval when isAdmin -> applyApproval(bank, approval);
+      default -> REJECTED_NOT_AUTHORIZED;
+    };
+  }
+
+  private Outcome applyTransfer(Operation.Transfer transfer) {
+    Account debit = accounts.get(transfer.debitAccount());
+    Account credit = accounts.get(transfer.creditAccount());
+    if (transfer.amount() <= 0) {
+      return REJECTED_INVALID_AMOUNT;
+    } else if (debit == null || credit == null) {
+      return REJECTED_UNKNOWN_ACCOUNT;
+    } else if (debit.currency() != credit.currency()) {
+      return REJECTED_CURRENCY_MISMATCH;
+    } else if (debit.balance() + debit.creditLimit() < transfer.amount()) {
+      return REJECTED_INSUFFICIENT_FUNDS;
+    }
+    addToBalance(debit.accountId(), -transfer.amount());
+    addToBalance(credit.accountId(), transfer.amount());
+    return APPLIED;
+  }
+
+  private Outcome applyApproval(int bank, Operation.ApproveFundingAccount approval) {
+    var approvers = approvals.computeIfAbsent(approval, _ -> new HashSet<>());
+    int quorum = Thresholds.getQuorum(BANK_COUNT);
+    long id = approval.accountId();
+    if ((approvers.size() < quorum && accounts.containsKey(id)) || !approvers.add(bank)) {
+      return REJECTED_ALREADY_EXISTS;
+    }
+    if (approvers.size() == quorum) {
+      accounts.put(id, new Account(id, approval.currency(), 0, approval.creditLimit()));
+    }
+    return APPLIED;
+  }
+
+  private Outcome installAdminKey(int adminId, PublicKey key) {
+    if (!adminKeyHistory.add(List.of(adminId, key))) {
+      return REJECTED_ALREADY_EXISTS;
+    }
+    keys.put(adminId, key);
+    return APPLIED;
+  }
+
+  private void addToBalance(long id, long amount) {
+    accounts.compute(
+        id, (_, old) -> new Account(id, old.currency(), old.balance() + amount, old.creditLimit()));
+  }
+
+  private Outcome recordResult(Entry entry, Outcome outcome) {
+    getResults(entry.content().gatewayId())
+        .put(entry.content().sequence(), new Result(entry, outcome));
+    return outcome;
+  }
+
+  private Result findResult(Entry entry) {
+    return getResults(entry.content().gatewayId()).get(entry.content().sequence());
+  }
+
+  private boolean isSigned(Entry entry) {
+    return entry.equals(
+        signEntry(entry.epoch(), keys.get(entry.content().gatewayId()), entry.content()));
+  }
+
+  private static List<Object> findPayment(Entry entry) {
+    return entry.content().operation() instanceof Operation.Transfer transfer
+        ? List.of(entry.content().gatewayId(), transfer.reference())
+        : null;
+  }
+}

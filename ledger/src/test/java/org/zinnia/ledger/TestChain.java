@@ -1,0 +1,163 @@
+package org.zinnia.ledger;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.hash.Digest;
+
+/** A ledger with its chain and a block store, driven as a replica would drive them. */
+final class TestChain implements BlockSource {
+  final FakeVerifier verifier = new FakeVerifier();
+  final CertificateVerifier certificateVerifier =
+      new CertificateVerifier(Fixtures.CHAIN_ID, verifier);
+  final Ledger ledger;
+  final List<FullBlock> chain =
+      new ArrayList<>(List.of(FullBlock.createGenesis(Fixtures.CHAIN_ID)));
+  final Map<BlockId, FullBlock> blocks = new HashMap<>();
+  final List<Long> committedReadHeights = new ArrayList<>();
+
+  TestChain(Genesis genesis) {
+    ledger = Ledger.fromGenesis(genesis, certificateVerifier);
+  }
+
+  TestChain() {
+    this(Fixtures.createGenesis());
+  }
+
+  List<Outcome> executeEntries(Entry... entries) {
+    return executeEntries(List.of(entries));
+  }
+
+  List<Outcome> executeEntries(List<Entry> entries) {
+    return Fixtures.decodeOutcomes(executeBatches(Fixtures.createBatches(entries, 5000)));
+  }
+
+  byte[] executeBatches(List<Batch> batches) {
+    byte[] outcomes = ledger.execute(batches);
+    appendBlock(batches, outcomes);
+    return outcomes;
+  }
+
+  void appendBlock(List<Batch> batches, byte[] outcomes) {
+    int resultCount =
+        (int)
+            Fixtures.decodeOutcomes(outcomes).stream()
+                .filter(outcome -> !outcome.isSkipped())
+                .count();
+    // The view makes every block id unique. The ledger reads none of the omitted digests.
+    var header =
+        new BlockHeader(
+            Fixtures.CHAIN_ID,
+            ledger.getEpoch(),
+            Instance.MAIN,
+            blocks.size(),
+            chain.size(),
+            getTipId().hash(),
+            Rank.ZERO,
+            Digest.ZERO,
+            Digest.ZERO,
+            Digest.ZERO,
+            resultCount,
+            Digest.ZERO,
+            0,
+            0,
+            0,
+            0);
+    var block =
+        new FullBlock(new Block(header, new EntryPayload(List.of(), outcomes), null), batches);
+    blocks.put(header.computeId(), block);
+    chain.add(block);
+  }
+
+  /** Undoes the blocks above {@code height} and returns them as a segment. */
+  DisplacedSegment rollBackTo(long height) {
+    BlockId tip = getTipId();
+    while (ledger.getHeight() > height) {
+      FullBlock block = chain.removeLast();
+      ledger.undo(block.batches(), block.getOutcomes());
+    }
+    return new DisplacedSegment(tip, height, height, true);
+  }
+
+  /** Executes one block and undoes it. */
+  DisplacedSegment displaceEntries(Entry... entries) {
+    executeEntries(entries);
+    return rollBackTo(ledger.getHeight() - 1);
+  }
+
+  Decision beginEpoch(DisplacedSegment... segments) {
+    var decision =
+        new Decision(
+            List.of(), List.of(), null, chain.getLast().getHeader(), List.of(segments), List.of());
+    ledger.beginEpoch(decision, this);
+    return decision;
+  }
+
+  List<Outcome> replayBlock() {
+    return Fixtures.decodeOutcomes(executeBatches(ledger.getReplayBatches()));
+  }
+
+  List<Outcome> finishReplay() {
+    var outcomes = new ArrayList<Outcome>();
+    while (ledger.isReplaying()) {
+      outcomes.addAll(replayBlock());
+    }
+    return outcomes;
+  }
+
+  List<Outcome> replaySegments(DisplacedSegment... segments) {
+    beginEpoch(segments);
+    return finishReplay();
+  }
+
+  /** Returns a new ledger, restored through the chunks of {@code snapshot}. */
+  Ledger restoreLedger(LedgerSnapshot snapshot) {
+    return Ledger.fromSnapshot(
+        LedgerSnapshot.fromChunks(Fixtures.listChunks(snapshot)),
+        certificateVerifier,
+        new GatewayKeys(certificateVerifier));
+  }
+
+  long getBalance(long accountId) {
+    return ledger.getAccount(accountId).balance();
+  }
+
+  Digest getStateRoot() {
+    return ledger.takeSnapshot().getStateRoot();
+  }
+
+  @Override
+  public FullBlock getBlock(BlockId id) {
+    return blocks.get(id);
+  }
+
+  @Override
+  public BlockHeader getHeader(BlockId id) {
+    return blocks.containsKey(id) ? blocks.get(id).getHeader() : null;
+  }
+
+  @Override
+  public BlockId getCommittedId(long height) {
+    committedReadHeights.add(height);
+    return chain.get((int) height).getHeader().computeId();
+  }
+
+  private BlockId getTipId() {
+    return chain.getLast().getHeader().computeId();
+  }
+}
