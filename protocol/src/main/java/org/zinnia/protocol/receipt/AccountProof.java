@@ -1,32 +1,37 @@
 package org.zinnia.protocol.receipt;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Shows one account's state under a state root. It reveals the other accounts of the same page, all
  * of which belong to the same bank. A page names its own accounts, so {@code chunkIndex} and {@code
  * chunkCount} need no separate authentication.
  */
-public record AccountProof(long accountId, Page page, int chunkIndex, int chunkCount, List<Digest> path)
+public record AccountProof(
+    long accountId, Page page, int chunkIndex, int chunkCount, List<Digest> path)
     implements Encodable {
   /** {@code count} consecutive accounts with the same terms. Currency 0 marks unopened accounts. */
   public record Run(int count, int currency, long creditLimit) implements Encodable {
     static Run read(ByteReader reader) {
-      Run run = new Run(reader.readInt("run count", Page.SIZE), reader.readInt(), reader.readLong());
+      Run run =
+          new Run(reader.readInt("run count", Page.SIZE), reader.readInt(), reader.readLong());
       boolean hasValidTerms =
-          run.currency == 0 ? run.creditLimit == 0 : Currency.isValidCode(run.currency) && run.creditLimit >= 0;
-      InvalidDataException.require(run.count > 0 && hasValidTerms, "account page has an invalid %s", run);
+          run.currency == 0
+              ? run.creditLimit == 0
+              : Currency.isValidCode(run.currency) && run.creditLimit >= 0;
+      InvalidDataException.require(
+          run.count > 0 && hasValidTerms, "account page has an invalid %s", run);
       return run;
     }
 
@@ -47,13 +52,18 @@ public record AccountProof(long accountId, Page page, int chunkIndex, int chunkC
 
     public static Page read(ByteReader reader) {
       reader.readVersion("account page", FORMAT_VERSION);
-      InvalidDataException.require(reader.readByte() == CHUNK_TYPE, "the chunk is not an account page");
+      InvalidDataException.require(
+          reader.readByte() == CHUNK_TYPE, "the chunk is not an account page");
       long firstAccountId = reader.readLong();
       InvalidDataException.require(
-          firstAccountId % SIZE == 0, "firstAccountId=%d is not a multiple of %d", firstAccountId, SIZE);
+          firstAccountId % SIZE == 0,
+          "firstAccountId=%d is not a multiple of %d",
+          firstAccountId,
+          SIZE);
       List<Run> runs = reader.readList("runs", SIZE, Run::read);
       int slotCount = runs.stream().mapToInt(Run::count).sum();
-      InvalidDataException.require(slotCount == SIZE, "runs cover %d accounts, expected %d", slotCount, SIZE);
+      InvalidDataException.require(
+          slotCount == SIZE, "runs cover %d accounts, expected %d", slotCount, SIZE);
       long[] balances = new long[SIZE];
       int slot = 0;
       for (Run run : runs) {
@@ -67,7 +77,11 @@ public record AccountProof(long accountId, Page page, int chunkIndex, int chunkC
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(FORMAT_VERSION).writeByte(CHUNK_TYPE).writeLong(firstAccountId).writeList(runs);
+      writer
+          .writeByte(FORMAT_VERSION)
+          .writeByte(CHUNK_TYPE)
+          .writeLong(firstAccountId)
+          .writeList(runs);
       int slot = 0;
       for (Run run : runs) {
         if (run.currency != 0) {
@@ -92,21 +106,30 @@ public record AccountProof(long accountId, Page page, int chunkIndex, int chunkC
 
   public static AccountProof read(ByteReader reader) {
     return new AccountProof(
-        reader.readLong(), Page.read(reader), reader.readInt("chunkIndex", Integer.MAX_VALUE),
+        reader.readLong(),
+        Page.read(reader),
+        reader.readInt("chunkIndex", Integer.MAX_VALUE),
         reader.readInt("chunkCount", Integer.MAX_VALUE),
         reader.readList("path", Merkle.MAXIMUM_PATH_LENGTH, Digest::read));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeLong(accountId).write(page).writeInt(chunkIndex).writeInt(chunkCount).writeList(path);
+    writer
+        .writeLong(accountId)
+        .write(page)
+        .writeInt(chunkIndex)
+        .writeInt(chunkCount)
+        .writeList(path);
   }
 
   /** Throws unless the account is open, with the values of the getters, under {@code stateRoot}. */
   public void verify(Digest stateRoot) {
-    InvalidDataException.require(getCurrency() != 0, "account %s is not open", Ids.formatAccountId(accountId));
+    InvalidDataException.require(
+        getCurrency() != 0, "account %s is not open", Ids.formatAccountId(accountId));
     Digest root = Merkle.computeRoot(Merkle.hashLeaf(page.encode()), chunkIndex, chunkCount, path);
-    InvalidDataException.require(root.equals(stateRoot), "the account page is not under state root %s", stateRoot);
+    InvalidDataException.require(
+        root.equals(stateRoot), "the account page is not under state root %s", stateRoot);
   }
 
   public long getBalance() {
@@ -124,7 +147,9 @@ public record AccountProof(long accountId, Page page, int chunkIndex, int chunkC
   private int getSlot() {
     long slot = accountId - page.firstAccountId;
     InvalidDataException.require(
-        slot >= 0 && slot < Page.SIZE, "account %s is not in the page", Ids.formatAccountId(accountId));
+        slot >= 0 && slot < Page.SIZE,
+        "account %s is not in the page",
+        Ids.formatAccountId(accountId));
     return (int) slot;
   }
 
