@@ -1,0 +1,378 @@
+package org.zinnia.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
+
+/**
+ * A {@link ChainStore} in a directory. After a failed write or sync, or a corrupt index page, every
+ * write and sync throws {@link UncheckedIOException} until the store is closed and opened again.
+ */
+public final class FileChainStore implements ChainStore, Closeable {
+  private final DataDirectory directory;
+  private final Digest chainId;
+  private final Disk disk;
+  private final SegmentFiles segments;
+  private final SnapshotFiles snapshots;
+  private final FailureLatch failures;
+  private final MergeTree tree;
+  private final ChainIndex chain;
+  private final BlockIndex blocks;
+  private final RecoveryReport recoveryReport;
+  private final long recoveredPosition;
+  private final @Nullable StoreWriter writer;
+
+  /** Closed in reverse order. */
+  private final List<Closeable> resources;
+
+  private volatile boolean isClosed;
+
+  /** Creates the layout if the directory has none, locks it and recovers the log. */
+  public static FileChainStore open(Path dataDirectory, Digest chainId) throws IOException {
+    return open(dataDirectory, chainId, StoreOptions.DEFAULTS);
+  }
+
+  public static FileChainStore open(Path dataDirectory, Digest chainId, StoreOptions options)
+      throws IOException {
+    return openStore(new DataDirectory(dataDirectory), chainId, options, true);
+  }
+
+  /** Opens the content of a running or stopped replica as of now. Changes no file. */
+  public static FileChainStore openReadOnly(Path dataDirectory) throws IOException {
+    return openReadOnly(dataDirectory, null);
+  }
+
+  public static FileChainStore openReadOnly(Path dataDirectory, @Nullable Path archiveDirectory)
+      throws IOException {
+    DataDirectory directory = new DataDirectory(dataDirectory);
+    return openStore(
+        directory,
+        directory.readChainId(),
+        StoreOptions.DEFAULTS.withArchiveDirectory(archiveDirectory),
+        false);
+  }
+
+  private static FileChainStore openStore(
+      DataDirectory directory, Digest chainId, StoreOptions options, boolean isWritable)
+      throws IOException {
+    while (true) {
+      List<Closeable> resources = new ArrayList<>();
+      try {
+        return new FileChainStore(directory, chainId, options, isWritable, resources);
+      } catch (IOException | RuntimeException exception) {
+        closeResources(resources);
+        Throwable cause =
+            exception instanceof UncheckedIOException ? exception.getCause() : exception;
+        // Closing deleted the corrupt table, so the next attempt rebuilds it.
+        if (!(isWritable && cause instanceof IndexTable.CorruptTableException)) {
+          throw exception;
+        }
+      }
+    }
+  }
+
+  private FileChainStore(
+      DataDirectory directory,
+      Digest chainId,
+      StoreOptions options,
+      boolean isWritable,
+      List<Closeable> resources)
+      throws IOException {
+    this.directory = directory;
+    this.chainId = chainId;
+    this.resources = resources;
+    disk = new Disk(options.faultInjector());
+    segments = new SegmentFiles(directory.getLogDirectory(), options.archiveDirectory());
+    snapshots = new SnapshotFiles(directory.getSnapshotDirectory(), disk);
+    failures = new FailureLatch(directory.root());
+    if (isWritable) {
+      disk.createDirectory(directory.root());
+      resources.add(DirectoryLock.acquireLock(directory.root()));
+      directory.prepareLayout(disk, chainId);
+      directory.prepareReserve(disk, options);
+      segments.createFirstSegment();
+    }
+    TableFiles tableFiles = new TableFiles(directory.getIndexDirectory(), disk);
+    List<IndexTable> tables = tableFiles.openTables(segments);
+    tree = new MergeTree(tableFiles, tables, failures);
+    resources.add(tree);
+    if (isWritable) {
+      resources.add(tree::deleteCorruptTables);
+      tableFiles.deleteOtherTables(tables);
+    }
+    chain = new ChainIndex(tree);
+    blocks = new BlockIndex(tree, segments, disk.getMetrics(), this::findQueuedRecord);
+    LogRecovery recovery = new LogRecovery(segments, disk, tree, chain, blocks);
+    SegmentScanner scanner =
+        recovery.replayLog(TableFiles.countIndexedSegments(tables), chainId, isWritable);
+    recoveryReport = recovery.createReport(scanner);
+    recoveredPosition = scanner.getEndPosition();
+    if (isWritable) {
+      snapshots.deleteSnapshotsAfter(recoveredPosition);
+      recovery.repairLog(scanner, recoveryReport);
+      writer =
+          new StoreWriter(
+              chainId, options, segments, recoveredPosition, failures, tree, chain, snapshots);
+      resources.add(writer);
+      if (scanner.getSkippedBlockCount() > 0) {
+        // In an open segment, the next recovery would take the corrupt block for the torn tail.
+        writer.sealSegment();
+      }
+    } else {
+      writer = null;
+    }
+  }
+
+  @Override
+  public void putBlock(BlockId id, FullBlock block) {
+    StoreWriter output = getWriter();
+    if (blocks.findBlock(id) == null) {
+      LogRecord record =
+          output.appendRecord(LogRecord.Type.BLOCK, payload -> payload.write(id).write(block));
+      blocks.addBlock(id, block, record);
+      chain.restoreEntries(id, block);
+      getMetrics()
+          .evidenceBytes
+          .add(
+              new ByteWriter()
+                  .write(block.getHeader())
+                  .writeOptional(block.block().justify())
+                  .getLength());
+    }
+  }
+
+  @Override
+  public boolean hasBlock(BlockId id) {
+    return blocks.findHeader(id) != null;
+  }
+
+  @Override
+  public @Nullable FullBlock getBlock(BlockId id) {
+    return blocks.findBlock(id);
+  }
+
+  @Override
+  public @Nullable BlockHeader getHeader(BlockId id) {
+    return blocks.findHeader(id);
+  }
+
+  @Override
+  public void commitBlock(BlockId id, FullBlock block) {
+    requireHeight("commitBlock", id.height(), chain.getState().getTipHeight() + 1);
+    appendBlockMarker(LogRecord.Type.COMMIT, id, block, id);
+    chain.commitBlock(id, block);
+  }
+
+  @Override
+  public void rollBack(long height) {
+    ChainIndex.ChainState state = chain.getState();
+    if (!state.containsHeight(height)) {
+      throw new IllegalArgumentException(
+          "rollBack height="
+              + height
+              + " is outside "
+              + state.lowestHeight()
+              + ".."
+              + state.getTipHeight());
+    }
+    getWriter().appendRecord(LogRecord.Type.ROLLBACK, payload -> payload.writeLong(height));
+    chain.rollBack(height);
+  }
+
+  @Override
+  public void resetToCheckpoint(BlockId id, FullBlock block, MerkleFrontier history) {
+    requireHeight("resetToCheckpoint", id.height(), history.size());
+    LogRecord record =
+        appendBlockMarker(
+            LogRecord.Type.RESET, id, block, payload -> payload.write(id).write(history));
+    chain.resetChain(id, block, history, record.position());
+  }
+
+  @Override
+  public void backfillBlock(BlockId id, FullBlock block) {
+    requireHeight("backfillBlock", id.height(), getLowestHeight() - 1);
+    appendBlockMarker(LogRecord.Type.BACKFILL, id, block, id);
+    chain.backfillBlock(id, block);
+  }
+
+  @Override
+  public @Nullable BlockId getCommittedId(long height) {
+    return chain.findCommittedId(height);
+  }
+
+  @Override
+  public @Nullable BlockId getCommittedTip() {
+    return chain.getState().tip();
+  }
+
+  @Override
+  public long getLowestHeight() {
+    return chain.getState().lowestHeight();
+  }
+
+  @Override
+  public @Nullable Digest getHistoryNode(int level, long index) {
+    return chain.findHistoryNode(level, index);
+  }
+
+  @Override
+  public long findEntryHeight(int gatewayId, long sequence) {
+    return chain.findEntryHeight(gatewayId, sequence);
+  }
+
+  @Override
+  public void putDocument(String name, byte[] content) {
+    byte[] key = IndexKeys.createDocumentKey(name);
+    LogRecord record =
+        getWriter()
+            .appendRecord(
+                LogRecord.Type.DOCUMENT,
+                payload -> payload.writeString(name).writeSizedBytes(content));
+    tree.putValue(key, content.clone());
+    getMetrics().evidenceBytes.add(record.getLength());
+  }
+
+  @Override
+  public byte @Nullable [] getDocument(String name) {
+    byte[] content = tree.findValue(IndexKeys.createDocumentKey(name));
+    return content == null ? null : content.clone();
+  }
+
+  @Override
+  public void offerSnapshot(Certificate checkpoint, LedgerSnapshot snapshot) {
+    if (getWriter().isSnapshotDue()) {
+      saveSnapshot(checkpoint, snapshot);
+    }
+  }
+
+  /**
+   * Like {@link #offerSnapshot}, but ignores the snapshot interval. {@link #close} waits for it.
+   */
+  public void saveSnapshot(Certificate checkpoint, LedgerSnapshot snapshot) {
+    getWriter().scheduleSnapshot(new CertifiedSnapshot(checkpoint, snapshot));
+  }
+
+  @Override
+  public @Nullable CertifiedSnapshot loadSnapshot() {
+    try {
+      return writer == null
+          ? snapshots.loadSnapshot(recoveredPosition, false)
+          : writer.loadSnapshot();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot read the snapshots in " + snapshots.directory(), exception);
+    }
+  }
+
+  /** Makes every completed write durable. Any thread may call it, concurrently with writes. */
+  public void sync() {
+    getWriter().getLog().syncLog();
+  }
+
+  /** Seals the open segment, so that a backup or clone can link it. Call on the writer thread. */
+  public void sealSegment() {
+    getWriter().sealSegment();
+  }
+
+  /**
+   * Moves all but the newest {@code retainedSegmentCount} segments to the archive directory, and
+   * returns how many it moved. Any thread may call it; reads and writes continue.
+   */
+  public synchronized int archiveSegments(int retainedSegmentCount) throws IOException {
+    getWriter();
+    return segments.archiveSegments(disk, retainedSegmentCount);
+  }
+
+  /** Deletes the reserve file and returns whether it existed. Works after a failure too. */
+  public boolean releaseReserve() throws IOException {
+    return writer != null && Files.deleteIfExists(directory.getReserveFile());
+  }
+
+  public long getDiskFreeBytes() {
+    try {
+      return directory.getFreeBytes();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot read the free space of " + directory.root(), exception);
+    }
+  }
+
+  public Digest getChainId() {
+    return chainId;
+  }
+
+  public StorageMetrics getMetrics() {
+    return disk.getMetrics();
+  }
+
+  public RecoveryReport getRecoveryReport() {
+    return recoveryReport;
+  }
+
+  /** Returns the failure after which the store refuses writes, or null. */
+  public @Nullable IOException getFailure() {
+    return failures.getFailure();
+  }
+
+  /** Waits for background work, syncs unless the store has failed, and releases the lock. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (!isClosed) {
+      isClosed = true;
+      closeResources(resources);
+    }
+  }
+
+  private StoreWriter getWriter() {
+    if (writer == null || isClosed) {
+      throw new IllegalStateException(
+          "store in " + directory.root() + " is " + (isClosed ? "closed" : "read-only"));
+    }
+    failures.requireNoFailure();
+    return writer;
+  }
+
+  private @Nullable LogRecord findQueuedRecord(long position) {
+    return writer == null ? null : writer.getLog().findQueuedRecord(position);
+  }
+
+  /** Stores the block again first if its record was found to be corrupt. */
+  private LogRecord appendBlockMarker(
+      LogRecord.Type type, BlockId id, FullBlock block, Encodable payload) {
+    if (!hasBlock(id)) {
+      putBlock(id, block);
+    }
+    return getWriter().appendRecord(type, payload);
+  }
+
+  private static void requireHeight(String operation, long height, long expectedHeight) {
+    if (height != expectedHeight || height < 0) {
+      throw new IllegalArgumentException(
+          operation + " has height=" + height + ", expected " + expectedHeight);
+    }
+  }
+
+  private static void closeResources(List<Closeable> resources) throws IOException {
+    if (!resources.isEmpty()) {
+      try (Closeable _ = resources.getFirst()) {
+        closeResources(resources.subList(1, resources.size()));
+      }
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package org.zinnia.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.NavigableSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
+
+/**
+ * Applies the segments that no table covers to the indexes, and cuts the log to its valid prefix.
+ */
+final class LogRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
+  /** A read-only store cannot save tables, so it holds their content in the heap. */
+  private static final int MAXIMUM_READ_ONLY_SEGMENT_COUNT = 32;
+
+  private final SegmentFiles files;
+  private final Disk disk;
+  private final MergeTree tree;
+  private final ChainIndex chain;
+  private final BlockIndex blocks;
+  private final NavigableSet<Integer> segments;
+
+  LogRecovery(SegmentFiles files, Disk disk, MergeTree tree, ChainIndex chain, BlockIndex blocks)
+      throws IOException {
+    this.files = files;
+    this.disk = disk;
+    this.tree = tree;
+    this.chain = chain;
+    this.blocks = blocks;
+    segments = files.listSegments();
+  }
+
+  /** Returns the scanner that stopped at the end of the valid prefix. */
+  SegmentScanner replayLog(int firstSegment, Digest chainId, boolean isWritable)
+      throws IOException {
+    int lastSegment = segments.isEmpty() ? 0 : segments.last();
+    if (!isWritable && lastSegment - firstSegment >= MAXIMUM_READ_ONLY_SEGMENT_COUNT) {
+      throw new IOException(
+          "segments "
+              + firstSegment
+              + ".."
+              + lastSegment
+              + " of "
+              + files.logDirectory()
+              + " have no index; start the replica once to rebuild it");
+    }
+    for (int segment = firstSegment; ; segment++) {
+      SegmentScanner scanner = new SegmentScanner(files, segment, segment < lastSegment);
+      for (LogRecord record = scanner.readRecord(); record != null; record = scanner.readRecord()) {
+        applyRecord(record, chainId);
+      }
+      if (scanner.getSkippedBlockCount() > 0) {
+        disk.getMetrics().corruptionCount.add(scanner.getSkippedBlockCount());
+        LOGGER.error(
+            "{} has {} corrupt blocks; they read as absent",
+            files.findPath(segment),
+            scanner.getSkippedBlockCount());
+      }
+      if (segment == lastSegment || !scanner.isAtEndMarker()) {
+        return scanner;
+      }
+      chain.finishSegment();
+      if (isWritable) {
+        tree.saveOldestSegment();
+        tree.mergeTables();
+      }
+    }
+  }
+
+  RecoveryReport createReport(SegmentScanner scanner) throws IOException {
+    long discardedBytes = scanner.countUnreadBytes();
+    for (int segment : listLaterSegments(scanner)) {
+      discardedBytes += Files.size(files.findPath(segment));
+    }
+    if (!scanner.isAtCorruption()) {
+      return new RecoveryReport(discardedBytes, null);
+    }
+    disk.getMetrics().corruptionCount.increment();
+    LOGGER.error(
+        "log in {} is corrupt in {}; the {} bytes from there are not used",
+        files.logDirectory(),
+        scanner.describePosition(),
+        discardedBytes);
+    return new RecoveryReport(discardedBytes, scanner.describePosition());
+  }
+
+  /**
+   * Replaces the scanner's segment by a copy of its valid prefix. The copy is needed even without
+   * damage: the file may be hard-linked, and after a failed fsync the page cache may hold bytes
+   * that never reach the disk. After corruption the previous files are kept under other names.
+   */
+  void repairLog(SegmentScanner scanner, RecoveryReport report) throws IOException {
+    int segment = LogRecord.getSegment(scanner.getEndPosition());
+    Path previousPath = files.findPath(segment);
+    if (report.corruption() != null) {
+      String suffix = ".discarded-" + System.currentTimeMillis();
+      disk.copyFile(previousPath, Path.of(previousPath + suffix));
+      // Before its successors are renamed, so that the segment is still scanned as sealed.
+      disk.replaceFile(files.getLocalPath(segment), scanner::writeValidPrefix);
+      for (int laterSegment : listLaterSegments(scanner).reversed()) {
+        Path path = files.findPath(laterSegment);
+        disk.renameFile(path, Path.of(path + suffix));
+      }
+      if (!previousPath.equals(files.getLocalPath(segment))) {
+        Files.delete(previousPath);
+      }
+    } else {
+      disk.replaceFile(files.getLocalPath(segment), scanner::writeValidPrefix);
+    }
+  }
+
+  private NavigableSet<Integer> listLaterSegments(SegmentScanner scanner) {
+    return segments.tailSet(LogRecord.getSegment(scanner.getEndPosition()), false);
+  }
+
+  private void applyRecord(LogRecord record, Digest chainId) throws IOException {
+    ByteReader reader = record.createPayloadReader();
+    switch (record.getType()) {
+      case SEGMENT_START -> {
+        if (reader.readByte() != DataDirectory.FORMAT_VERSION
+            || !Digest.read(reader).equals(chainId)) {
+          throw new IOException(
+              files.findPath(LogRecord.getSegment(record.position()))
+                  + " has another chain id or format version");
+        }
+      }
+      case BLOCK -> {
+        BlockId id = BlockId.read(reader);
+        FullBlock block = FullBlock.read(reader);
+        blocks.addBlock(id, block, record);
+        chain.restoreEntries(id, block);
+      }
+      case COMMIT -> {
+        BlockId id = BlockId.read(reader);
+        chain.commitBlock(id, blocks.findBlock(id));
+      }
+      case RESET -> {
+        BlockId id = BlockId.read(reader);
+        chain.resetChain(id, blocks.findBlock(id), MerkleFrontier.read(reader), record.position());
+      }
+      case BACKFILL -> {
+        BlockId id = BlockId.read(reader);
+        chain.backfillBlock(id, blocks.findBlock(id));
+      }
+      case ROLLBACK -> chain.rollBack(reader.readLong());
+      case DOCUMENT ->
+          tree.putValue(
+              IndexKeys.createDocumentKey(reader.readString("name", IndexKeys.MAXIMUM_LENGTH)),
+              reader.readSizedBytes("content", LogRecord.MAXIMUM_PAYLOAD_BYTES));
+      case SEGMENT_END -> throw new IllegalStateException("a scanner stops before the end marker");
+    }
+  }
+}

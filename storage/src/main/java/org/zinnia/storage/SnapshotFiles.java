@@ -1,0 +1,138 @@
+package org.zinnia.storage;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.InvalidDataException;
+
+/** Saved snapshots. A file's name is the end position of the log at the time of the offer. */
+record SnapshotFiles(Path directory, Disk disk) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFiles.class);
+
+  /** The older snapshot is the starting point if the newer one is corrupt. */
+  private static final int RETAINED_COUNT = 2;
+
+  private static final int MAXIMUM_FRAME_BYTES = 16 << 20;
+
+  /** Returns the paths, oldest first. */
+  static List<Path> listSnapshots(Path directory) throws IOException {
+    return Disk.listFiles(directory, "[0-7][0-9a-f]{15}\\.snapshot");
+  }
+
+  /** Returns -1 if there is no snapshot. */
+  long findNewestPosition() throws IOException {
+    List<Path> paths = listSnapshots(directory);
+    return paths.isEmpty() ? -1 : parsePosition(paths.getLast());
+  }
+
+  void saveSnapshot(long position, CertifiedSnapshot certified) throws IOException {
+    LedgerSnapshot snapshot = certified.snapshot();
+    ByteWriter header =
+        new ByteWriter()
+            .writeByte(DataDirectory.FORMAT_VERSION)
+            .write(certified.checkpoint())
+            .writeInt(snapshot.getChunkCount());
+    disk.replaceFile(
+        directory.resolve(HexFormat.of().toHexDigits(position) + ".snapshot"),
+        stream -> {
+          DataOutputStream output = new DataOutputStream(stream);
+          writeFrame(output, -1, header.toBytes());
+          for (int index = 0; index < snapshot.getChunkCount(); index++) {
+            writeFrame(output, index, snapshot.getChunk(index));
+          }
+        });
+    for (Path path : listSnapshots(directory).reversed().stream().skip(RETAINED_COUNT).toList()) {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** Deletes the snapshots that depend on a discarded part of the log. */
+  void deleteSnapshotsAfter(long endPosition) throws IOException {
+    for (Path path : listSnapshots(directory)) {
+      if (parsePosition(path) > endPosition) {
+        Files.delete(path);
+      }
+    }
+    disk.syncPath(directory);
+  }
+
+  /** Returns the newest intact snapshot up to {@code endPosition}. */
+  @Nullable CertifiedSnapshot loadSnapshot(long endPosition, boolean deletesCorruptFiles)
+      throws IOException {
+    for (Path path : listSnapshots(directory).reversed()) {
+      try {
+        if (parsePosition(path) <= endPosition) {
+          return readSnapshot(path);
+        }
+      } catch (NoSuchFileException _) {
+        LOGGER.debug("snapshot {} was replaced by a newer one", path);
+      } catch (InvalidDataException exception) {
+        disk.getMetrics().corruptionCount.increment();
+        LOGGER.error("snapshot {} is corrupt: {}", path, exception.getMessage());
+        if (deletesCorruptFiles) {
+          Files.deleteIfExists(path);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Throws {@link InvalidDataException} if the file is corrupt. */
+  static CertifiedSnapshot readSnapshot(Path path) throws IOException {
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 256 << 10))) {
+      ByteReader header = new ByteReader(ByteBuffer.wrap(readFrame(input, -1)));
+      header.readVersion("snapshot", DataDirectory.FORMAT_VERSION);
+      Certificate checkpoint = Certificate.read(header);
+      int chunkCount = header.readInt();
+      List<byte[]> chunks = new ArrayList<>();
+      for (int index = 0; index < chunkCount; index++) {
+        chunks.add(readFrame(input, index));
+      }
+      return new CertifiedSnapshot(checkpoint, LedgerSnapshot.fromChunks(chunks));
+    } catch (EOFException _) {
+      throw new InvalidDataException("file is truncated");
+    }
+  }
+
+  private static long parsePosition(Path path) {
+    return HexFormat.fromHexDigitsToLong(path.getFileName().toString(), 0, 16);
+  }
+
+  private static void writeFrame(DataOutputStream output, int index, byte[] content)
+      throws IOException {
+    output.writeInt(content.length);
+    output.write(content);
+    output.writeInt(Checksums.computeChecksum(index, content, 0, content.length));
+  }
+
+  private static byte[] readFrame(DataInputStream input, int index) throws IOException {
+    int length = input.readInt();
+    InvalidDataException.require(
+        length >= 0 && length <= MAXIMUM_FRAME_BYTES, "frame %d has length %d", index, length);
+    byte[] content = new byte[length];
+    input.readFully(content);
+    InvalidDataException.require(
+        input.readInt() == Checksums.computeChecksum(index, content, 0, length),
+        "frame %d has a wrong checksum",
+        index);
+    return content;
+  }
+}
