@@ -3,7 +3,6 @@ package org.zinnia.consensus.port;
 import org.zinnia.consensus.ChainHead;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.hash.MerkleTree;
-import org.zinnia.consensus.message.Message;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.consensus.ReplicaStatus;
@@ -27,5 +26,5 @@ public interface ReplicaListener {
   default void onStatusChanged(ReplicaStatus status) {}
 
   /** A peer's message failed verification. This is never evidence. */
-  default void onMessageRejected(PublicKey peer, Message message, String reason) {}
+  default void onMessageRejected(PublicKey peer, String messageType, String reason) {}
 }

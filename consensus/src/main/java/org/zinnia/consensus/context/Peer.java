@@ -1,0 +1,89 @@
+package org.zinnia.consensus.context;
+
+import java.util.List;
+import java.util.Map;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.chain.Statement;
+import java.util.TreeMap;
+import org.zinnia.protocol.chain.Vote;
+
+/** What this replica knows about one other machine. */
+public final class Peer {
+  /** Invalid messages that a peer may send at once, and the time in which it earns one more. */
+  private static final int REJECTION_BURST = 20;
+
+  private static final long REJECTION_INTERVAL_MILLIS = 250;
+
+  private final PublicKey key;
+  private final Map<Integer, Vote> newestVotes = new TreeMap<>();
+  private int bank = -1;
+  private boolean isConnected;
+  private boolean isQuarantined;
+  private long lastMessageMillis;
+  private long rejectionDebtEndMillis = Long.MIN_VALUE / 2;
+
+  Peer(PublicKey key) {
+    this.key = key;
+  }
+
+  public PublicKey getKey() {
+    return key;
+  }
+
+  /** Returns the seat that this peer speaks for, or -1 for an observer. */
+  public int getBank() {
+    return bank;
+  }
+
+  /** Keeps the highest vote of each kind and instance, to hand back when the peer restarts. */
+  public void recordVote(Vote vote) {
+    Statement statement = vote.statement();
+    int slot = 2 * statement.kind().ordinal() + statement.instance().ordinal();
+    Vote newest = newestVotes.get(slot);
+    if (newest == null
+        || statement.epoch() > newest.statement().epoch()
+        || (statement.epoch() == newest.statement().epoch() && newest.statement().rank().isBelow(statement.rank()))) {
+      newestVotes.put(slot, vote);
+    }
+  }
+
+  public List<Vote> getNewestVotes() {
+    return List.copyOf(newestVotes.values());
+  }
+
+  /** Charges an invalid message to the peer's verification budget. */
+  public void recordRejection(long nowMillis) {
+    rejectionDebtEndMillis = Math.max(rejectionDebtEndMillis, nowMillis) + REJECTION_INTERVAL_MILLIS;
+  }
+
+  /** Notes a message and returns whether to handle it: not from a culprit or beyond the budget. */
+  public boolean admitMessage(long nowMillis) {
+    if (isQuarantined || rejectionDebtEndMillis - nowMillis > REJECTION_BURST * REJECTION_INTERVAL_MILLIS) {
+      return false;
+    }
+    lastMessageMillis = nowMillis;
+    return true;
+  }
+
+  boolean isConnected() {
+    return isConnected;
+  }
+
+  boolean isQuarantined() {
+    return isQuarantined;
+  }
+
+  long getLastMessageMillis() {
+    return lastMessageMillis;
+  }
+
+  void setConnected(boolean connected, long nowMillis) {
+    isConnected = connected;
+    lastMessageMillis = nowMillis;
+  }
+
+  void setRole(int seat, boolean quarantined) {
+    bank = seat;
+    isQuarantined = quarantined;
+  }
+}

@@ -1,0 +1,134 @@
+package org.zinnia.consensus.context;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.consensus.port.Environment;
+import org.zinnia.protocol.epoch.EpochHistory;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.consensus.ReplicaConfig;
+import java.util.Set;
+
+/** Maps transport keys to seats, tracks reachability, and addresses messages. */
+public final class PeerTable {
+  /** A peer is unreachable after this many gossip intervals without a message. */
+  private static final int SILENT_INTERVAL_COUNT = 6;
+
+  private final Environment environment;
+  private final long silenceMillis;
+  private final PublicKey ownKey;
+  private final Map<PublicKey, Peer> peers = new LinkedHashMap<>();
+  private final Map<PublicKey, Integer> banksByKey = new HashMap<>();
+  private final Map<Integer, List<Peer>> peersByBank = new HashMap<>();
+  private List<PublicKey> broadcastKeys = List.of();
+  private volatile Set<PublicKey> quarantinedKeys = Set.of();
+
+  PeerTable(Environment environment, ReplicaConfig config, PublicKey ownKey) {
+    this.environment = environment;
+    this.ownKey = ownKey;
+    silenceMillis = SILENT_INTERVAL_COUNT * config.gossipIntervalMillis();
+  }
+
+  /** Recomputes each peer's seat and quarantine. A re-keyed seat is also held by its new machine. */
+  public void assignRoles(EpochHistory history, List<CommitteeChange> changes, Set<PublicKey> provenKeys) {
+    Map<PublicKey, PublicKey> newestReplicaKeys = new HashMap<>();
+    for (int epoch = 0; epoch <= history.getEpoch(); epoch++) {
+      history.getCommittee(epoch).getSeats().values()
+          .forEach(seat -> newestReplicaKeys.put(seat.transportKey(), seat.replicaKey()));
+    }
+    Committee committee = history.getCommittee();
+    banksByKey.clear();
+    for (CommitteeChange change : changes) {
+      change.applyTo(committee).forEach(
+          (bank, seat) -> {
+            if (!seat.equals(committee.getSeats().get(bank))) {
+              newestReplicaKeys.put(seat.transportKey(), seat.replicaKey());
+            }
+            if (committee.getBanks().contains(bank)) {
+              banksByKey.put(seat.transportKey(), bank);
+            }
+          });
+    }
+    committee.getSeats().forEach((bank, seat) -> banksByKey.put(seat.transportKey(), bank));
+    newestReplicaKeys.values().retainAll(provenKeys);
+    quarantinedKeys = Set.copyOf(newestReplicaKeys.keySet());
+    rebuildIndexes();
+  }
+
+  public void setConnected(PublicKey key, boolean isConnected) {
+    if (!key.equals(ownKey)) {
+      peers.computeIfAbsent(key, Peer::new).setConnected(isConnected, environment.getTimeMillis());
+      rebuildIndexes();
+    }
+  }
+
+  public @Nullable Peer getPeer(PublicKey key) {
+    return peers.get(key);
+  }
+
+  /** Thread-safe. */
+  public boolean isQuarantined(PublicKey key) {
+    return quarantinedKeys.contains(key);
+  }
+
+  public PublicKey getOwnKey() {
+    return ownKey;
+  }
+
+  /** Returns this machine's seat, or -1. */
+  public int getOwnBank() {
+    return banksByKey.getOrDefault(ownKey, -1);
+  }
+
+  public boolean isReachable(Peer peer) {
+    return peer.isConnected()
+        && !peer.isQuarantined()
+        && environment.getTimeMillis() - peer.getLastMessageMillis() < silenceMillis;
+  }
+
+  /** This machine's own seat counts as reachable. */
+  public boolean isReachable(int bank) {
+    for (Peer peer : peersByBank.getOrDefault(bank, List.of())) {
+      if (isReachable(peer)) {
+        return true;
+      }
+    }
+    return bank == getOwnBank();
+  }
+
+  public List<Peer> getReachablePeers() {
+    return peers.values().stream().filter(this::isReachable).toList();
+  }
+
+  public void send(Peer peer, Message message) {
+    environment.send(List.of(peer.getKey()), message);
+  }
+
+  public void sendToBank(int bank, Message message) {
+    peersByBank.getOrDefault(bank, List.of()).forEach(peer -> send(peer, message));
+  }
+
+  /** Sends to every connected peer that is not a proven culprit. */
+  public void broadcast(Message message) {
+    environment.send(broadcastKeys, message);
+  }
+
+  private void rebuildIndexes() {
+    peersByBank.clear();
+    List<PublicKey> keys = new ArrayList<>();
+    for (Peer peer : peers.values()) {
+      peer.setRole(banksByKey.getOrDefault(peer.getKey(), -1), isQuarantined(peer.getKey()));
+      if (peer.isConnected() && !peer.isQuarantined()) {
+        keys.add(peer.getKey());
+        peersByBank.computeIfAbsent(peer.getBank(), _ -> new ArrayList<>()).add(peer);
+      }
+    }
+    broadcastKeys = List.copyOf(keys);
+  }
+}

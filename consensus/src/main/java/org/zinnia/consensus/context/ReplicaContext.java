@@ -1,0 +1,95 @@
+package org.zinnia.consensus.context;
+
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.consensus.port.Environment;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.consensus.ReplicaSetup;
+
+/** The host's ports, the known epochs and the peer table. */
+public final class ReplicaContext {
+  private static final String EPOCH_DOCUMENT_PREFIX = "epoch-";
+
+  private final ReplicaSetup setup;
+  private final PeerTable peers;
+  private EpochHistory history;
+
+  public ReplicaContext(ReplicaSetup setup) {
+    this.setup = setup;
+    peers = new PeerTable(setup.environment(), setup.config(), setup.transportKey());
+    history = setup.genesisHistory();
+    EpochRecord record;
+    while ((record = loadDocument(EPOCH_DOCUMENT_PREFIX + history.getEpoch(), EpochRecord::read)) != null) {
+      history = history.appendRecord(record);
+    }
+  }
+
+  /** Verifies and stores the record that closes the current epoch. */
+  public void appendRecord(EpochRecord record) {
+    history = history.appendRecord(record);
+    saveDocument(EPOCH_DOCUMENT_PREFIX + record.getClosedEpoch(), record);
+  }
+
+  /** Charges invalid data to the peer that sent it. This is never evidence. */
+  public void rejectPeerData(Peer peer, String messageType, InvalidDataException cause) {
+    peer.recordRejection(getTimeMillis());
+    getListener().onMessageRejected(peer.getKey(), messageType, String.valueOf(cause.getMessage()));
+  }
+
+  public void saveDocument(String name, Encodable value) {
+    getStore().putDocument(name, value.encode());
+  }
+
+  public <T> @Nullable T loadDocument(String name, Function<ByteReader, T> decoder) {
+    byte[] bytes = getStore().getDocument(name);
+    return bytes == null ? null : ByteReader.decode(bytes, decoder);
+  }
+
+  public ReplicaConfig getConfig() {
+    return setup.config();
+  }
+
+  public Environment getEnvironment() {
+    return setup.environment();
+  }
+
+  public ChainStore getStore() {
+    return setup.store();
+  }
+
+  public ReplicaListener getListener() {
+    return setup.listener();
+  }
+
+  public PeerTable getPeers() {
+    return peers;
+  }
+
+  public EpochHistory getHistory() {
+    return history;
+  }
+
+  public int getEpoch() {
+    return history.getEpoch();
+  }
+
+  public Committee getCommittee() {
+    return history.getCommittee();
+  }
+
+  public CertificateVerifier getVerifier() {
+    return history.getVerifier();
+  }
+
+  public long getTimeMillis() {
+    return setup.environment().getTimeMillis();
+  }
+}

@@ -1,0 +1,254 @@
+package org.zinnia.consensus.engine;
+
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.protocol.chain.Certificate;
+import java.util.function.Consumer;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.Map;
+import org.zinnia.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.protocol.chain.Rank;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.signer.Signer;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.consensus.signer.VotingState;
+
+/**
+ * One run of consensus in one epoch. It turns votes into certificates and certificates into view
+ * changes and commits. The caller routes messages by epoch and instance.
+ */
+public final class ConsensusInstance {
+  private static final int CERTIFICATE_CACHE_SIZE = 4 * BlockSlot.PIPELINE_WINDOW;
+
+  private final ReplicaContext context;
+  private final int epoch;
+  private final Instance instance;
+  private final InstanceChain chain;
+  private final Signer signer;
+  private final Consumer<Certificate> onForeignCertificate;
+  private final VotePool votes;
+  private final Pacemaker pacemaker;
+  private final Voter voter;
+  private final Map<Statement, Certificate> certificates = new BoundedMap<>(CERTIFICATE_CACHE_SIZE);
+  private InstanceRules rules;
+  private Proposer proposer;
+  private @Nullable Certificate highestPrepare;
+  private Rank highestCommitRank = Rank.ZERO;
+  private long announcedView;
+  private boolean isStopped;
+
+  /** {@code onForeignCertificate} sees each verified certificate that another replica assembled. */
+  public ConsensusInstance(
+      ReplicaContext context, Instance instance, InstanceChain chain, Signer signer, InstanceRules rules,
+      Consumer<Certificate> onForeignCertificate) {
+    this.context = context;
+    this.instance = instance;
+    this.chain = chain;
+    this.signer = signer;
+    this.rules = rules;
+    this.onForeignCertificate = onForeignCertificate;
+    epoch = context.getEpoch();
+    votes = new VotePool(context.getVerifier());
+    pacemaker = new Pacemaker(context);
+    voter = new Voter(context, chain, signer, pacemaker, vote -> publishVote(vote, new Message.VoteMessage(vote)));
+    proposer = new Proposer(context, chain, pacemaker);
+    if (signer.getState().epoch() == epoch) {
+      VotingState voting = signer.getState().getVoting(instance);
+      highestPrepare = voting.lock();
+      if (voting.viewEntry() != null) {
+        pacemaker.enterView(voting.viewEntry(), rules);
+      }
+    }
+  }
+
+  public long getView() {
+    return pacemaker.getView();
+  }
+
+  public int getLeader() {
+    return pacemaker.getLeader(getView());
+  }
+
+  public @Nullable Certificate getViewEntry() {
+    return pacemaker.getViewEntry();
+  }
+
+  public @Nullable Certificate getHighestPrepare() {
+    return highestPrepare;
+  }
+
+  /** Applies new proofs or governance documents, which can complete certificates. */
+  public void setRules(InstanceRules newRules) {
+    rules = newRules;
+    votes.completeTallies(rules.signerRule()).forEach(this::applyCertificate);
+  }
+
+  /** Ends this instance: signatures that are still being synced are not sent. */
+  public void stop() {
+    isStopped = true;
+  }
+
+  public void onProposal(Peer sender, Message.Proposal proposal) {
+    Block block = proposal.block();
+    BlockHeader header = block.header();
+    Vote vote = proposal.leaderVote();
+    InvalidDataException.require(
+        header.view() >= 1 && header.height() >= 1 && vote.bank() == pacemaker.getLeader(header.view())
+            && vote.statement().equals(Statement.forBlock(StatementKind.PREPARE, header)),
+        "proposal for view %d lacks its leader's vote", header.view());
+    block.verifyStructure();
+    Certificate justify = block.justify() == null ? null : verifyAndApply(block.justify());
+    voter.addProposal(vote.statement().getBlockId(), new Block(header, block.payload(), justify), sender);
+    onVote(vote);
+  }
+
+  /** {@code vote} is a PREPARE, COMMIT or TIMEOUT vote from its signer's link. */
+  public void onVote(Vote vote) {
+    if (isUseful(vote.statement())) {
+      Certificate certificate = votes.addVote(vote, rules.signerRule());
+      if (certificate != null) {
+        applyCertificate(certificate);
+      }
+    }
+  }
+
+  public void onNewView(int bank, Message.NewView newView) {
+    onCertificate(newView.viewEntry());
+    if (newView.highestPrepare() != null) {
+      onCertificate(newView.highestPrepare());
+    }
+    if (newView.viewEntry().statement().getProvenView() == getView()) {
+      proposer.addNewView(bank);
+    }
+  }
+
+  /** Takes an unverified PREPARE, COMMIT or TIMEOUT certificate. One that tells nothing new is not verified. */
+  public void onCertificate(Certificate certificate) {
+    Statement statement = certificate.statement();
+    InvalidDataException.require(
+        statement.epoch() == epoch && statement.instance() == instance
+            && (statement.kind().isBlockVote() || statement.kind() == StatementKind.TIMEOUT),
+        "a %s certificate does not belong to this consensus instance", statement.kind());
+    if (isUseful(statement)) {
+      verifyAndApply(certificate);
+    }
+  }
+
+  /** Votes, proposes and times out. Returns when the leader's next block is due. */
+  public long runTasks() {
+    voter.castVotes();
+    if (highestPrepare != null && highestPrepare.getRank().height() > chain.getCommittedHeight()) {
+      chain.holdBlock(highestPrepare);
+    }
+    boolean canSign = signer.canSign(epoch, instance);
+    if (!canSign || !chain.isReady()) {
+      pacemaker.restartTimers();
+    }
+    if (!canSign) {
+      return Long.MAX_VALUE;
+    }
+    announceView();
+    if (getLeader() == context.getPeers().getOwnBank()) {
+      proposeBlock();
+    }
+    long view = getView();
+    if (pacemaker.isTimeoutDue(rules, votes.getSenders(Statement.forTimeout(epoch, instance, view)), chain)) {
+      Certificate viewEntry = getViewEntry();
+      signer.signTimeout(epoch, instance, view, vote -> publishVote(vote, new Message.Timeout(vote, viewEntry)));
+    }
+    return proposer.getDeadlineMillis();
+  }
+
+  private boolean isUseful(Statement statement) {
+    if (statement.getProvenView() > getView()) {
+      return true;
+    }
+    return switch (statement.kind()) {
+      case PREPARE -> highestPrepare == null || highestPrepare.getRank().isBelow(statement.rank());
+      case COMMIT -> highestCommitRank.isBelow(statement.rank());
+      case TIMEOUT, ATTEST, CONFIRM, REPORT -> false;
+    };
+  }
+
+  /** Returns a verified certificate of the same statement. */
+  private Certificate verifyAndApply(Certificate certificate) {
+    Certificate known = certificates.get(certificate.statement());
+    if (known != null) {
+      return known;
+    }
+    context.getVerifier().verifyCertificate(certificate, rules.signerRule());
+    onForeignCertificate.accept(certificate);
+    applyCertificate(certificate);
+    return certificate;
+  }
+
+  private void applyCertificate(Certificate certificate) {
+    Statement statement = certificate.statement();
+    certificates.put(statement, certificate);
+    if (statement.kind() == StatementKind.PREPARE) {
+      applyPrepareCertificate(certificate);
+    } else if (statement.kind() == StatementKind.COMMIT && highestCommitRank.isBelow(statement.rank())) {
+      highestCommitRank = statement.rank();
+      pacemaker.resetBackoff();
+      chain.commitBlock(certificate);
+    }
+    enterView(certificate);
+  }
+
+  private void applyPrepareCertificate(Certificate prepared) {
+    if (highestPrepare == null || highestPrepare.getRank().isBelow(prepared.getRank())) {
+      highestPrepare = prepared;
+      if (prepared.getRank().view() == getView()) {
+        pacemaker.recordProgress();
+      }
+    }
+    voter.addPrepareCertificate(prepared);
+    if (prepared.statement().isLastInView()) {
+      // The commit vote must be signed before the next view is entered.
+      voter.castVotes();
+    }
+  }
+
+  private void enterView(Certificate entry) {
+    if (entry.statement().getProvenView() > getView()) {
+      signer.enterView(entry);
+      pacemaker.enterView(entry, rules);
+      proposer = new Proposer(context, chain, pacemaker);
+    }
+  }
+
+  /** The view is entered before this is sent, so no lock can rise above the announced certificate. */
+  private void announceView() {
+    Certificate entry = getViewEntry();
+    if (entry != null && announcedView < getView()) {
+      announcedView = getView();
+      proposer.addNewView(context.getPeers().getOwnBank());
+      if (entry.statement().kind() != StatementKind.PREPARE) {
+        context.getPeers().sendToBank(getLeader(), new Message.NewView(entry, highestPrepare));
+      }
+    }
+  }
+
+  private void proposeBlock() {
+    Block block = proposer.createProposal(rules, highestPrepare);
+    if (block != null
+        && !signer.signPrepare(block.header(), chain, vote -> publishVote(vote, new Message.Proposal(block, vote)))) {
+      // A leader that restarts in its own view must not propose a second chain.
+      proposer.finishView();
+      pacemaker.abandonView();
+    }
+  }
+
+  private void publishVote(Vote vote, Message message) {
+    if (!isStopped) {
+      context.getPeers().broadcast(message);
+      onVote(vote);
+    }
+  }
+}

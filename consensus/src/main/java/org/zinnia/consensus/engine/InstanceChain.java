@@ -1,0 +1,53 @@
+package org.zinnia.consensus.engine;
+
+import org.zinnia.consensus.signer.Ancestry;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.Peer;
+
+/** The blocks of one consensus instance: what they contain, and what committing them means. */
+public interface InstanceChain extends Ancestry {
+  enum Validity {
+    VALID,
+    /** Data is missing and is being fetched. */
+    PENDING,
+    /** The block does not extend the committed tip. */
+    OBSOLETE
+  }
+
+  BlockId getStartId();
+
+  long getCommittedHeight();
+
+  /** Returns false while this replica's own work, not the leader, is what delays progress. */
+  boolean isReady();
+
+  /** Announces a proposal that will be validated later, so that its data can be fetched early. */
+  default void prefetchProposal(Block block, Peer leader) {}
+
+  /**
+   * Validates and stores a proposal whose justify certificate is verified. Throws {@link
+   * InvalidDataException} if it is invalid.
+   */
+  Validity acceptProposal(BlockId id, Block block);
+
+  /** Returns whether the certified block and its ancestors are held and extend the committed tip; fetches them. */
+  boolean holdBlock(Certificate prepared);
+
+  /**
+   * Builds and stores a block, or returns null if there is nothing to propose yet.
+   *
+   * @param isDue whether to propose even an empty block
+   */
+  @Nullable Block buildBlock(BlockSlot slot, boolean isDue);
+
+  /** Commits the block of a verified commit certificate and its ancestors, fetching them if needed. */
+  void commitBlock(Certificate committed);
+
+  /** Returns whether the leader of the view that began at that time keeps omitting available batches. */
+  default boolean isLeaderCensoring(long viewStartMillis) {
+    return false;
+  }
+}

@@ -1,0 +1,97 @@
+package org.zinnia.consensus.engine;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.consensus.context.IntervalTimer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.chain.StatementKind;
+
+/** Tracks the view and decides when to time it out. A timeout never unlocks and is never evidence. */
+final class Pacemaker {
+  private static final int MAXIMUM_BACKOFF_FACTOR = 8;
+
+  private final ReplicaContext context;
+  private final LeaderSchedule schedule;
+  private final IntervalTimer resendTimer;
+  private long view = 1;
+  private @Nullable Certificate viewEntry;
+  private long viewStartMillis;
+  private long lastProgressMillis;
+  private int failedViewCount;
+  private boolean hasTimedOut;
+
+  Pacemaker(ReplicaContext context) {
+    this.context = context;
+    schedule = new LeaderSchedule(context.getHistory().getChainId(), context.getEpoch(), context.getCommittee().getBanks());
+    resendTimer = new IntervalTimer(context.getConfig().progressTimeoutMillis() / 2);
+    restartTimers();
+  }
+
+  long getView() {
+    return view;
+  }
+
+  @Nullable Certificate getViewEntry() {
+    return viewEntry;
+  }
+
+  long getViewStartMillis() {
+    return viewStartMillis;
+  }
+
+  int getLeader(long leaderView) {
+    return schedule.getLeader(leaderView);
+  }
+
+  long getTimeoutMillis() {
+    return context.getConfig().progressTimeoutMillis() * (1 + failedViewCount / 2);
+  }
+
+  void enterView(Certificate entry, InstanceRules rules) {
+    // Skipping an absent leader says nothing about the network's delay.
+    if (entry.statement().kind() == StatementKind.TIMEOUT && isLeaderAvailable(rules)) {
+      failedViewCount = Math.min(failedViewCount + 1, 2 * (MAXIMUM_BACKOFF_FACTOR - 1));
+    }
+    view = entry.statement().getProvenView();
+    viewEntry = entry;
+    hasTimedOut = false;
+    resendTimer.expire();
+    restartTimers();
+  }
+
+  void restartTimers() {
+    viewStartMillis = context.getTimeMillis();
+    lastProgressMillis = viewStartMillis;
+  }
+
+  void recordProgress() {
+    lastProgressMillis = context.getTimeMillis();
+  }
+
+  void resetBackoff() {
+    failedViewCount = 0;
+  }
+
+  void abandonView() {
+    hasTimedOut = true;
+  }
+
+  /** Returns whether to send this view's timeout now, for the first time or again. */
+  boolean isTimeoutDue(InstanceRules rules, BankSet timeoutSenders, InstanceChain chain) {
+    long nowMillis = context.getTimeMillis();
+    hasTimedOut =
+        hasTimedOut
+            || nowMillis - lastProgressMillis > getTimeoutMillis()
+            || nowMillis - viewStartMillis > context.getConfig().viewDurationMillis() + 2 * getTimeoutMillis()
+            || !isLeaderAvailable(rules)
+            || timeoutSenders.intersect(rules.activeSeats()).size() >= rules.joinCount()
+            || chain.isLeaderCensoring(viewStartMillis);
+    return hasTimedOut && resendTimer.tryRestart(nowMillis);
+  }
+
+  private boolean isLeaderAvailable(InstanceRules rules) {
+    int leader = getLeader(view);
+    return rules.activeSeats().contains(leader) && context.getPeers().isReachable(leader);
+  }
+}

@@ -1,0 +1,89 @@
+package org.zinnia.consensus.engine;
+
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import java.util.function.Consumer;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.NavigableMap;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.protocol.chain.Rank;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.signer.Signer;
+import java.util.TreeMap;
+import org.zinnia.protocol.chain.Vote;
+
+import org.zinnia.consensus.engine.ProposalQueue.QueuedProposal;
+
+/** Validates queued proposals in order, and casts PREPARE and COMMIT votes. */
+final class Voter {
+  private final ReplicaContext context;
+  private final InstanceChain chain;
+  private final Signer signer;
+  private final Pacemaker pacemaker;
+  private final Consumer<Vote> publishVote;
+  private final ProposalQueue proposals = new ProposalQueue();
+  private final NavigableMap<Rank, Certificate> awaitingCommitVote = new TreeMap<>();
+
+  Voter(ReplicaContext context, InstanceChain chain, Signer signer, Pacemaker pacemaker, Consumer<Vote> publishVote) {
+    this.context = context;
+    this.chain = chain;
+    this.signer = signer;
+    this.pacemaker = pacemaker;
+    this.publishVote = publishVote;
+  }
+
+  void addProposal(BlockId id, Block block, Peer leader) {
+    if (proposals.add(new QueuedProposal(id, block, leader))) {
+      chain.prefetchProposal(block, leader);
+    }
+  }
+
+  void addPrepareCertificate(Certificate prepared) {
+    awaitingCommitVote.put(prepared.getRank(), prepared);
+    if (awaitingCommitVote.size() > BlockSlot.PIPELINE_WINDOW) {
+      awaitingCommitVote.pollFirstEntry();
+    }
+  }
+
+  void castVotes() {
+    long view = pacemaker.getView();
+    proposals.finishView(view - 2);
+    // A view can end before its last blocks are validated. They are still needed as ancestors.
+    QueuedProposal first = proposals.getFirst(view);
+    processProposals(view - 1, first == null ? Long.MAX_VALUE : first.id().height() - 1);
+    processProposals(view, Long.MAX_VALUE);
+    while (!awaitingCommitVote.isEmpty()) {
+      Certificate prepared = awaitingCommitVote.firstEntry().getValue();
+      if (prepared.getRank().view() == view && prepared.getRank().height() > chain.getCommittedHeight()) {
+        if (!chain.holdBlock(prepared)) {
+          return;
+        }
+        signer.signCommit(prepared, chain, publishVote);
+      }
+      awaitingCommitVote.pollFirstEntry();
+    }
+  }
+
+  private void processProposals(long view, long maximumHeight) {
+    QueuedProposal proposal;
+    while ((proposal = proposals.getFirst(view)) != null && proposal.id().height() <= maximumHeight) {
+      try {
+        InstanceChain.Validity validity = chain.acceptProposal(proposal.id(), proposal.block());
+        if (validity == InstanceChain.Validity.PENDING) {
+          return;
+        }
+        if (validity == InstanceChain.Validity.VALID) {
+          signer.signPrepare(proposal.block().header(), chain, publishVote);
+        }
+        proposals.finishRank(proposal.getRank());
+      } catch (InvalidDataException exception) {
+        context.rejectPeerData(proposal.leader(), "Proposal", exception);
+        proposals.finishView(view);
+        if (view == pacemaker.getView()) {
+          pacemaker.abandonView();
+        }
+      }
+    }
+  }
+}
