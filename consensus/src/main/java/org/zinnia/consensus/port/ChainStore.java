@@ -50,6 +50,12 @@ public interface ChainStore extends BlockSource {
    */
   @Nullable Digest getHistoryNode(int level, long index);
 
+  /** Returns zero for an unknown node, which makes every root computed from it wrong. */
+  default Digest getHistoryNodeOrZero(int level, long index) {
+    Digest node = getHistoryNode(level, index);
+    return node == null ? Digest.ZERO : node;
+  }
+
   /** Returns the height of the committed block that consumed this sequence number, or -1. */
   long findEntryHeight(int gatewayId, long sequence);
 

@@ -1,0 +1,193 @@
+package org.zinnia.consensus;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.consensus.recovery.EpochChange;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.consensus.engine.InstanceRules;
+import java.util.List;
+import org.zinnia.consensus.chain.MainChain;
+import org.zinnia.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.consensus.evidence.VoteMonitor;
+
+/** Owns the current epoch: its main-chain consensus, its freeze, its epoch change, and the step to the next. */
+final class EpochManager {
+  private static final String FREEZE_DOCUMENT = "freeze";
+
+  /** {@code conflict} is a commit certificate that conflicts with the committed chain, if that was the cause. */
+  private record Freeze(int epoch, @Nullable Certificate conflict) implements Encodable {
+    static Freeze read(ByteReader reader) {
+      return new Freeze(reader.readEpoch(), reader.readOptional(Certificate::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeInt(epoch).writeOptional(conflict);
+    }
+  }
+
+  private final ReplicaParts parts;
+  private final ReplicaContext context;
+  private VoteMonitor monitor;
+  private ConsensusInstance main;
+  private @Nullable EpochChange change;
+  private @Nullable Certificate conflict;
+  private BankSet provenSeats = BankSet.EMPTY;
+  private boolean areKeysEnabled;
+
+  EpochManager(ReplicaParts parts) {
+    this.parts = parts;
+    context = parts.context;
+    monitor = new VoteMonitor(parts.proofs);
+    main = createMainConsensus();
+    Freeze stored = context.loadDocument(FREEZE_DOCUMENT, Freeze::read);
+    if (stored != null && stored.epoch == context.getEpoch()) {
+      parts.conflictingCommit = stored.conflict;
+    }
+    applyPendingChanges();
+  }
+
+  ConsensusInstance getMain() {
+    return main;
+  }
+
+  /** Returns null unless the epoch is frozen. */
+  @Nullable EpochChange getChange() {
+    return change;
+  }
+
+  boolean isFrozen() {
+    return change != null;
+  }
+
+  @Nullable Certificate getConflict() {
+    return conflict;
+  }
+
+  BankSet getProvenSeats() {
+    return provenSeats;
+  }
+
+  boolean hasProvenTooMany() {
+    return provenSeats.size() >= Thresholds.getFreezeCount(context.getCommittee().getSize());
+  }
+
+  /** Returns the running consensus of this epoch and instance, or null. */
+  @Nullable ConsensusInstance findConsensus(int epoch, Instance instance) {
+    if (epoch != context.getEpoch() || isFrozen() != (instance == Instance.EPOCH_CHANGE)) {
+      return null;
+    }
+    return change == null ? main : change.getConsensus();
+  }
+
+  /** Takes a block vote or a report of the current epoch as possible evidence. */
+  void observeVote(Vote vote) {
+    if (vote.statement().instance() == Instance.MAIN) {
+      monitor.observeVote(vote, change == null ? context.getCommittee() : change.getRule());
+    } else if (change != null) {
+      change.observeVote(vote);
+    }
+  }
+
+  /** Takes a verified main-chain certificate of the current epoch as possible evidence. */
+  void observeCertificate(Certificate certificate) {
+    parts.rejoin.observeCertificate(certificate);
+    monitor.observeCertificate(certificate, context.getCommittee());
+  }
+
+  /** Verifies the record that closes the current epoch, and starts the next. */
+  void adoptRecord(EpochRecord record) {
+    context.appendRecord(record);
+    context.getPeers().broadcast(new Message.EpochRecordMessage(record));
+    main.stop();
+    if (change != null) {
+      change.getConsensus().stop();
+    }
+    change = null;
+    conflict = null;
+    parts.conflictingCommit = null;
+    parts.governance.dropClosedDocuments();
+    record.getAllProofs().forEach(parts.proofs::addProof);
+    parts.batchPool.clear();
+    parts.committer.beginEpoch();
+    parts.rejoin.beginEpoch();
+    parts.lastCommitMillis = context.getTimeMillis();
+    parts.areRulesChanged = true;
+    monitor = new VoteMonitor(parts.proofs);
+    main = createMainConsensus();
+    applyPendingChanges();
+  }
+
+  /** Acts on new proofs, governance documents and conflicts. Call this between events. */
+  void applyPendingChanges() {
+    Certificate newConflict = conflict == null ? parts.conflictingCommit : null;
+    boolean maySign = parts.rejoin.isSynced() && !parts.rejoin.isCloneDetected() && parts.executor.getDivergence() == null;
+    if (!parts.areRulesChanged && newConflict == null && maySign == areKeysEnabled) {
+      return;
+    }
+    parts.areRulesChanged = false;
+    parts.isHeadChanged = true;
+    areKeysEnabled = maySign;
+    provenSeats = parts.proofs.getProvenSeats();
+    context.getPeers().assignRoles(context.getHistory(), parts.governance.getChanges(), parts.proofs.getProvenKeys());
+    if (newConflict != null) {
+      conflict = newConflict;
+      context.saveDocument(FREEZE_DOCUMENT, new Freeze(context.getEpoch(), newConflict));
+      parts.detector.examineCertificate(newConflict);
+    }
+    if (change != null) {
+      change.refreshRule();
+    } else if (hasFreezeCause()) {
+      main.stop();
+      change = new EpochChange(parts, parts.rejoin::observeCertificate);
+    } else {
+      main.setRules(InstanceRules.forMainChain(context.getCommittee(), provenSeats));
+    }
+    assignKeys();
+  }
+
+  /** Every cause is stored, so a restart freezes again. */
+  private boolean hasFreezeCause() {
+    SignerState state = parts.signer.getState();
+    return conflict != null
+        || hasProvenTooMany()
+        || !parts.governance.getChanges().isEmpty()
+        || (state.epoch() == context.getEpoch() && state.report() != null);
+  }
+
+  private void assignKeys() {
+    int bank = context.getPeers().getOwnBank();
+    List<PublicKey> changeKeys = change == null ? List.of() : change.getRule().getKeys(bank);
+    parts.signer.setKey(Instance.MAIN, bank, findOwnKey(isFrozen() ? List.of() : context.getCommittee().getKeys(bank)));
+    parts.signer.setKey(Instance.EPOCH_CHANGE, bank, findOwnKey(changeKeys));
+  }
+
+  private @Nullable SigningKey findOwnKey(List<PublicKey> seatKeys) {
+    return seatKeys.stream()
+        .filter(seatKey -> areKeysEnabled && !parts.proofs.getProvenKeys().contains(seatKey))
+        .flatMap(seatKey -> parts.keys.stream().filter(key -> key.getPublicKey().equals(seatKey)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private ConsensusInstance createMainConsensus() {
+    parts.signer.beginEpoch(context.getEpoch());
+    MainChain chain =
+        new MainChain(
+            context, parts.executor, parts.committer, parts.fetcher, parts.batchPool, parts.dissemination, parts.detector::examineCertificate);
+    InstanceRules rules = InstanceRules.forMainChain(context.getCommittee(), parts.proofs.getProvenSeats());
+    return new ConsensusInstance(context, Instance.MAIN, chain, parts.signer, rules, this::observeCertificate);
+  }
+}

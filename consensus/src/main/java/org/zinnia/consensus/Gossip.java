@@ -1,0 +1,131 @@
+package org.zinnia.consensus;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.consensus.recovery.EpochChange;
+import java.util.HashMap;
+import org.zinnia.consensus.context.IntervalTimer;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.epoch.Waiver;
+
+/** Sends this replica's status, and sends a peer what its status shows that it lacks. */
+final class Gossip {
+  private static final int RECORDS_PER_ANSWER = 4;
+
+  private final ReplicaParts parts;
+  private final ReplicaContext context;
+  private final EpochManager epochs;
+  private final IntervalTimer statusTimer;
+  private final Map<Peer, IntervalTimer> catchUpTimers = new HashMap<>();
+  private final Map<Peer, IntervalTimer> answerTimers = new HashMap<>();
+
+  Gossip(ReplicaParts parts, EpochManager epochs) {
+    this.parts = parts;
+    this.epochs = epochs;
+    context = parts.context;
+    statusTimer = new IntervalTimer(context.getConfig().gossipIntervalMillis());
+  }
+
+  /** Call this periodically. */
+  void runTimers() {
+    if (statusTimer.tryRestart(context.getTimeMillis())) {
+      context.getPeers().broadcast(createStatus(0, List.of()));
+    }
+  }
+
+  void onPeerConnected(Peer peer) {
+    catchUpTimers.remove(peer);
+    answerTimers.remove(peer);
+    if (context.getPeers().isQuarantined(peer.getKey())) {
+      // It is told why it is ignored.
+      sendProofs(peer);
+    } else {
+      context.getPeers().send(peer, createStatus(0, List.of()));
+      parts.rejoin.sendHello(peer);
+    }
+  }
+
+  void onHello(Peer peer, long nonce) {
+    if (parts.rejoin.canAnswer() && tryRestart(answerTimers, peer, 1)) {
+      context.getPeers().send(peer, createStatus(nonce, peer.getNewestVotes()));
+    }
+  }
+
+  void sendMissingDocuments(Peer peer, Message.Status status) {
+    List<Message> messages = new ArrayList<>();
+    context.getHistory().getRecords().stream()
+        .skip(status.epoch())
+        .limit(RECORDS_PER_ANSWER)
+        .forEach(record -> messages.add(new Message.EpochRecordMessage(record)));
+    boolean lacksProofs = false;
+    if (status.epoch() == context.getEpoch()) {
+      addMissingDocuments(status, messages);
+      lacksProofs = !status.provenSeats().containsAll(epochs.getProvenSeats()) || status.proofCount() < parts.proofs.countMemberKeys();
+    }
+    if ((lacksProofs || !messages.isEmpty()) && tryRestart(catchUpTimers, peer, 2)) {
+      if (lacksProofs) {
+        sendProofs(peer);
+      }
+      messages.forEach(message -> context.getPeers().send(peer, message));
+    }
+  }
+
+  private void addMissingDocuments(Message.Status status, List<Message> messages) {
+    if (status.changeNumber() < getChangeNumber()) {
+      parts.governance.getChanges().forEach(change -> messages.add(new Message.CommitteeChangeMessage(change)));
+    }
+    Waiver waiver = parts.governance.getWaiver();
+    if (waiver != null && !status.hasWaiver()) {
+      messages.add(new Message.WaiverMessage(waiver));
+    }
+    EpochChange change = epochs.getChange();
+    Report report = change == null ? null : change.getOwnReport();
+    if (report != null && !status.reporters().contains(report.bank())) {
+      messages.add(new Message.ReportMessage(report));
+    }
+  }
+
+  private void sendProofs(Peer peer) {
+    parts.proofs.getProofs().forEach(proof -> context.getPeers().send(peer, new Message.ProofMessage(proof)));
+  }
+
+  private Message.Status createStatus(long nonce, List<Vote> receiverVotes) {
+    List<@Nullable Certificate> certificates = new ArrayList<>();
+    certificates.add(parts.checkpointer.getHighestCertificate());
+    certificates.add(parts.committer.getCertificate());
+    certificates.add(epochs.getConflict());
+    EpochChange change = epochs.getChange();
+    if (nonce != 0) {
+      ConsensusInstance consensus = change == null ? epochs.getMain() : change.getConsensus();
+      certificates.add(epochs.getMain().getViewEntry());
+      certificates.add(change == null ? null : consensus.getViewEntry());
+      certificates.add(consensus.getHighestPrepare());
+    }
+    return new Message.Status(
+        nonce, context.getEpoch(), epochs.getProvenSeats(), parts.proofs.countMemberKeys(),
+        change == null ? BankSet.EMPTY : change.getReporters(), getChangeNumber(), parts.governance.getWaiver() != null,
+        certificates.stream().filter(Objects::nonNull).toList(), receiverVotes);
+  }
+
+  private int getChangeNumber() {
+    CommitteeChange change = parts.governance.getHighestChange();
+    return change == null ? -1 : change.number();
+  }
+
+  private boolean tryRestart(Map<Peer, IntervalTimer> timers, Peer peer, int gossipIntervalCount) {
+    return timers
+        .computeIfAbsent(peer, _ -> new IntervalTimer(gossipIntervalCount * context.getConfig().gossipIntervalMillis()))
+        .tryRestart(context.getTimeMillis());
+  }
+}

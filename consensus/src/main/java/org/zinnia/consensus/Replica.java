@@ -1,0 +1,239 @@
+package org.zinnia.consensus;
+
+import org.zinnia.consensus.chain.AccountReader;
+import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.consensus.recovery.EpochChange;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.ledger.GatewayKeys;
+import org.zinnia.ledger.GatewayState;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.epoch.Waiver;
+
+/**
+ * One replica's deterministic core. The host delivers events and then calls {@link #runTasks}. All
+ * methods belong to one thread, except where noted.
+ */
+public final class Replica {
+  /** Periodic work runs this many times in each gossip interval. */
+  private static final int TICKS_PER_GOSSIP_INTERVAL = 5;
+
+  private final ReplicaParts parts;
+  private final ReplicaContext context;
+  private final EpochManager epochs;
+  private final Gossip gossip;
+  private final MessageRouter router;
+  private final StatusTracker statusTracker;
+  private final GatewayKeys gatewayKeys;
+  private volatile ChainHead head;
+  private long nextTickMillis;
+
+  /** Loads the store; an empty store starts at the genesis block. */
+  public Replica(ReplicaSetup setup) {
+    parts = new ReplicaParts(setup);
+    context = parts.context;
+    epochs = new EpochManager(parts);
+    gossip = new Gossip(parts, epochs);
+    router = new MessageRouter(parts, epochs, gossip);
+    statusTracker = new StatusTracker(parts, epochs);
+    gatewayKeys = parts.executor.getLedger().getGatewayKeys();
+    head = createHead();
+    nextTickMillis = context.getTimeMillis();
+  }
+
+  /** {@code key} is the transport key of any admitted peer, with or without a seat. */
+  public void onPeerConnected(PublicKey key) {
+    context.getPeers().setConnected(key, true);
+    Peer peer = context.getPeers().getPeer(key);
+    if (peer != null) {
+      gossip.onPeerConnected(peer);
+    }
+  }
+
+  public void onPeerDisconnected(PublicKey key) {
+    context.getPeers().setConnected(key, false);
+  }
+
+  /** For a batch, the host should first call {@link GatewayKeys#checkSignatures}, on any thread. */
+  public void onMessage(PublicKey key, Message message) {
+    Peer peer = context.getPeers().getPeer(key);
+    if (peer == null || !peer.admitMessage(context.getTimeMillis())) {
+      return;
+    }
+    try {
+      router.routeMessage(peer, message);
+    } catch (InvalidDataException exception) {
+      context.rejectPeerData(peer, message.getClass().getSimpleName(), exception);
+    }
+    epochs.applyPendingChanges();
+  }
+
+  /** Does the work that events and time have made possible. Returns when to call it again at the latest. */
+  public long runTasks() {
+    long nowMillis = context.getTimeMillis();
+    boolean isTick = nowMillis >= nextTickMillis;
+    if (isTick) {
+      nextTickMillis = nowMillis + Math.max(1, context.getConfig().gossipIntervalMillis() / TICKS_PER_GOSSIP_INTERVAL);
+      runTimers();
+    }
+    epochs.applyPendingChanges();
+    boolean hasMoreWork = !parts.snapshotFetcher.isActive() && parts.committer.runTasks(epochs.isFrozen());
+    epochs.applyPendingChanges();
+    long proposalMillis = runConsensus();
+    hasMoreWork |= parts.backfill.runTasks();
+    hasMoreWork |= parts.committer.canCommitAtOnce() && !epochs.isFrozen() && !parts.snapshotFetcher.isActive();
+    epochs.applyPendingChanges();
+    parts.signer.flush();
+    publishChanges(isTick);
+    return hasMoreWork ? nowMillis : Math.min(nextTickMillis, proposalMillis);
+  }
+
+  /** Returns whether the peer is a proven culprit, whose frames the host can drop undecoded. Any thread. */
+  public boolean isQuarantined(PublicKey peer) {
+    return context.getPeers().isQuarantined(peer);
+  }
+
+  /** Returns this replica's seat, or -1. */
+  public int getBank() {
+    return context.getPeers().getOwnBank();
+  }
+
+  /** Returns why the entry would be skipped if it executed now, or null. */
+  public @Nullable Outcome checkAdmission(Batch batch, int index) {
+    return parts.executor.getLedger().checkAdmission(batch, index);
+  }
+
+  /**
+   * Sends a batch of this replica's gateways to all. Returns false if the replica is not writable,
+   * has no seat, or has too many unordered batches.
+   */
+  public boolean submitBatch(Batch batch) {
+    return statusTracker.isWritable()
+        && batch.getEpoch() == context.getEpoch()
+        && batch.getOrigin() == getBank()
+        && parts.dissemination.submitBatch(batch);
+  }
+
+  /** Takes the certificate of a presented receipt as evidence. Throws {@link InvalidDataException} if it is invalid. */
+  public void submitCertificate(Certificate certificate) {
+    router.routeReceiptCertificate(certificate);
+    epochs.applyPendingChanges();
+  }
+
+  /** Throws {@link InvalidDataException} if the proof is invalid. */
+  public void submitProof(Proof proof) {
+    proof.verify(context.getVerifier());
+    parts.proofs.addProof(proof);
+    epochs.applyPendingChanges();
+  }
+
+  /** Freezes the epoch. Throws {@link InvalidDataException} if the change is invalid. */
+  public void submitCommitteeChange(CommitteeChange change) {
+    parts.governance.addChange(change);
+    epochs.applyPendingChanges();
+  }
+
+  /** Throws {@link InvalidDataException} if the waiver is invalid. */
+  public void submitWaiver(Waiver waiver) {
+    parts.governance.addWaiver(waiver);
+    epochs.applyPendingChanges();
+  }
+
+  /** Fetches the committed block at {@code height} again, after a read found it corrupt. */
+  public void repairBlock(long height) {
+    parts.backfill.repairBlock(height);
+  }
+
+  public ReplicaStatus getStatus() {
+    return statusTracker.refreshStatus();
+  }
+
+  /** Any thread. */
+  public ChainHead getHead() {
+    return head;
+  }
+
+  /** Any thread. */
+  public GatewayKeys getGatewayKeys() {
+    return gatewayKeys;
+  }
+
+  /** Reads the committed state, or the certified checkpoint while reads are stale. */
+  public AccountReading readAccount(long accountId) {
+    if (statusTracker.isStale()) {
+      CertifiedSnapshot checkpoint = parts.checkpointer.getCheckpoint();
+      LedgerSnapshot snapshot = checkpoint == null ? parts.executor.getGenesisSnapshot() : checkpoint.snapshot();
+      return new AccountReading(snapshot.getAccount(accountId), snapshot.getEpoch(), snapshot.getHeight(), true);
+    }
+    return new AccountReading(
+        AccountReader.readCommitted(parts.executor, accountId), context.getEpoch(), parts.executor.getCommittedId().height(), false);
+  }
+
+  /** The used sequence numbers include those of uncommitted blocks. */
+  public @Nullable GatewayState readGateway(int gatewayId) {
+    return parts.executor.getLedger().getGateway(gatewayId);
+  }
+
+  private void runTimers() {
+    EpochChange change = epochs.getChange();
+    Certificate checkpoint = parts.checkpointer.getHighestCertificate();
+    if (checkpoint != null) {
+      parts.snapshotFetcher.considerCheckpoint(checkpoint);
+    }
+    parts.snapshotFetcher.runTimers();
+    parts.fetcher.runTimers();
+    parts.syncServer.runTimers();
+    parts.detector.runTimers();
+    if (change == null) {
+      parts.dissemination.runTimers();
+      parts.pruner.runTimers();
+      boolean isCaughtUp = !parts.snapshotFetcher.isActive() && epochs.getMain().isChainReady();
+      parts.rejoin.runTimers(context.getCommittee(), epochs.getMain(), isCaughtUp);
+    } else {
+      parts.rejoin.runTimers(change.getRule(), null, true);
+    }
+    gossip.runTimers();
+  }
+
+  private long runConsensus() {
+    EpochChange change = epochs.getChange();
+    if (change == null) {
+      return epochs.getMain().runTasks();
+    }
+    EpochRecord record = change.runTasks();
+    if (record == null) {
+      return Long.MAX_VALUE;
+    }
+    epochs.adoptRecord(record);
+    return context.getTimeMillis();
+  }
+
+  private void publishChanges(boolean isTick) {
+    boolean isStaleChanged = head.isStale() != statusTracker.isStale();
+    boolean isEpochChanged = head.history().getEpoch() != context.getEpoch();
+    if (parts.isHeadChanged || isStaleChanged) {
+      parts.isHeadChanged = false;
+      head = createHead();
+      context.getListener().onHeadChanged(head);
+    }
+    if (isTick || isStaleChanged || isEpochChanged) {
+      statusTracker.refreshStatus();
+    }
+  }
+
+  private ChainHead createHead() {
+    return new ChainHead(
+        context.getHistory(), parts.committer.getCertificate(), parts.checkpointer.getCheckpoint(),
+        parts.proofs.getProofs(), parts.governance.getChanges(), statusTracker.isStale());
+  }
+}

@@ -1,0 +1,122 @@
+package org.zinnia.consensus;
+
+import org.zinnia.consensus.chain.AbandonedBlockPruner;
+import org.zinnia.consensus.sync.Backfill;
+import org.zinnia.consensus.batch.BatchPool;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.checkpoint.Checkpointer;
+import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.batch.Dissemination;
+import org.zinnia.consensus.chain.ExecutedBlock;
+import org.zinnia.consensus.chain.Executor;
+import org.zinnia.consensus.evidence.ForkDetector;
+import org.zinnia.consensus.recovery.Governance;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.evidence.ProofPool;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.consensus.signer.Rejoin;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.signer.Signer;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.consensus.sync.SnapshotFetcher;
+import org.zinnia.consensus.sync.SyncServer;
+
+/** Constructs and connects the parts of a replica that outlive an epoch. Internal to this module. */
+public final class ReplicaParts {
+  public final ReplicaContext context;
+  public final Signer signer;
+  public final BlockFetcher fetcher;
+  public final Executor executor;
+  public final Committer committer;
+  public final SnapshotFetcher snapshotFetcher;
+  public final Governance governance;
+  public final ProofPool proofs;
+  final List<SigningKey> keys;
+  final Rejoin rejoin;
+  final BatchPool batchPool;
+  final Dissemination dissemination;
+  final Checkpointer checkpointer;
+  final ForkDetector detector;
+  final Backfill backfill;
+  final SyncServer syncServer;
+  final AbandonedBlockPruner pruner;
+
+  // The parts only set these. The replica acts on them between events, so no part is re-entered.
+  boolean isHeadChanged = true;
+  boolean areRulesChanged = true;
+  @Nullable Certificate conflictingCommit;
+  long lastCommitMillis;
+
+  @SuppressWarnings("NullAway.Init") // The callbacks run only after construction.
+  ReplicaParts(ReplicaSetup setup) {
+    context = new ReplicaContext(setup);
+    keys = setup.replicaKeys();
+    byte[] state = setup.signerState();
+    signer = new Signer(context.getHistory().getChainId(), state == null ? null : ByteReader.decode(state, SignerState::read), setup.environment());
+    rejoin = new Rejoin(context, signer, keys);
+    batchPool = new BatchPool(context);
+    dissemination = new Dissemination(context, batchPool);
+    fetcher = new BlockFetcher(context);
+    executor = new Executor(context, batchPool);
+    checkpointer = new Checkpointer(context, signer, executor, () -> isHeadChanged = true);
+    committer = new Committer(context, executor, fetcher, new CommitListener());
+    snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);
+    governance = new Governance(context, () -> areRulesChanged = true);
+    proofs = new ProofPool(context, this::isMemberKey, () -> areRulesChanged = true);
+    detector = new ForkDetector(context, committer, fetcher, proofs, certificate -> conflictingCommit = certificate);
+    backfill = new Backfill(context, fetcher);
+    syncServer = new SyncServer(context, backfill);
+    pruner = new AbandonedBlockPruner(context, signer);
+    restoreChain();
+    lastCommitMillis = context.getTimeMillis();
+  }
+
+  private void restoreChain() {
+    Certificate certificate = checkpointer.getHighestCertificate();
+    CertifiedSnapshot saved =
+        committer.restoreChain(
+            certificate == null ? -1 : certificate.getRank().height(),
+            block -> {
+              if (certificate != null && block.snapshot() != null && block.id().equals(certificate.getBlockId())) {
+                checkpointer.setCheckpoint(new CertifiedSnapshot(certificate, block.snapshot()));
+              }
+            });
+    if (checkpointer.getCheckpoint() == null) {
+      checkpointer.setCheckpoint(saved);
+    }
+  }
+
+  private void installSnapshot(SnapshotFetcher.Result result) {
+    committer.installSnapshot(result.state().snapshot(), result.block(), result.history());
+    batchPool.clear();
+    checkpointer.publishCheckpoint(result.state());
+  }
+
+  private boolean isMemberKey(PublicKey key) {
+    return context.getHistory().findBank(key) != null || governance.isPendingKey(key);
+  }
+
+  private final class CommitListener implements Committer.Listener {
+    @Override
+    public void onBlockCommitted(ExecutedBlock block) {
+      lastCommitMillis = context.getTimeMillis();
+      checkpointer.onBlockCommitted(block);
+      context.getListener().onBlockCommitted(block.block(), block.results());
+    }
+
+    @Override
+    public void onCommitCertified() {
+      isHeadChanged = true;
+    }
+
+    @Override
+    public void onConflict(Certificate committed) {
+      conflictingCommit = committed;
+    }
+  }
+}

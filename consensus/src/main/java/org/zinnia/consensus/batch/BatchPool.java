@@ -1,0 +1,100 @@
+package org.zinnia.consensus.batch;
+
+import java.util.Arrays;
+import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.consensus.context.BoundedMap;
+import java.util.Collection;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.entry.Ids;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.ReplicaContext;
+import java.util.Set;
+
+/** The batches of the current epoch that the executed chain does not contain, in order of arrival. */
+public final class BatchPool {
+  /** About ten seconds of batches at full load. A later duplicate only costs skipped entries. */
+  private static final int ORDERED_DIGEST_COUNT = 32_768;
+
+  /** Memory for a batch beyond its entries. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  private static final int NO_SENDER = -1;
+
+  /** {@code sender} is the seat whose quota the batch uses; {@link #NO_SENDER} for one of an undone block. */
+  record PooledBatch(Batch batch, int sender, long arrivalMillis) {
+    /** Returns whether it came from a peer other than its origin, so that few may hold it. */
+    boolean isRelayed() {
+      return sender != NO_SENDER && sender != batch.getOrigin();
+    }
+  }
+
+  private final ReplicaContext context;
+  private final Map<Digest, PooledBatch> batches = new LinkedHashMap<>();
+  private final Set<Digest> orderedDigests = BoundedMap.createSet(ORDERED_DIGEST_COUNT);
+  private final long[] bytesBySender = new long[Ids.MAXIMUM_BANK_COUNT];
+
+  public BatchPool(ReplicaContext context) {
+    this.context = context;
+  }
+
+  public @Nullable Batch getBatch(Digest digest) {
+    PooledBatch pooled = batches.get(digest);
+    return pooled == null ? null : pooled.batch;
+  }
+
+  /** Removes the batches of an executed block. */
+  public void markOrdered(List<Digest> digests) {
+    for (Digest digest : digests) {
+      removeBatch(digest);
+      orderedDigests.add(digest);
+    }
+  }
+
+  /** Takes back the batches of an undone block, so that they are proposed again. */
+  public void restoreBatches(List<Batch> undone) {
+    for (Batch batch : undone) {
+      orderedDigests.remove(batch.getDigest());
+      if (batch.getEpoch() == context.getEpoch() && batch.getOrigin() != Batch.REPLAY_ORIGIN) {
+        batches.putIfAbsent(batch.getDigest(), new PooledBatch(batch, NO_SENDER, context.getTimeMillis()));
+      }
+    }
+  }
+
+  public void clear() {
+    batches.clear();
+    Arrays.fill(bytesBySender, 0);
+  }
+
+  /** Returns false if {@code sender} would exceed {@code limitBytes}. */
+  boolean addBatch(Batch batch, int sender, long limitBytes) {
+    if (bytesBySender[sender] + getSize(batch) > limitBytes) {
+      return false;
+    }
+    if (batches.putIfAbsent(batch.getDigest(), new PooledBatch(batch, sender, context.getTimeMillis())) == null) {
+      bytesBySender[sender] += getSize(batch);
+    }
+    return true;
+  }
+
+  void removeBatch(Digest digest) {
+    PooledBatch pooled = batches.remove(digest);
+    if (pooled != null && pooled.sender != NO_SENDER) {
+      bytesBySender[pooled.sender] -= getSize(pooled.batch);
+    }
+  }
+
+  boolean isOrdered(Digest digest) {
+    return orderedDigests.contains(digest);
+  }
+
+  Collection<PooledBatch> getBatches() {
+    return batches.values();
+  }
+
+  private static int getSize(Batch batch) {
+    return batch.getEntryBytes().length + OVERHEAD_BYTES;
+  }
+}

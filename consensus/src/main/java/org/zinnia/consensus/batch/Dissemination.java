@@ -1,0 +1,245 @@
+package org.zinnia.consensus.batch;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.consensus.context.BoundedMap;
+import java.util.stream.Collectors;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.chain.EntryPayload;
+import java.util.HashMap;
+import java.util.HashSet;
+import org.zinnia.consensus.context.IntervalTimer;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.consensus.message.Message;
+import java.util.Objects;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.zinnia.protocol.committee.Thresholds;
+import java.util.TreeMap;
+
+import org.zinnia.consensus.batch.BatchPool.PooledBatch;
+
+/**
+ * Moves batches between replicas. A batch is acknowledged only once it has stayed unordered for a
+ * while, so the normal case costs one message for each batch and peer. An acknowledgement also
+ * offers the batch to the leader.
+ */
+public final class Dissemination {
+  private static final int ACKNOWLEDGED_DIGEST_COUNT = 1_024;
+  private static final int MISSING_DIGEST_COUNT = 16 * EntryPayload.MAXIMUM_BATCH_COUNT;
+  private static final int RESEND_BYTES = 1 << 20;
+
+  /** A batch is dropped after this many progress timeouts; its gateways have retried by then. */
+  private static final int EXPIRY_TIMEOUT_COUNT = 15;
+
+  /** Peers order this replica's batches a little later than it does, so it uses only part of its quota. */
+  private static final int OWN_QUOTA_DIVISOR = 4;
+
+  private record MissingBatch(Peer source, long requestMillis, int requestCount) {}
+
+  private final ReplicaContext context;
+  private final BatchPool pool;
+  private final IntervalTimer acknowledgementTimer;
+  private final Map<Digest, MissingBatch> missingBatches = new BoundedMap<>(MISSING_DIGEST_COUNT);
+  private final Map<Integer, Set<Digest>> acknowledgements = new TreeMap<>();
+  private final Map<Integer, BankSet> requestersByOrigin = new HashMap<>();
+  private Map<Digest, Long> quorumSinceMillis = Map.of();
+  private long spareRoomMillis = Long.MIN_VALUE;
+
+  public Dissemination(ReplicaContext context, BatchPool pool) {
+    this.context = context;
+    this.pool = pool;
+    acknowledgementTimer = new IntervalTimer(context.getConfig().progressTimeoutMillis() / 4);
+  }
+
+  /** Returns false if too many of this replica's batches are still unordered. */
+  public boolean submitBatch(Batch batch) {
+    if (!pool.addBatch(batch, batch.getOrigin(), context.getConfig().maximumPoolBytes() / OWN_QUOTA_DIVISOR)) {
+      return false;
+    }
+    context.getPeers().broadcast(new Message.BatchMessage(batch));
+    return true;
+  }
+
+  public void onBatch(Peer peer, Batch batch) {
+    if (peer.getBank() < 0 || batch.getEpoch() != context.getEpoch()) {
+      return;
+    }
+    long quotaBytes = context.getConfig().maximumPoolBytes();
+    if (missingBatches.remove(batch.getDigest()) != null) {
+      pool.addBatch(batch, peer.getBank(), 2 * quotaBytes);
+    } else if (batch.getOrigin() == peer.getBank() && !pool.isOrdered(batch.getDigest())) {
+      pool.addBatch(batch, peer.getBank(), quotaBytes);
+    }
+  }
+
+  /** {@code proposedBatches} are those of the executed, uncommitted blocks. */
+  public void onBatchRequest(Peer peer, List<Digest> digests, Stream<Batch> proposedBatches) {
+    Set<Digest> requested = new LinkedHashSet<>(digests);
+    Stream<Batch> pooledBatches = requested.stream().map(pool::getBatch).filter(Objects::nonNull);
+    for (Batch batch : Stream.concat(pooledBatches, proposedBatches.filter(batch -> requested.contains(batch.getDigest()))).toList()) {
+      context.getPeers().send(peer, new Message.BatchMessage(batch));
+      if (peer.getBank() >= 0) {
+        requestersByOrigin.merge(batch.getOrigin(), BankSet.of(peer.getBank()), BankSet::union);
+      }
+    }
+  }
+
+  public void onAcknowledgement(Peer peer, List<Digest> digests, boolean isLeader) {
+    if (peer.getBank() < 0) {
+      return;
+    }
+    acknowledgements.put(peer.getBank(), new HashSet<>(digests));
+    if (isLeader) {
+      // Among f + 1 holders is an honest one, and each of them is tried in turn.
+      int faultBound = Thresholds.getFaultBound(context.getCommittee().getSize());
+      fetchBatches(digests.stream().filter(digest -> !pool.isOrdered(digest) && countHolders(digest) > faultBound).toList(), peer);
+    }
+  }
+
+  /** Asks {@code source} for those of {@code digests} that do not arrive from their origin soon. */
+  public void fetchBatches(List<Digest> digests, Peer source) {
+    long requestMillis = context.getTimeMillis() + context.getConfig().gossipIntervalMillis() / 4;
+    for (Digest digest : digests) {
+      if (pool.getBatch(digest) == null) {
+        missingBatches.merge(
+            digest, new MissingBatch(source, requestMillis, 0),
+            (known, _) -> new MissingBatch(source, known.requestMillis, 0));
+      }
+    }
+  }
+
+  /** Returns the oldest batches that fit a block, leaving out those that voters would have to fetch. */
+  public List<Batch> selectBatches() {
+    int faultBound = Thresholds.getFaultBound(context.getCommittee().getSize());
+    List<Batch> selected = new ArrayList<>();
+    int entryCount = 0;
+    for (PooledBatch pooled : pool.getBatches()) {
+      Batch batch = pooled.batch();
+      if (!hasSpareRoom(selected.size(), entryCount)) {
+        break;
+      }
+      boolean causedFetches = requestersByOrigin.getOrDefault(batch.getOrigin(), BankSet.EMPTY).size() > faultBound;
+      if (!(pooled.isRelayed() || causedFetches) || isHeldByQuorum(batch.getDigest())) {
+        selected.add(batch);
+        entryCount += batch.getEntryCount();
+      }
+    }
+    return selected;
+  }
+
+  /** Forgets which origins caused fetches. */
+  public void beginLeadership() {
+    requestersByOrigin.clear();
+  }
+
+  /** Notes a valid block that was free to carry batches. */
+  public void recordBlock(EntryPayload payload) {
+    if (hasSpareRoom(payload.batchDigests().size(), payload.outcomes().length)) {
+      spareRoomMillis = context.getTimeMillis();
+    }
+  }
+
+  /** Returns whether blocks with spare room have omitted, for a while in this view, a batch that a quorum holds. */
+  public boolean isLeaderCensoring(long viewStartMillis) {
+    long deadlineMillis = spareRoomMillis - context.getConfig().progressTimeoutMillis() / 2;
+    if (quorumSinceMillis.isEmpty() || spareRoomMillis < viewStartMillis || deadlineMillis < viewStartMillis) {
+      return false;
+    }
+    return quorumSinceMillis.entrySet().stream()
+        .anyMatch(entry -> entry.getValue() < deadlineMillis && pool.getBatch(entry.getKey()) != null);
+  }
+
+  /** Call this periodically. */
+  public void runTimers() {
+    requestMissingBatches();
+    if (acknowledgementTimer.tryRestart(context.getTimeMillis())) {
+      acknowledgeUnorderedBatches();
+    }
+  }
+
+  private static boolean hasSpareRoom(int batchCount, int entryCount) {
+    return batchCount < EntryPayload.MAXIMUM_BATCH_COUNT
+        && entryCount + Batch.MAXIMUM_ENTRY_COUNT <= EntryPayload.MAXIMUM_ENTRY_COUNT;
+  }
+
+  private void requestMissingBatches() {
+    long nowMillis = context.getTimeMillis();
+    Map<Peer, List<Digest>> requests = new LinkedHashMap<>();
+    missingBatches.values().removeIf(missing -> missing.requestMillis <= nowMillis && missing.requestCount >= 4);
+    for (Map.Entry<Digest, MissingBatch> entry : missingBatches.entrySet()) {
+      MissingBatch missing = entry.getValue();
+      List<Digest> digests = requests.computeIfAbsent(missing.source, _ -> new ArrayList<>());
+      if (missing.requestMillis <= nowMillis && digests.size() < Message.MAXIMUM_DIGEST_COUNT) {
+        digests.add(entry.getKey());
+        long retryMillis = nowMillis + context.getConfig().progressTimeoutMillis() / 4;
+        entry.setValue(new MissingBatch(missing.source, retryMillis, missing.requestCount + 1));
+      }
+    }
+    requests.values().removeIf(List::isEmpty);
+    requests.forEach((peer, digests) -> context.getPeers().send(peer, new Message.BatchRequest(digests)));
+  }
+
+  private void acknowledgeUnorderedBatches() {
+    long nowMillis = context.getTimeMillis();
+    long timeoutMillis = context.getConfig().progressTimeoutMillis();
+    pool.getBatches().stream()
+        .takeWhile(pooled -> nowMillis - pooled.arrivalMillis() > EXPIRY_TIMEOUT_COUNT * timeoutMillis)
+        .toList()
+        .forEach(pooled -> pool.removeBatch(pooled.batch().getDigest()));
+    List<PooledBatch> unordered =
+        pool.getBatches().stream().takeWhile(pooled -> nowMillis - pooled.arrivalMillis() > timeoutMillis / 2).toList();
+    List<Digest> digests = selectEvenly(unordered);
+    if (!digests.isEmpty()) {
+      context.getPeers().broadcast(new Message.BatchAcknowledgement(digests));
+    }
+    Map<Digest, Long> previous = quorumSinceMillis;
+    quorumSinceMillis =
+        digests.stream().filter(this::isHeldByQuorum)
+            .collect(Collectors.toMap(digest -> digest, digest -> previous.getOrDefault(digest, nowMillis)));
+    if (spareRoomMillis > nowMillis - timeoutMillis / 2) {
+      resendOwnBatches(unordered, nowMillis - timeoutMillis);
+    }
+  }
+
+  /** Takes the oldest batches of each origin, so that one origin cannot crowd out the others. */
+  private List<Digest> selectEvenly(List<PooledBatch> unordered) {
+    int limit = ACKNOWLEDGED_DIGEST_COUNT / context.getCommittee().getSize();
+    Map<Integer, Integer> counts = new HashMap<>();
+    List<Digest> digests = new ArrayList<>();
+    for (PooledBatch pooled : unordered) {
+      if (counts.merge(pooled.batch().getOrigin(), 1, Integer::sum) <= limit && digests.size() < ACKNOWLEDGED_DIGEST_COUNT) {
+        digests.add(pooled.batch().getDigest());
+      }
+    }
+    return digests;
+  }
+
+  /** A batch that was sent while a link was down reaches that peer only this way. */
+  private void resendOwnBatches(List<PooledBatch> unordered, long arrivedBeforeMillis) {
+    int ownBank = context.getPeers().getOwnBank();
+    long byteCount = 0;
+    for (PooledBatch pooled : unordered) {
+      Batch batch = pooled.batch();
+      if (batch.getOrigin() == ownBank && pooled.arrivalMillis() < arrivedBeforeMillis
+          && byteCount < RESEND_BYTES && !isHeldByQuorum(batch.getDigest())) {
+        context.getPeers().broadcast(new Message.BatchMessage(batch));
+        byteCount += batch.getEntryBytes().length;
+      }
+    }
+  }
+
+  private int countHolders(Digest digest) {
+    return (int) acknowledgements.values().stream().filter(digests -> digests.contains(digest)).count();
+  }
+
+  private boolean isHeldByQuorum(Digest digest) {
+    return countHolders(digest) + 1 >= context.getCommittee().getQuorum();
+  }
+}

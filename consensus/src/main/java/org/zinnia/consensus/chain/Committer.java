@@ -1,0 +1,282 @@
+package org.zinnia.consensus.chain;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.consensus.sync.BranchDownload;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.port.ChainStore;
+import java.util.function.Consumer;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.ledger.LedgerSnapshot;
+import java.util.List;
+import org.zinnia.protocol.hash.MerkleFrontier;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.zinnia.consensus.context.ReplicaContext;
+
+/**
+ * Moves the committed chain to its target: first the current epoch's starting block, rolling back
+ * if needed, and then the highest commit certificate. Each call does a bounded amount of work.
+ */
+public final class Committer {
+  private static final String CERTIFICATE_DOCUMENT = "commit-certificate";
+  private static final int STEP_ENTRY_COUNT = 65_536;
+
+  /** A block costs as much as this many entries. */
+  private static final int BLOCK_COST = 64;
+
+  /** Checkpoints further than this below the target are not attested, so they need no snapshot. */
+  private static final int SNAPSHOT_DISTANCE = 2 * MainChain.CHECKPOINT_DISTANCE;
+
+  /** What the committer tells the rest of the core. */
+  public interface Listener {
+    void onBlockCommitted(ExecutedBlock block);
+
+    /** The commit certificate changed. */
+    void onCommitCertified();
+
+    /** A commit certificate of the current epoch is not on the committed chain. */
+    void onConflict(Certificate committed);
+  }
+
+  private final ReplicaContext context;
+  private final ChainStore store;
+  private final Executor executor;
+  private final BlockFetcher fetcher;
+  private final Listener listener;
+  private @Nullable Certificate certificate;
+  private @Nullable Certificate target;
+  private @Nullable Certificate highestTarget;
+  private @Nullable BranchDownload winnerDownload;
+  private int remainingWork;
+
+  public Committer(ReplicaContext context, Executor executor, BlockFetcher fetcher, Listener listener) {
+    this.context = context;
+    this.executor = executor;
+    this.fetcher = fetcher;
+    this.listener = listener;
+    store = context.getStore();
+  }
+
+  /**
+   * Rebuilds the ledger from the saved snapshot and the stored blocks above it. Whatever is
+   * unreadable is cut off and fetched again. Returns the snapshot that it started from.
+   *
+   * @param checkpointHeight the one height at which to pass a snapshot to {@code onCheckpointBlock}
+   */
+  public @Nullable CertifiedSnapshot restoreChain(long checkpointHeight, Consumer<ExecutedBlock> onCheckpointBlock) {
+    CertifiedSnapshot saved = store.loadSnapshot();
+    BlockId savedId = saved == null ? null : saved.checkpoint().getBlockId();
+    BlockHeader savedHeader = savedId != null && Branch.isCommitted(store, savedId) ? store.getHeader(savedId) : null;
+    if (saved != null && savedHeader != null) {
+      executor.loadSnapshot(saved.snapshot(), savedHeader);
+    } else if (store.getCommittedTip() == null || store.getLowestHeight() > 0) {
+      resetToGenesis();
+    }
+    BlockId id;
+    while ((id = store.getCommittedId(executor.getCommittedId().height() + 1)) != null
+        && beginEpochs()
+        && executor.executeStoredBlock(id, id.height() == checkpointHeight)) {
+      onCheckpointBlock.accept(executor.commitLowestBlock());
+    }
+    if (id != null) {
+      store.rollBack(id.height() - 1);
+    }
+    Certificate stored = context.loadDocument(CERTIFICATE_DOCUMENT, Certificate::read);
+    certificate = stored != null && Branch.isCommitted(store, stored.getBlockId()) ? stored : null;
+    return savedHeader == null ? null : saved;
+  }
+
+  /** Replaces the committed chain by a fetched checkpoint. */
+  public void installSnapshot(LedgerSnapshot snapshot, FullBlock block, MerkleFrontier history) {
+    BlockId id = block.getHeader().computeId();
+    store.putBlock(id, block);
+    store.resetToCheckpoint(id, block, history);
+    executor.loadSnapshot(snapshot, block.getHeader());
+    fetcher.resetDownloads();
+    winnerDownload = null;
+    certificate = null;
+  }
+
+  /** Drops the targets of the closed epoch. */
+  public void beginEpoch() {
+    target = null;
+    highestTarget = null;
+    winnerDownload = null;
+  }
+
+  /** Returns the highest commit certificate whose block is committed. */
+  public @Nullable Certificate getCertificate() {
+    return certificate;
+  }
+
+  /** Returns whether the committed chain contains the current epoch's starting block. */
+  public boolean isReconciled() {
+    return executor.getLedger().getEpoch() == context.getEpoch();
+  }
+
+  /** Returns how many certified blocks are still to be committed. */
+  public long getRemainingCount() {
+    long height = context.getHistory().getStartHeader(context.getEpoch()).height();
+    if (highestTarget != null) {
+      height = highestTarget.getRank().height();
+    }
+    return Math.max(0, height - executor.getCommittedId().height());
+  }
+
+  /** Takes a verified commit certificate of the current epoch, higher than any before. */
+  public void addTarget(Certificate committed) {
+    highestTarget = committed;
+  }
+
+  /** Returns whether more work is ready at once. A frozen replica only reconciles. */
+  public boolean runTasks(boolean isFrozen) {
+    remainingWork = STEP_ENTRY_COUNT;
+    if (!isReconciled()) {
+      reconcile();
+    }
+    while (isReconciled() && !isFrozen && (target != null || highestTarget != null)) {
+      // Headers are fetched backward, so the target stays fixed until it is reached.
+      Certificate current = target != null ? target : Objects.requireNonNull(highestTarget);
+      target = current;
+      if (!commitTarget(current)) {
+        break;
+      }
+      target = null;
+      highestTarget = current.equals(highestTarget) ? null : highestTarget;
+    }
+    return remainingWork <= 0;
+  }
+
+  /** Returns true when the target is reached or conflicts. */
+  private boolean commitTarget(Certificate committed) {
+    BlockId id = committed.getBlockId();
+    if (executor.isExecuted(id)) {
+      while (!executor.getCommittedId().equals(id)) {
+        commitLowestBlock();
+      }
+    } else if (id.height() < store.getLowestHeight()) {
+      return true;
+    } else if (id.height() > executor.getCommittedId().height()) {
+      BranchDownload download = fetcher.getDownload(committed);
+      Branch branch = download.pollHeaders();
+      if (branch == null || (branch.contains(executor.getCommittedId()) && !commitBranch(download, branch))) {
+        return false;
+      }
+    }
+    if (!Branch.isCommitted(store, id)) {
+      listener.onConflict(committed);
+    } else if (certificate == null || certificate.getRank().height() < id.height()) {
+      certificate = committed;
+      context.saveDocument(CERTIFICATE_DOCUMENT, committed);
+      listener.onCommitCertified();
+    }
+    return true;
+  }
+
+  private void reconcile() {
+    if (winnerDownload == null) {
+      winnerDownload = fetcher.getDownload(context.getHistory().getStartHeader(context.getEpoch()).computeId(), BankSet.EMPTY);
+    }
+    BranchDownload download = winnerDownload;
+    Branch branch = download.pollHeaders();
+    if (branch == null) {
+      return;
+    }
+    if (branch.contains(executor.getCommittedId()) || (download.pollBlocks() != null && rollBack(branch.forkHeight()))) {
+      if (commitBranch(download, branch) && beginEpochs()) {
+        winnerDownload = null;
+        listener.onCommitCertified();
+      }
+    }
+  }
+
+  private boolean commitBranch(BranchDownload download, Branch branch) {
+    download.pollBlocks();
+    while (executor.getCommittedId().height() < branch.getHeight()) {
+      BlockId id = Objects.requireNonNull(branch.getId(executor.getCommittedId().height() + 1));
+      if (remainingWork <= 0 || !beginEpochs()) {
+        return false;
+      }
+      boolean needsSnapshot = branch.getHeight() - id.height() < SNAPSHOT_DISTANCE;
+      if (!executor.isExecuted(id) && !executor.executeStoredBlock(id, needsSnapshot)) {
+        fetcher.requestBlocks(List.of(id), BankSet.EMPTY);
+        return false;
+      }
+      commitLowestBlock();
+    }
+    return true;
+  }
+
+  private void commitLowestBlock() {
+    ExecutedBlock executed = executor.commitLowestBlock();
+    store.commitBlock(executed.id(), executed.block());
+    remainingWork -= BLOCK_COST + executed.block().getOutcomes().length;
+    listener.onBlockCommitted(executed);
+  }
+
+  /** Undoes committed blocks from the log; returns true once {@code height} is the tip. */
+  private boolean rollBack(long height) {
+    if (height < executor.getUndoLimit()) {
+      // Only with more faulty replicas than a checkpoint withstands.
+      resetToGenesis();
+      context.getListener().onRolledBack(0);
+      return false;
+    }
+    long oldHeight = executor.getCommittedId().height();
+    while (executor.getCommittedId().height() > height && remainingWork > 0) {
+      FullBlock block = store.getBlock(executor.getCommittedId());
+      BlockHeader parent = store.getHeader(executor.getCommittedHeader().getParentId());
+      if (block == null || parent == null) {
+        fetcher.requestBlocks(List.of(executor.getCommittedId(), executor.getCommittedHeader().getParentId()), BankSet.EMPTY);
+        break;
+      }
+      executor.undoCommittedBlock(block, parent);
+      remainingWork -= BLOCK_COST + block.getOutcomes().length;
+    }
+    long newHeight = executor.getCommittedId().height();
+    if (newHeight < oldHeight) {
+      store.rollBack(newHeight);
+      fetcher.resetDownloads();
+      certificate = null;
+      context.getListener().onRolledBack(newHeight);
+    }
+    return newHeight == height;
+  }
+
+  /** Starts each epoch whose starting block is the committed tip. Returns false while blocks for its replay are missing. */
+  private boolean beginEpochs() {
+    while (!isReconciled()) {
+      Decision decision = context.getHistory().getRecords().get(executor.getLedger().getEpoch()).decision();
+      if (!decision.winner().equals(executor.getCommittedHeader())) {
+        return true;
+      }
+      boolean isComplete = true;
+      for (DisplacedSegment segment : decision.displaced()) {
+        isComplete &= fetcher.getDownload(segment.tip(), BankSet.EMPTY).pollBlocks() != null;
+      }
+      if (!isComplete) {
+        return false;
+      }
+      executor.undoAbove(executor.getCommittedId().height());
+      executor.getLedger().beginEpoch(decision, store);
+    }
+    return true;
+  }
+
+  private void resetToGenesis() {
+    FullBlock genesis = FullBlock.createGenesis(context.getHistory().getChainId());
+    if (store.getCommittedTip() == null) {
+      store.putBlock(genesis.getHeader().computeId(), genesis);
+      store.commitBlock(genesis.getHeader().computeId(), genesis);
+    } else {
+      installSnapshot(executor.getGenesisSnapshot(), genesis, MerkleFrontier.EMPTY);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package org.zinnia.consensus.chain;
+
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.protocol.hash.MerkleTree;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A block that the ledger has executed.
+ *
+ * @param history the history tree up to and including this block
+ * @param results null if the block was certified and the tree was not needed
+ * @param snapshot the state after a checkpoint block, unless it is not needed
+ */
+public record ExecutedBlock(
+    BlockId id, FullBlock block, MerkleFrontier history, @Nullable MerkleTree results, @Nullable LedgerSnapshot snapshot) {}

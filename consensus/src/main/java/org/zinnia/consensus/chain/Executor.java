@@ -1,0 +1,176 @@
+package org.zinnia.consensus.chain;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.zinnia.consensus.batch.BatchPool;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.protocol.chain.FullBlock;
+import java.util.Iterator;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.protocol.hash.MerkleTree;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.ReplicaContext;
+import java.util.stream.Stream;
+import org.zinnia.consensus.sync.SyncServer;
+
+/**
+ * Keeps the ledger at the head of one chain: the committed chain and then a stack of speculative
+ * blocks. Switching branches undoes the stack down to the shared block.
+ */
+public final class Executor {
+  private final ReplicaContext context;
+  private final ChainStore store;
+  private final BatchPool pool;
+  private final ArrayDeque<ExecutedBlock> speculativeBlocks = new ArrayDeque<>();
+  private final LedgerSnapshot genesisSnapshot;
+  private Ledger ledger;
+  private BlockId committedId;
+  private BlockHeader committedHeader;
+  private MerkleFrontier committedHistory;
+  private long snapshotHeight;
+  private @Nullable String divergence;
+
+  /** Starts at the genesis block, without touching the store. */
+  public Executor(ReplicaContext context, BatchPool pool) {
+    this.context = context;
+    this.pool = pool;
+    store = context.getStore();
+    ledger = Ledger.fromGenesis(context.getHistory().getGenesis(), context.getVerifier());
+    genesisSnapshot = ledger.takeSnapshot();
+    committedHeader = context.getHistory().getStartHeader(0);
+    committedId = committedHeader.computeId();
+    committedHistory = MerkleFrontier.EMPTY.appendLeaf(committedId.hashHistoryLeaf());
+  }
+
+  /** Returns the ledger at the head. Only this class and a block's builder may change it. */
+  public Ledger getLedger() {
+    return ledger;
+  }
+
+  public LedgerSnapshot getGenesisSnapshot() {
+    return genesisSnapshot;
+  }
+
+  public BlockId getCommittedId() {
+    return committedId;
+  }
+
+  public BlockHeader getCommittedHeader() {
+    return committedHeader;
+  }
+
+  /** Returns why local execution disagrees with a certificate, or null. */
+  public @Nullable String getDivergence() {
+    return divergence;
+  }
+
+  public void recordDivergence(String reason) {
+    divergence = reason;
+  }
+
+  public Stream<FullBlock> streamSpeculativeBlocks() {
+    return speculativeBlocks.stream().map(ExecutedBlock::block);
+  }
+
+  /** Returns whether the replay queue is not empty as of the committed tip. */
+  public boolean isReplaying() {
+    return ledger.isReplaying()
+        || (!speculativeBlocks.isEmpty() && speculativeBlocks.getFirst().block().getHeader().hasFlag(BlockHeader.REPLAY));
+  }
+
+  BlockId getHeadId() {
+    return speculativeBlocks.isEmpty() ? committedId : speculativeBlocks.getLast().id();
+  }
+
+  BlockHeader getHeadHeader() {
+    return speculativeBlocks.isEmpty() ? committedHeader : speculativeBlocks.getLast().block().getHeader();
+  }
+
+  MerkleFrontier getHeadHistory() {
+    return speculativeBlocks.isEmpty() ? committedHistory : speculativeBlocks.getLast().history();
+  }
+
+  /** Returns the lowest height to which the ledger can be undone. */
+  long getUndoLimit() {
+    return Math.max(snapshotHeight, context.getHistory().getStartHeader(ledger.getEpoch()).height());
+  }
+
+  /** Returns whether {@code id} is the committed tip or a speculative block. */
+  boolean isExecuted(BlockId id) {
+    for (Iterator<ExecutedBlock> blocks = speculativeBlocks.descendingIterator(); blocks.hasNext(); ) {
+      BlockId executedId = blocks.next().id();
+      if (executedId.height() <= id.height()) {
+        return executedId.equals(id);
+      }
+    }
+    return committedId.equals(id);
+  }
+
+  /** Restarts from {@code snapshot}, the state after the committed block with {@code header}. */
+  void loadSnapshot(LedgerSnapshot snapshot, BlockHeader header) {
+    ledger = Ledger.fromSnapshot(snapshot, context.getVerifier(), ledger.getGatewayKeys());
+    speculativeBlocks.clear();
+    snapshotHeight = header.height();
+    divergence = null;
+    setCommittedHeader(header);
+  }
+
+  /** Undoes the speculative blocks above {@code height}. */
+  void undoAbove(long height) {
+    while (!speculativeBlocks.isEmpty() && getHeadId().height() > height) {
+      FullBlock block = speculativeBlocks.removeLast().block();
+      ledger.undo(block.batches(), block.getOutcomes());
+      pool.restoreBatches(block.batches());
+    }
+  }
+
+  /** Executes a stored block on top of its executed parent. Returns false if it is unreadable or diverges. */
+  boolean executeStoredBlock(BlockId id, boolean needsSnapshot) {
+    FullBlock block = divergence == null ? store.getBlock(id) : null;
+    if (block == null) {
+      return false;
+    }
+    undoAbove(id.height() - 1);
+    byte[] outcomes = ledger.executeCertified(block.batches(), block.getOutcomes());
+    if (!Arrays.equals(outcomes, block.getOutcomes())) {
+      ledger.undo(block.batches(), outcomes);
+      divergence = "local execution disagrees with the certified block at height " + id.height();
+      return false;
+    }
+    pushBlock(id, block, null, needsSnapshot);
+    return true;
+  }
+
+  /** Records a block that the ledger has just executed on top of the head. */
+  void pushBlock(BlockId id, FullBlock block, @Nullable MerkleTree results, boolean needsSnapshot) {
+    LedgerSnapshot snapshot = needsSnapshot && block.getHeader().isCheckpoint() ? ledger.takeSnapshot() : null;
+    speculativeBlocks.addLast(new ExecutedBlock(id, block, getHeadHistory().appendLeaf(id.hashHistoryLeaf()), results, snapshot));
+    pool.markOrdered(block.block().getEntryPayload().batchDigests());
+  }
+
+  /** Makes the lowest speculative block the committed tip. */
+  ExecutedBlock commitLowestBlock() {
+    ExecutedBlock executed = speculativeBlocks.removeFirst();
+    committedId = executed.id();
+    committedHeader = executed.block().getHeader();
+    committedHistory = executed.history();
+    return executed;
+  }
+
+  /** Undoes the committed tip, which is {@code block}. */
+  void undoCommittedBlock(FullBlock block, BlockHeader parent) {
+    undoAbove(committedId.height());
+    ledger.undo(block.batches(), block.getOutcomes());
+    setCommittedHeader(parent);
+  }
+
+  private void setCommittedHeader(BlockHeader header) {
+    committedHeader = header;
+    committedId = header.computeId();
+    committedHistory = MerkleFrontier.load(store::getHistoryNodeOrZero, header.height()).appendLeaf(committedId.hashHistoryLeaf());
+  }
+}

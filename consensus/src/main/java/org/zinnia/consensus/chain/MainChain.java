@@ -1,0 +1,257 @@
+package org.zinnia.consensus.chain;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.consensus.batch.BatchPool;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.consensus.engine.BlockSlot;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.consensus.sync.BranchDownload;
+import org.zinnia.protocol.chain.Certificate;
+import java.util.function.Consumer;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.consensus.batch.Dissemination;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.consensus.engine.InstanceChain;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.ledger.Ledger;
+import java.util.List;
+import org.zinnia.protocol.hash.MerkleTree;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.entry.ResultsTree;
+
+/** Builds and validates the main-chain blocks of one epoch. The leader executes before it proposes. */
+public final class MainChain implements InstanceChain {
+  /** Outside a replay, a checkpoint block follows the previous one within this many blocks. */
+  static final int CHECKPOINT_DISTANCE = 256;
+
+  /** Beyond this many uncommitted blocks a leader adds only an empty one to start its view. */
+  private static final int UNCOMMITTED_BLOCK_LIMIT = 4 * BlockSlot.PIPELINE_WINDOW;
+
+  private record BuiltBlock(FullBlock block, MerkleTree results) {}
+
+  private final ReplicaContext context;
+  private final Executor executor;
+  private final Committer committer;
+  private final BlockFetcher fetcher;
+  private final BatchPool pool;
+  private final Dissemination dissemination;
+  private final Consumer<Certificate> onConflict;
+  private final BlockId startId;
+  private long lastCheckpointMillis;
+
+  /** {@code onConflict} receives prepare certificates above the committed tip that do not extend it. */
+  public MainChain(
+      ReplicaContext context, Executor executor, Committer committer, BlockFetcher fetcher, BatchPool pool,
+      Dissemination dissemination, Consumer<Certificate> onConflict) {
+    this.context = context;
+    this.executor = executor;
+    this.committer = committer;
+    this.fetcher = fetcher;
+    this.pool = pool;
+    this.dissemination = dissemination;
+    this.onConflict = onConflict;
+    startId = context.getHistory().getStartHeader(context.getEpoch()).computeId();
+    lastCheckpointMillis = context.getTimeMillis();
+  }
+
+  @Override
+  public BlockId getStartId() {
+    return startId;
+  }
+
+  @Override
+  public long getCommittedHeight() {
+    return executor.getCommittedId().height();
+  }
+
+  /** False while catching up, when only the committer fetches and executes. */
+  @Override
+  public boolean isReady() {
+    return committer.isReconciled() && committer.getRemainingCount() <= BlockSlot.PIPELINE_WINDOW;
+  }
+
+  @Override
+  public boolean isAncestor(BlockId ancestor, BlockId descendant) {
+    if (ancestor.height() >= descendant.height()) {
+      return ancestor.equals(descendant);
+    }
+    if (executor.isExecuted(descendant)) {
+      return executor.isExecuted(ancestor) || Branch.isCommitted(fetcher, ancestor);
+    }
+    Branch branch = Branch.find(fetcher, descendant);
+    return branch != null && branch.contains(ancestor);
+  }
+
+  @Override
+  public void prefetchProposal(Block block, Peer leader) {
+    if (!block.header().hasFlag(BlockHeader.REPLAY) && isReady()) {
+      dissemination.fetchBatches(block.getEntryPayload().batchDigests(), leader);
+    }
+  }
+
+  @Override
+  public Validity acceptProposal(BlockId id, Block block) {
+    BlockHeader header = block.header();
+    if (committer.isReconciled() && id.height() <= getCommittedHeight()) {
+      return Validity.OBSOLETE;
+    }
+    if (!isReady()) {
+      return Validity.PENDING;
+    }
+    // A stored block was validated here or is certified.
+    if (context.getStore().hasBlock(id)) {
+      return moveHead(id);
+    }
+    Validity parentValidity = moveHead(header.getParentId());
+    if (parentValidity != Validity.VALID) {
+      return parentValidity;
+    }
+    BlockSlot slot = BlockSlot.of(block);
+    slot.verifyPosition(executor.getHeadHeader(), this);
+    List<Batch> batches = executor.getLedger().isReplaying() ? executor.getLedger().getReplayBatches() : findBatches(block);
+    if (batches == null) {
+      return Validity.PENDING;
+    }
+    BuiltBlock built = executeBlock(slot, batches, header.isCheckpoint());
+    if (!built.block.getHeader().equals(header)) {
+      executor.getLedger().undo(batches, built.block.getOutcomes());
+      throw new InvalidDataException("the header at height " + id.height() + " differs from the recomputed one");
+    }
+    storeBlock(id, built);
+    return Validity.VALID;
+  }
+
+  @Override
+  public boolean holdBlock(Certificate prepared) {
+    if (!isReady() || executor.isExecuted(prepared.getBlockId())) {
+      return isReady();
+    }
+    BranchDownload download = fetcher.getDownload(prepared);
+    Branch branch = download.pollHeaders();
+    if (branch != null && !branch.contains(executor.getCommittedId())) {
+      onConflict.accept(prepared);
+      return false;
+    }
+    return download.pollBlocks() != null;
+  }
+
+  @Override
+  public @Nullable Block buildBlock(BlockSlot slot, boolean isDue) {
+    boolean isOverLimit = slot.parentId().height() - getCommittedHeight() >= UNCOMMITTED_BLOCK_LIMIT;
+    if (!isReady() || moveHead(slot.parentId()) != Validity.VALID) {
+      return null;
+    }
+    if (executor.getHeadHeader().getRank(slot.epoch()).view() < slot.view()) {
+      dissemination.beginLeadership();
+    } else if (isOverLimit) {
+      return null;
+    }
+    Ledger ledger = executor.getLedger();
+    List<Batch> batches = ledger.isReplaying() ? ledger.getReplayBatches() : isOverLimit ? List.of() : dissemination.selectBatches();
+    if (batches.isEmpty() && !isDue && !ledger.isReplaying()) {
+      return null;
+    }
+    boolean isCheckpointDue = context.getTimeMillis() - lastCheckpointMillis >= context.getConfig().checkpointIntervalMillis();
+    BuiltBlock built = executeBlock(slot, batches, isCheckpointDue);
+    storeBlock(built.block.getHeader().computeId(), built);
+    return built.block.block();
+  }
+
+  @Override
+  public void commitBlock(Certificate committed) {
+    committer.addTarget(committed);
+  }
+
+  @Override
+  public boolean isLeaderCensoring(long viewStartMillis) {
+    return dissemination.isLeaderCensoring(viewStartMillis);
+  }
+
+  /** Makes a stored block the executor's head. */
+  private Validity moveHead(BlockId id) {
+    if (executor.isExecuted(id)) {
+      executor.undoAbove(id.height());
+      return Validity.VALID;
+    }
+    if (id.height() <= getCommittedHeight()) {
+      return Validity.OBSOLETE;
+    }
+    Branch branch = context.getStore().hasBlock(id) ? Branch.find(context.getStore(), id) : null;
+    if (branch == null) {
+      return Validity.PENDING;
+    }
+    if (!branch.contains(executor.getCommittedId())) {
+      return Validity.OBSOLETE;
+    }
+    for (BlockId next : branch.suffix()) {
+      if (!executor.isExecuted(next) && !executor.executeStoredBlock(next, true)) {
+        return Validity.PENDING;
+      }
+    }
+    return Validity.VALID;
+  }
+
+  /** Returns null while a batch is missing. */
+  private @Nullable List<Batch> findBatches(Block block) {
+    List<Batch> batches = new ArrayList<>();
+    int entryCount = 0;
+    for (Digest digest : block.getEntryPayload().batchDigests()) {
+      Batch batch = pool.getBatch(digest);
+      if (batch == null) {
+        return null;
+      }
+      batches.add(batch);
+      entryCount += batch.getEntryCount();
+    }
+    InvalidDataException.require(
+        entryCount == block.getEntryPayload().outcomes().length, "block has %d entries and another number of outcomes", entryCount);
+    return batches;
+  }
+
+  /** Executes {@code batches} on the head and derives the block. The leader and each voter do the same. */
+  private BuiltBlock executeBlock(BlockSlot slot, List<Batch> batches, boolean isCheckpointRequested) {
+    BlockHeader parent = executor.getHeadHeader();
+    boolean isReplay = executor.getLedger().isReplaying();
+    byte[] outcomes = executor.getLedger().execute(batches);
+    MerkleTree results = ResultsTree.build(batches, outcomes);
+    boolean isCheckpoint =
+        !isReplay && (isCheckpointRequested || parent.height() + 1 - parent.checkpointHeight() >= CHECKPOINT_DISTANCE);
+    int flags = (isReplay ? BlockHeader.REPLAY : 0) | (rotatesAdminKey(batches, outcomes) ? BlockHeader.ROTATES_ADMIN_KEY : 0);
+    EntryPayload payload = new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
+    BlockSlot.Content content = new BlockSlot.Content(payload, results.getRoot(), results.getLeafCount(), isCheckpoint, flags);
+    return new BuiltBlock(new FullBlock(slot.createBlock(parent, executor.getHeadHistory(), this, content), batches), results);
+  }
+
+  private static boolean rotatesAdminKey(List<Batch> batches, byte[] outcomes) {
+    int position = 0;
+    for (Batch batch : batches) {
+      for (int index = 0; index < batch.getEntryCount(); index++, position++) {
+        if (batch.getOperationKind(index) == Operation.ROTATE_ADMIN_KEY && outcomes[position] == Outcome.APPLIED.getCode()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void storeBlock(BlockId id, BuiltBlock built) {
+    BlockHeader header = built.block.getHeader();
+    context.getStore().putBlock(id, built.block);
+    executor.pushBlock(id, built.block, built.results, true);
+    if (header.isCheckpoint()) {
+      lastCheckpointMillis = context.getTimeMillis();
+    }
+    if (!header.hasFlag(BlockHeader.REPLAY)) {
+      dissemination.recordBlock(built.block.block().getEntryPayload());
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package org.zinnia.consensus.checkpoint;
+
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.consensus.chain.ExecutedBlock;
+import org.zinnia.consensus.chain.Executor;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.consensus.message.Message;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.signer.Signer;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import java.util.TreeMap;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.consensus.engine.VotePool;
+
+/** Attests committed checkpoint blocks, confirms them, and keeps the highest certified state. */
+public final class Checkpointer {
+  private static final String CERTIFICATE_DOCUMENT = "checkpoint-certificate";
+
+  /** Uncertified snapshots hold memory, so only the newest few and the attested one are kept. */
+  private static final int CANDIDATE_COUNT = 3;
+
+  private record Candidate(Statement attestation, LedgerSnapshot snapshot) {}
+
+  private final ReplicaContext context;
+  private final Signer signer;
+  private final Executor executor;
+  private final Runnable onCheckpointChanged;
+  private final VotePool votes;
+  private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
+  private @Nullable ExecutedBlock nextBlock;
+  private boolean isHashing;
+  private @Nullable Certificate highestCertificate;
+  private @Nullable CertifiedSnapshot checkpoint;
+  private long checkpointMillis;
+
+  public Checkpointer(ReplicaContext context, Signer signer, Executor executor, Runnable onCheckpointChanged) {
+    this.context = context;
+    this.signer = signer;
+    this.executor = executor;
+    this.onCheckpointChanged = onCheckpointChanged;
+    votes = new VotePool(context.getVerifier());
+    highestCertificate = context.loadDocument(CERTIFICATE_DOCUMENT, Certificate::read);
+  }
+
+  /** Returns the highest verified checkpoint certificate, which can be above the committed tip. */
+  public @Nullable Certificate getHighestCertificate() {
+    return highestCertificate;
+  }
+
+  /** Returns the highest certified checkpoint whose state this replica holds. */
+  public @Nullable CertifiedSnapshot getCheckpoint() {
+    return checkpoint;
+  }
+
+  public long getCheckpointMillis() {
+    return checkpointMillis;
+  }
+
+  /** Adopts a state that was loaded, recomputed at a restart, or fetched. */
+  public void setCheckpoint(@Nullable CertifiedSnapshot state) {
+    checkpoint = state;
+    checkpointMillis = state == null ? 0 : context.getEnvironment().getWallClockMillis();
+  }
+
+  public void publishCheckpoint(CertifiedSnapshot state) {
+    setCheckpoint(state);
+    candidates.headMap(state.snapshot().getHeight(), true).clear();
+    context.saveDocument(CERTIFICATE_DOCUMENT, state.checkpoint());
+    context.getStore().offerSnapshot(state.checkpoint(), state.snapshot());
+    onCheckpointChanged.run();
+  }
+
+  public void onBlockCommitted(ExecutedBlock block) {
+    if (block.snapshot() != null) {
+      nextBlock = block;
+      hashNextSnapshot();
+    }
+  }
+
+  /** {@code vote} is an ATTEST or CONFIRM vote of the current epoch from its signer's link. */
+  public void onVote(Vote vote) {
+    Certificate certificate =
+        isNew(vote.statement()) ? votes.addVote(vote, context.getCommittee().getCheckpointRule()) : null;
+    if (certificate == null) {
+      return;
+    }
+    if (certificate.statement().kind() == StatementKind.ATTEST) {
+      signer.signConfirmation(certificate, this::publishVote);
+    } else {
+      highestCertificate = certificate;
+      matchCandidate();
+    }
+  }
+
+  /** Takes an unverified CONFIRM certificate of a known epoch. */
+  public void onCertificate(Certificate certificate) {
+    if (isNew(certificate.statement())) {
+      Committee committee = context.getHistory().getCommittee(certificate.statement().epoch());
+      context.getVerifier().verifyCertificate(certificate, committee.getCheckpointRule());
+      highestCertificate = certificate;
+      matchCandidate();
+    }
+  }
+
+  private boolean isNew(Statement statement) {
+    return highestCertificate == null || highestCertificate.getRank().height() < statement.getHeight();
+  }
+
+  /** One root is computed at a time; checkpoints that are committed meanwhile are skipped but for the last. */
+  private void hashNextSnapshot() {
+    ExecutedBlock block = nextBlock;
+    if (isHashing || block == null) {
+      return;
+    }
+    nextBlock = null;
+    isHashing = true;
+    LedgerSnapshot snapshot = Objects.requireNonNull(block.snapshot());
+    context.getEnvironment().runInBackground(
+        snapshot::getStateRoot,
+        stateRoot -> {
+          isHashing = false;
+          addCandidate(new Candidate(Statement.forAttestation(block.block().getHeader().epoch(), block.id(), stateRoot), snapshot));
+          hashNextSnapshot();
+        });
+  }
+
+  private void addCandidate(Candidate candidate) {
+    Statement attestation = candidate.attestation;
+    if (!Branch.isCommitted(context.getStore(), attestation.getBlockId())) {
+      return;
+    }
+    candidates.put(attestation.getHeight(), candidate);
+    Certificate attested = signer.getState().attested();
+    candidates.descendingKeySet().stream()
+        .skip(CANDIDATE_COUNT)
+        .filter(height -> attested == null || attested.getRank().height() != height)
+        .toList()
+        .forEach(candidates::remove);
+    if (isNew(attestation)) {
+      signer.signAttestation(attestation, this::publishVote);
+    }
+    matchCandidate();
+  }
+
+  private void matchCandidate() {
+    Certificate certificate = highestCertificate;
+    Candidate candidate = certificate == null ? null : candidates.get(certificate.getRank().height());
+    if (certificate == null || candidate == null || !candidate.attestation.getBlockId().equals(certificate.getBlockId())) {
+      return;
+    }
+    if (candidate.attestation.dataDigest().equals(certificate.statement().dataDigest())) {
+      publishCheckpoint(new CertifiedSnapshot(certificate, candidate.snapshot));
+    } else {
+      executor.recordDivergence(
+          "the local state root differs from the certified checkpoint at height " + certificate.getRank().height());
+    }
+  }
+
+  private void publishVote(Vote vote) {
+    if (vote.statement().epoch() == context.getEpoch()) {
+      context.getPeers().broadcast(new Message.VoteMessage(vote));
+      onVote(vote);
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package org.zinnia.consensus.evidence;
+
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.consensus.chain.Committer;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.protocol.evidence.Offense;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.epoch.Report;
+import java.util.Set;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import java.util.stream.Stream;
+import org.zinnia.protocol.chain.Vote;
+
+/** Compares certificates that are not known to be on the committed chain with that chain. */
+public final class ForkDetector {
+  private static final int OPEN_CASE_COUNT = 128;
+  private static final int CLOSED_CASE_COUNT = 8_192;
+
+  /** A case whose blocks nobody serves is dropped after this many progress timeouts; gossip can reopen it. */
+  private static final int CASE_TIMEOUT_COUNT = 15;
+
+  private record Case(Certificate certificate, long deadlineMillis) {}
+
+  private final ReplicaContext context;
+  private final Committer committer;
+  private final BlockFetcher fetcher;
+  private final ProofPool proofs;
+  private final ProofExtractor extractor;
+  private final Consumer<Certificate> onConflictingCommit;
+  private final Map<Statement, Case> openCases = new BoundedMap<>(OPEN_CASE_COUNT);
+  private final Set<Statement> closedCases = BoundedMap.createSet(CLOSED_CASE_COUNT);
+
+  /** {@code onConflictingCommit} receives a commit certificate of the current epoch that conflicts with the committed chain. */
+  public ForkDetector(
+      ReplicaContext context, Committer committer, BlockFetcher fetcher, ProofPool proofs, Consumer<Certificate> onConflictingCommit) {
+    this.context = context;
+    this.committer = committer;
+    this.fetcher = fetcher;
+    this.proofs = proofs;
+    this.onConflictingCommit = onConflictingCommit;
+    extractor = new ProofExtractor(context, fetcher, proofs);
+  }
+
+  /** Returns whether the certificate's block is committed here or was already examined, so that it need not be verified. */
+  public boolean isKnown(Certificate certificate) {
+    return Branch.isCommitted(fetcher, certificate.getBlockId())
+        || openCases.containsKey(certificate.statement())
+        || closedCases.contains(certificate.statement());
+  }
+
+  /** Takes a verified main-chain PREPARE or COMMIT certificate of any known epoch. */
+  public void examineCertificate(Certificate certificate) {
+    if (!isKnown(certificate)) {
+      long deadlineMillis = context.getTimeMillis() + CASE_TIMEOUT_COUNT * context.getConfig().progressTimeoutMillis();
+      openCases.put(certificate.statement(), new Case(certificate, deadlineMillis));
+      advanceCase(certificate);
+    }
+  }
+
+  /** Call this periodically. */
+  public void runTimers() {
+    openCases.values().removeIf(open -> open.deadlineMillis < context.getTimeMillis());
+    List.copyOf(openCases.values()).forEach(open -> advanceCase(open.certificate));
+  }
+
+  private void advanceCase(Certificate certificate) {
+    if (committer.isReconciled() && compareWithChain(certificate)) {
+      openCases.remove(certificate.statement());
+      closedCases.add(certificate.statement());
+    }
+  }
+
+  /** Returns false while the answer depends on blocks that are not held yet. */
+  private boolean compareWithChain(Certificate foreign) {
+    int epoch = foreign.statement().epoch();
+    boolean isCommit = foreign.statement().kind() == StatementKind.COMMIT;
+    if (Branch.isCommitted(fetcher, foreign.getBlockId())) {
+      return true;
+    }
+    if (epoch < context.getEpoch()) {
+      compareWithReports(foreign);
+    }
+    List<Certificate> ownCertificates = findOwnCertificates(epoch);
+    if (ownCertificates.isEmpty() || foreign.getRank().height() < context.getStore().getLowestHeight()) {
+      return false;
+    }
+    Certificate highest = ownCertificates.getLast();
+    if (!highest.getRank().isBelow(foreign.getRank())) {
+      if (!isCommit) {
+        return true;
+      }
+      reportConflict(foreign);
+      return extractor.extractProofs(foreign, highest, new Branch(fetcher, highest.getRank().height(), List.of()));
+    }
+    Certificate ownCommit =
+        ownCertificates.reversed().stream().filter(own -> own.statement().kind() == StatementKind.COMMIT).findFirst().orElse(null);
+    return ownCommit == null || compareWithHigherBranch(ownCommit, foreign);
+  }
+
+  private boolean compareWithHigherBranch(Certificate ownCommit, Certificate foreign) {
+    if (foreign.getRank().height() <= ownCommit.getRank().height()) {
+      reportConflict(foreign);
+    }
+    Branch branch = fetcher.getDownload(foreign).pollHeaders();
+    if (branch == null) {
+      return false;
+    }
+    if (branch.contains(ownCommit.getBlockId())) {
+      // It can still conflict with what is committed next.
+      return foreign.statement().epoch() < context.getEpoch();
+    }
+    reportConflict(foreign);
+    return extractor.extractProofs(ownCommit, foreign, branch);
+  }
+
+  private void reportConflict(Certificate foreign) {
+    if (foreign.statement().kind() == StatementKind.COMMIT && foreign.statement().epoch() == context.getEpoch()) {
+      onConflictingCommit.accept(foreign);
+    }
+  }
+
+  /** A reporter that commit-voted a block and did not report it has violated its lock. */
+  private void compareWithReports(Certificate foreign) {
+    int epoch = foreign.statement().epoch();
+    for (Report report : context.getHistory().getRecords().get(epoch).decision().reports()) {
+      Vote vote = report.toVote();
+      if (Offense.find(foreign.statement(), vote.statement()) != null) {
+        proofs.addContradiction(foreign, vote.toCertificate(), null, context.getHistory().getCommittee(epoch));
+      }
+    }
+  }
+
+  /** Returns the highest known block certificates of {@code epoch} on the committed chain, in ascending rank. */
+  private List<Certificate> findOwnCertificates(int epoch) {
+    Stream<Certificate> candidates =
+        epoch == context.getEpoch()
+            ? Stream.ofNullable(committer.getCertificate())
+            : context.getHistory().getRecords().get(epoch).decision().reports().stream()
+                .flatMap(report -> report.body().getCertificates().stream());
+    return candidates
+        .filter(own -> own.statement().epoch() == epoch && own.statement().kind().isBlockVote())
+        .filter(own -> Branch.isCommitted(fetcher, own.getBlockId()))
+        .sorted(Comparator.comparing(Certificate::getRank))
+        .toList();
+  }
+}

@@ -1,0 +1,114 @@
+package org.zinnia.consensus.evidence;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.Certificate;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import org.zinnia.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.consensus.context.ReplicaContext;
+import java.util.Set;
+import org.zinnia.protocol.committee.SignerRule;
+import java.util.stream.Stream;
+
+/** The verified proofs of all epochs. A proof is kept only if it names a member's key that none before it did. */
+public final class ProofPool {
+  private static final String DOCUMENT = "proofs";
+
+  private final ReplicaContext context;
+  private final Predicate<PublicKey> isMemberKey;
+  private final Runnable onProofAdded;
+  private final Set<PublicKey> provenKeys = new HashSet<>();
+  private List<Proof> proofs = List.of();
+
+  public ProofPool(ReplicaContext context, Predicate<PublicKey> isMemberKey, Runnable onProofAdded) {
+    this.context = context;
+    this.isMemberKey = isMemberKey;
+    this.onProofAdded = onProofAdded;
+    List<Proof> stored = context.loadDocument(DOCUMENT, reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read));
+    Objects.requireNonNullElse(stored, List.<Proof>of()).forEach(this::retainProof);
+  }
+
+  public List<Proof> getProofs() {
+    return proofs;
+  }
+
+  public Set<PublicKey> getProvenKeys() {
+    return provenKeys;
+  }
+
+  /** Returns how many keys of members are proven. Replicas compare this to find missing proofs. */
+  public int countMemberKeys() {
+    return (int) provenKeys.stream().filter(isMemberKey).count();
+  }
+
+  /** Returns the current seats whose key is proven. */
+  public BankSet getProvenSeats() {
+    return context.getCommittee().findBanks(provenKeys);
+  }
+
+  /** Returns proofs for every proven current seat, larger proofs first and none that adds no seat. */
+  public List<Proof> selectCurrentProofs() {
+    List<Proof> selected = new ArrayList<>();
+    BankSet covered = BankSet.EMPTY;
+    for (Proof proof : proofs.stream().sorted(Comparator.comparing(proof -> -proof.culprits().size())).toList()) {
+      BankSet seats = context.getCommittee().findBanks(Proof.collectKeys(List.of(proof)));
+      if (!covered.containsAll(seats)) {
+        covered = covered.union(seats);
+        selected.add(proof);
+      }
+    }
+    return selected;
+  }
+
+  /** Verifies, stores and gossips a proof. One that names no new culprit is dropped unverified. */
+  public void addProof(Proof proof) {
+    if (proof.culprits().stream().map(Proof.Culprit::key).noneMatch(this::isNewCulprit)) {
+      return;
+    }
+    proof.verify(context.getVerifier());
+    retainProof(proof);
+    context.saveDocument(DOCUMENT, writer -> writer.writeList(proofs));
+    // Sent before the quarantine, so that the operator of a stolen key learns of it too.
+    context.getPeers().broadcast(new Message.ProofMessage(proof));
+    onProofAdded.run();
+  }
+
+  /**
+   * Adds the proof against those who signed both statements, which contradict each other. A signer
+   * whose signatures do not verify is left out; returns false if there was one.
+   */
+  public boolean addContradiction(Certificate first, Certificate second, Proof.@Nullable Divergence divergence, SignerRule rule) {
+    BankSet banks = first.signers().intersect(second.signers());
+    if (banks.filter(bank -> rule.getKeys(bank).stream().anyMatch(this::isNewCulprit)).isEmpty()) {
+      return true;
+    }
+    List<Proof.Culprit> culprits = new ArrayList<>();
+    boolean isValid = true;
+    for (int bank : banks.toArray()) {
+      PublicKey firstKey = context.getVerifier().findSigningKey(first, bank, rule);
+      PublicKey secondKey = context.getVerifier().findSigningKey(second, bank, rule);
+      isValid &= firstKey != null && secondKey != null;
+      if (firstKey != null && firstKey.equals(secondKey)) {
+        culprits.add(new Proof.Culprit(firstKey, first.getSignature(bank), second.getSignature(bank)));
+      }
+    }
+    addProof(new Proof(first.statement(), second.statement(), divergence, culprits));
+    return isValid;
+  }
+
+  private boolean isNewCulprit(PublicKey key) {
+    return !provenKeys.contains(key) && isMemberKey.test(key);
+  }
+
+  private void retainProof(Proof proof) {
+    proofs = Stream.concat(proofs.stream(), Stream.of(proof)).toList();
+    provenKeys.addAll(Proof.collectKeys(List.of(proof)));
+  }
+}

@@ -1,0 +1,131 @@
+package org.zinnia.consensus.recovery;
+
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.consensus.engine.BlockSlot;
+import java.util.function.BooleanSupplier;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.consensus.engine.InstanceChain;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.List;
+import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.protocol.hash.MerkleTree;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.Payload;
+
+/** The chain of an epoch change: the decision at height 1, then one empty block for each further view. */
+final class DecisionChain implements InstanceChain {
+  private final DecisionBlocks blocks;
+  private final DecisionRules rules;
+  private final BooleanSupplier canFetchBranches;
+  private @Nullable BlockId verifiedInputsId;
+  private @Nullable Certificate commitCertificate;
+
+  DecisionChain(DecisionBlocks blocks, DecisionRules rules, BooleanSupplier canFetchBranches) {
+    this.blocks = blocks;
+    this.rules = rules;
+    this.canFetchBranches = canFetchBranches;
+  }
+
+  /** Returns the proof that the block at height 1 is committed, or null while there is none. */
+  @Nullable BlockProof pollDecisionProof() {
+    Certificate certificate = commitCertificate;
+    if (certificate == null || !blocks.pollBlocks(certificate)) {
+      return null;
+    }
+    List<BlockId> ids = blocks.listAncestors(certificate.getBlockId());
+    BlockProof.Descendant descendant = null;
+    if (ids.size() > 2) {
+      List<Digest> leaves = ids.subList(0, ids.size() - 1).stream().map(BlockId::hashHistoryLeaf).toList();
+      descendant = new BlockProof.Descendant(blocks.getHeader(ids.getLast()), MerkleTree.fromLeafHashes(leaves).getPath(1));
+    }
+    return new BlockProof(blocks.getHeader(ids.get(1)), descendant, certificate);
+  }
+
+  @Override
+  public BlockId getStartId() {
+    return blocks.getRootId();
+  }
+
+  @Override
+  public long getCommittedHeight() {
+    return 0;
+  }
+
+  /** A leader cannot be expected to propose before this replica could. */
+  @Override
+  public boolean isReady() {
+    return canFetchBranches.getAsBoolean() && rules.pollReports();
+  }
+
+  @Override
+  public boolean isAncestor(BlockId ancestor, BlockId descendant) {
+    return blocks.listAncestors(descendant).contains(ancestor);
+  }
+
+  @Override
+  public Validity acceptProposal(BlockId id, Block block) {
+    BlockSlot slot = BlockSlot.of(block);
+    if (!blocks.isHeld(slot.parentId())) {
+      return Validity.PENDING;
+    }
+    BlockHeader parent = blocks.getHeader(slot.parentId());
+    InvalidDataException.require(parent.view() < slot.view(), "a second block in view %d of the epoch change", slot.view());
+    slot.verifyPosition(parent, this);
+    InvalidDataException.require(
+        block.header().equals(createBlock(slot, block.payload()).header()), "the header differs from the recomputed one");
+    if (id.height() == 1 && block.payload() instanceof Decision decision) {
+      if (!id.equals(verifiedInputsId)) {
+        rules.verifyInputs(decision);
+        verifiedInputsId = id;
+      }
+      if (!canFetchBranches.getAsBoolean() || !rules.verifyResult(decision)) {
+        return Validity.PENDING;
+      }
+    } else {
+      InvalidDataException.require(
+          id.height() > 1 && block.payload().equals(EntryPayload.EMPTY), "wrong payload at height %d of the epoch change", id.height());
+    }
+    blocks.addBlock(id, block);
+    return Validity.VALID;
+  }
+
+  @Override
+  public boolean holdBlock(Certificate prepared) {
+    return blocks.pollBlocks(prepared);
+  }
+
+  @Override
+  public @Nullable Block buildBlock(BlockSlot slot, boolean isDue) {
+    if (!blocks.isHeld(slot.parentId()) || blocks.getHeader(slot.parentId()).view() == slot.view()) {
+      return null;
+    }
+    Payload payload = slot.parentId().height() > 0 ? EntryPayload.EMPTY : canFetchBranches.getAsBoolean() ? rules.composeDecision() : null;
+    if (payload == null) {
+      return null;
+    }
+    Block block = createBlock(slot, payload);
+    blocks.addBlock(block.header().computeId(), block);
+    return block;
+  }
+
+  @Override
+  public void commitBlock(Certificate committed) {
+    commitCertificate = committed;
+  }
+
+  private Block createBlock(BlockSlot slot, Payload payload) {
+    MerkleFrontier history = MerkleFrontier.EMPTY;
+    for (BlockId id : blocks.listAncestors(slot.parentId())) {
+      history = history.appendLeaf(id.hashHistoryLeaf());
+    }
+    return slot.createBlock(
+        blocks.getHeader(slot.parentId()), history, this, new BlockSlot.Content(payload, Merkle.EMPTY_ROOT, 0, false, 0));
+  }
+}

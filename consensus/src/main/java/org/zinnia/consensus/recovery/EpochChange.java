@@ -1,0 +1,146 @@
+package org.zinnia.consensus.recovery;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.epoch.ClosingRule;
+import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.engine.ConsensusInstance;
+import java.util.function.Consumer;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.consensus.engine.InstanceRules;
+import java.util.List;
+import org.zinnia.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.consensus.evidence.ProofPool;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.ReplicaParts;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.protocol.epoch.Report;
+import java.util.Set;
+import org.zinnia.consensus.signer.Signer;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.consensus.evidence.VoteMonitor;
+
+/** Closes a frozen epoch: signs this replica's report, collects the others, and decides. */
+public final class EpochChange {
+  private final ReplicaContext context;
+  private final Signer signer;
+  private final Committer committer;
+  private final ProofPool proofs;
+  private final Governance governance;
+  private final ReportPool reports;
+  private final DecisionBlocks blocks;
+  private final DecisionChain chain;
+  private final VoteMonitor monitor;
+  private final ConsensusInstance consensus;
+  private ClosingRule rule;
+  private boolean isReportSigned;
+  private @Nullable Report ownReport;
+
+  public EpochChange(ReplicaParts parts, Consumer<Certificate> onForeignCertificate) {
+    context = parts.context;
+    signer = parts.signer;
+    committer = parts.committer;
+    proofs = parts.proofs;
+    governance = parts.governance;
+    rule = governance.createClosingRule(proofs.getProvenSeats());
+    reports = new ReportPool(context, parts.fetcher, governance);
+    blocks = new DecisionBlocks(context, signer);
+    monitor = new VoteMonitor(proofs);
+    DecisionRules rules = new DecisionRules(context, parts.executor, parts.fetcher, proofs, governance, reports);
+    chain = new DecisionChain(blocks, rules, () -> committer.isReconciled() && !parts.snapshotFetcher.isActive());
+    consensus =
+        new ConsensusInstance(
+            context, Instance.EPOCH_CHANGE, chain, signer, InstanceRules.forEpochChange(rule),
+            onForeignCertificate.andThen(certificate -> monitor.observeCertificate(certificate, rule)));
+  }
+
+  public ConsensusInstance getConsensus() {
+    return consensus;
+  }
+
+  public ClosingRule getRule() {
+    return rule;
+  }
+
+  public BankSet getReporters() {
+    return reports.getReporters();
+  }
+
+  /** Returns this replica's report once it is durable. */
+  public @Nullable Report getOwnReport() {
+    return ownReport;
+  }
+
+  public ReplicaStatus.Recovery getProgress() {
+    BankSet reporters = getReporters().subtract(rule.provenSeats());
+    return new ReplicaStatus.Recovery(
+        rule.isSufficient(reporters) ? ReplicaStatus.Phase.DECIDING : ReplicaStatus.Phase.REPORTING,
+        reporters, rule.committee().getSupermajority(),
+        InstanceRules.forEpochChange(rule).activeSeats().subtract(reporters), reports.countRemainingBlocks());
+  }
+
+  /** Applies new proofs and governance documents. */
+  public void refreshRule() {
+    rule = governance.createClosingRule(proofs.getProvenSeats());
+    consensus.setRules(InstanceRules.forEpochChange(rule));
+  }
+
+  public void onReport(Report report) {
+    reports.addReport(report, rule.provenSeats());
+  }
+
+  public void observeVote(Vote vote) {
+    monitor.observeVote(vote, rule);
+  }
+
+  public void onBlockRequest(Peer peer, BlockId tip) {
+    blocks.onBlockRequest(peer, tip);
+  }
+
+  /** Returns false if the response is not for the epoch change. */
+  public boolean onBlockResponse(Message.BlockResponse response) {
+    return blocks.onBlockResponse(response);
+  }
+
+  /** Returns the epoch record once the decision is committed. */
+  public @Nullable EpochRecord runTasks() {
+    if (!isReportSigned && committer.isReconciled()) {
+      signReport();
+    }
+    consensus.runTasks();
+    BlockProof proof = chain.pollDecisionProof();
+    Block block = proof == null ? null : blocks.getBlock(proof.header().computeId());
+    if (proof == null || block == null || !(block.payload() instanceof Decision decision)) {
+      return null;
+    }
+    Set<PublicKey> decidedKeys = Proof.collectKeys(decision.proofs());
+    List<Proof> countedProofs =
+        proofs.selectCurrentProofs().stream().filter(held -> !decidedKeys.containsAll(Proof.collectKeys(List.of(held)))).toList();
+    return new EpochRecord(decision, proof, countedProofs, governance.getChanges(), governance.getWaiver());
+  }
+
+  private void signReport() {
+    int epoch = rule.committee().getEpoch();
+    Certificate committed = committer.getCertificate();
+    Certificate committedTip = committed != null && committed.statement().epoch() == epoch ? committed : null;
+    isReportSigned =
+        signer.signReport(
+            epoch, proofs.getProvenSeats(), governance.getHighestChange(), committedTip,
+            report -> {
+              if (epoch == context.getEpoch()) {
+                ownReport = report;
+                context.getPeers().broadcast(new Message.ReportMessage(report));
+                onReport(report);
+              }
+            });
+  }
+}

@@ -1,0 +1,232 @@
+package org.zinnia.consensus.sync;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.ledger.BlockSource;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.consensus.port.ChainStore;
+import java.util.Collection;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.chain.FullBlock;
+import java.util.HashSet;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import java.util.Set;
+
+/**
+ * Fetches the main-chain blocks behind certified hashes: headers backward until they meet the
+ * committed chain, then blocks from several peers at once, straight to the store. As a block source
+ * it adds the fetched headers to the store.
+ */
+public final class BlockFetcher implements BlockSource {
+  private static final int MAXIMUM_BLOCK_REQUESTS = 16;
+  private static final int MAXIMUM_HEADER_REQUESTS = 8;
+  private static final int ENTRIES_PER_REQUEST = 8_192;
+
+  /** About 400 MB. A replica that is further behind takes a checkpoint's state instead. */
+  static final int MAXIMUM_HEADER_COUNT = 1 << 20;
+
+  private final ReplicaContext context;
+  private final ChainStore store;
+  private final SourceSelector selector;
+  private final RequestTable<BlockId, BlockId> headerRequests;
+  private final RequestTable<BlockId, List<BlockId>> blockRequests;
+  private final Map<BlockId, BlockHeader> headers = new BoundedMap<>(MAXIMUM_HEADER_COUNT);
+  private final Set<BlockId> neededHeaders = BoundedMap.createSet(256);
+  private final Set<BlockId> requestedBlocks = new HashSet<>();
+  private final Map<BlockId, BranchDownload> downloads = new LinkedHashMap<>();
+  private long fetchedBytes;
+  private long changeCount;
+
+  public BlockFetcher(ReplicaContext context) {
+    this.context = context;
+    store = context.getStore();
+    selector = new SourceSelector(context);
+    headerRequests = new RequestTable<>(context, selector, MAXIMUM_HEADER_REQUESTS);
+    blockRequests = new RequestTable<>(context, selector, MAXIMUM_BLOCK_REQUESTS);
+  }
+
+  @Override
+  public @Nullable FullBlock getBlock(BlockId id) {
+    return store.getBlock(id);
+  }
+
+  @Override
+  public @Nullable BlockHeader getHeader(BlockId id) {
+    BlockHeader header = headers.get(id);
+    return header != null ? header : store.getHeader(id);
+  }
+
+  @Override
+  public @Nullable BlockId getCommittedId(long height) {
+    return store.getCommittedId(height);
+  }
+
+  /**
+   * Returns the download of a certified block and its ancestors. It advances only while it is polled.
+   *
+   * @param holders the seats to ask first
+   */
+  public BranchDownload getDownload(BlockId tip, BankSet holders) {
+    return downloads.computeIfAbsent(tip, _ -> new BranchDownload(context, this, tip, holders));
+  }
+
+  public BranchDownload getDownload(Certificate certificate) {
+    return getDownload(certificate.getBlockId(), certificate.signers());
+  }
+
+  /** Forgets all branches, after the committed chain was cut or replaced. */
+  public void resetDownloads() {
+    downloads.clear();
+  }
+
+  public long getFetchedBytes() {
+    return fetchedBytes;
+  }
+
+  /** Expires requests and downloads. Call this periodically. */
+  public void runTimers() {
+    headerRequests.expireRequests(_ -> {});
+    blockRequests.expireRequests(ids -> ids.forEach(requestedBlocks::remove));
+    downloads.values().removeIf(BranchDownload::isIdle);
+    changeCount++;
+  }
+
+  /** Requests blocks whose hashes are certified; returns how many of {@code ids} are stored or requested. */
+  public int requestBlocks(List<BlockId> ids, BankSet holders) {
+    int index = 0;
+    while (index < ids.size() && !blockRequests.isFull()) {
+      List<BlockId> group = new ArrayList<>();
+      int end = index;
+      for (int entryCount = 0; end < ids.size() && entryCount < ENTRIES_PER_REQUEST && group.size() < Message.MAXIMUM_BLOCK_COUNT; end++) {
+        BlockId id = ids.get(end);
+        if (!requestedBlocks.contains(id) && !store.hasBlock(id)) {
+          BlockHeader header = headers.get(id);
+          entryCount += header == null ? 0 : header.resultCount();
+          group.add(id);
+        }
+      }
+      if (!group.isEmpty()
+          && !blockRequests.send(group.getFirst(), group, holders, new Message.BlockRequest(Instance.MAIN, group))) {
+        break;
+      }
+      requestedBlocks.addAll(group);
+      index = end;
+    }
+    return index;
+  }
+
+  public void onHeaderResponse(Peer peer, Message.HeaderResponse response) {
+    boolean wasRequested = headerRequests.complete(response.tip(), peer) != null;
+    changeCount++;
+    if (wasRequested && response.headers().isEmpty()) {
+      selector.recordMiss(peer);
+    }
+    // An answer after the timeout is still used: on a slow link every answer may be late.
+    if (!neededHeaders.contains(response.tip())) {
+      return;
+    }
+    BlockId id = response.tip();
+    for (BlockHeader header : response.headers()) {
+      if (Branch.isCommitted(store, id)) {
+        return;
+      }
+      if (!header.computeId().equals(id)) {
+        selector.recordFailure(peer);
+        throw new InvalidDataException("header at height " + id.height() + " does not match its hash");
+      }
+      neededHeaders.remove(id);
+      if (!store.hasBlock(id)) {
+        headers.put(id, header);
+      }
+      id = header.getParentId();
+    }
+  }
+
+  public void onBlockResponse(Peer peer, Message.BlockResponse response) {
+    List<BlockId> requestedIds = Objects.requireNonNullElse(blockRequests.complete(response.firstId(), peer), List.of());
+    Map<BlockId, FullBlock> blocks = new LinkedHashMap<>();
+    for (FullBlock block : response.blocks()) {
+      BlockId id = block.getHeader().computeId();
+      if (requestedIds.contains(id) || (headers.containsKey(id) && !requestedBlocks.contains(id))) {
+        blocks.put(id, block);
+      }
+    }
+    requestedIds.forEach(requestedBlocks::remove);
+    changeCount++;
+    if (blocks.isEmpty()) {
+      selector.recordMiss(peer);
+      return;
+    }
+    requestedBlocks.addAll(blocks.keySet());
+    EpochHistory history = context.getHistory();
+    context.getEnvironment().runInBackground(
+        () -> findDefect(history, blocks.values()), defect -> storeBlocks(peer, blocks, defect));
+  }
+
+  /** Throws unless the block's payload, batches and justify certificate are those of its header. */
+  static void verifyBlock(EpochHistory history, FullBlock block) {
+    block.verifyStructure();
+    // The block hash does not cover the certificate's signatures, and they may be needed as evidence.
+    Certificate justify = block.block().justify();
+    if (justify != null) {
+      history.getVerifier().verifyCertificate(justify, history.getCommittee(block.getHeader().epoch()));
+    }
+  }
+
+  void requestHeaders(BlockId tip, int count, BankSet holders) {
+    neededHeaders.add(tip);
+    headerRequests.send(tip, tip, holders, new Message.HeaderRequest(tip, count));
+  }
+
+  /** Returns a number that changes whenever polling a download again could have an effect. */
+  long getChangeCount() {
+    return changeCount;
+  }
+
+  void addFetchedBytes(long byteCount) {
+    fetchedBytes += byteCount;
+  }
+
+  private static Optional<InvalidDataException> findDefect(EpochHistory history, Collection<FullBlock> blocks) {
+    try {
+      blocks.forEach(block -> verifyBlock(history, block));
+      return Optional.empty();
+    } catch (InvalidDataException exception) {
+      return Optional.of(exception);
+    }
+  }
+
+  private void storeBlocks(Peer peer, Map<BlockId, FullBlock> blocks, Optional<InvalidDataException> defect) {
+    blocks.keySet().forEach(requestedBlocks::remove);
+    changeCount++;
+    if (defect.isPresent()) {
+      selector.recordFailure(peer);
+      context.rejectPeerData(peer, "BlockResponse", defect.get());
+      return;
+    }
+    blocks.forEach(
+        (id, block) -> {
+          store.putBlock(id, block);
+          headers.remove(id);
+          fetchedBytes += estimateLength(block);
+        });
+  }
+
+  static long estimateLength(FullBlock block) {
+    return block.block().encode().length + (long) block.getOutcomes().length * Entry.LENGTH;
+  }
+}

@@ -1,0 +1,95 @@
+package org.zinnia.consensus.sync;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.BlockId;
+import java.util.List;
+import org.zinnia.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.zinnia.consensus.context.ReplicaContext;
+
+/** The progress of fetching one certified block and its uncommitted ancestors. */
+public final class BranchDownload {
+  /** How far beyond the first missing block requests are made. */
+  private static final int WINDOW_BLOCK_COUNT = 4_096;
+
+  private static final int MINIMUM_HEADER_COUNT = 32;
+
+  private final ReplicaContext context;
+  private final BlockFetcher fetcher;
+  private final BankSet holders;
+  private final long firstRequestMillis;
+  private final List<BlockId> descending = new ArrayList<>();
+  private BlockId lowestId;
+  private @Nullable Branch branch;
+  private int storedCount;
+  private long lastPollMillis;
+  private long requestedChangeCount = -1;
+
+  BranchDownload(ReplicaContext context, BlockFetcher fetcher, BlockId tip, BankSet holders) {
+    this.context = context;
+    this.fetcher = fetcher;
+    this.holders = holders;
+    lowestId = tip;
+    lastPollMillis = context.getTimeMillis();
+    // A certificate often overtakes its block's proposal or batches by a few milliseconds.
+    firstRequestMillis = lastPollMillis + context.getConfig().gossipIntervalMillis() / 2;
+  }
+
+  /** Returns the branch once its headers meet the committed chain, and requests them until then. */
+  public @Nullable Branch pollHeaders() {
+    lastPollMillis = context.getTimeMillis();
+    if (branch != null) {
+      return branch;
+    }
+    lowestId = Branch.walkAncestors(fetcher, lowestId, descending);
+    if (Branch.isCommitted(fetcher, lowestId)) {
+      // The committed chain may have grown into the part that was already walked.
+      while (!descending.isEmpty() && Branch.isCommitted(fetcher, descending.getLast())) {
+        lowestId = descending.removeLast();
+      }
+      branch = new Branch(fetcher, lowestId.height(), descending.reversed());
+    } else if (lowestId.height() > context.getStore().getLowestHeight() && isRequestDue()) {
+      long distance = lowestId.height() - Objects.requireNonNull(context.getStore().getCommittedTip()).height();
+      long count = Math.max(distance, 4L * descending.size()) + MINIMUM_HEADER_COUNT;
+      fetcher.requestHeaders(lowestId, (int) Math.min(count, Message.MAXIMUM_HEADER_COUNT), holders);
+    }
+    return branch;
+  }
+
+  /** Returns the branch once all its blocks are stored, and requests them until then. */
+  public @Nullable Branch pollBlocks() {
+    Branch linked = pollHeaders();
+    if (linked == null) {
+      return null;
+    }
+    List<BlockId> suffix = linked.suffix();
+    while (storedCount < suffix.size() && context.getStore().hasBlock(suffix.get(storedCount))) {
+      storedCount++;
+    }
+    if (storedCount == suffix.size()) {
+      return linked;
+    }
+    if (isRequestDue()) {
+      fetcher.requestBlocks(suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT)), holders);
+    }
+    return null;
+  }
+
+  public long getRemainingCount() {
+    return descending.size() - storedCount;
+  }
+
+  boolean isIdle() {
+    return context.getTimeMillis() - lastPollMillis > context.getConfig().progressTimeoutMillis();
+  }
+
+  private boolean isRequestDue() {
+    if (lastPollMillis < firstRequestMillis || requestedChangeCount == fetcher.getChangeCount()) {
+      return false;
+    }
+    requestedChangeCount = fetcher.getChangeCount();
+    return true;
+  }
+}

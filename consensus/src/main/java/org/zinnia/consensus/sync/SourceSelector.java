@@ -1,0 +1,53 @@
+package org.zinnia.consensus.sync;
+
+import org.zinnia.protocol.committee.BankSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.Peer;
+import java.util.function.Predicate;
+import org.zinnia.consensus.context.ReplicaContext;
+
+/** Spreads requests over the peers, and avoids for a while those that failed to answer. */
+final class SourceSelector {
+  private final ReplicaContext context;
+  private final Map<Peer, Long> avoidedUntilMillis = new HashMap<>();
+  private int rotation;
+
+  SourceSelector(ReplicaContext context) {
+    this.context = context;
+    // Replicas that need the same data start at different peers.
+    rotation = context.getPeers().getOwnKey().hashCode();
+  }
+
+  /** Returns an available peer, one of {@code holders} if possible, or null. */
+  @Nullable Peer selectPeer(BankSet holders, Predicate<Peer> hasCapacity) {
+    long nowMillis = context.getTimeMillis();
+    List<Peer> candidates =
+        context.getPeers().getReachablePeers().stream()
+            .filter(peer -> avoidedUntilMillis.getOrDefault(peer, Long.MIN_VALUE) <= nowMillis)
+            .toList();
+    List<Peer> preferred = candidates.stream().filter(peer -> holders.contains(peer.getBank())).toList();
+    List<Peer> available = (preferred.isEmpty() ? candidates : preferred).stream().filter(hasCapacity).toList();
+    return available.isEmpty() ? null : available.get(Math.floorMod(rotation++, available.size()));
+  }
+
+  /** The peer answered promptly that it lacks the data. */
+  void recordMiss(Peer peer) {
+    avoidPeer(peer, context.getConfig().gossipIntervalMillis());
+  }
+
+  /** The peer sent nothing in time, or wrong data. */
+  void recordFailure(Peer peer) {
+    avoidPeer(peer, 2 * getRequestTimeoutMillis());
+  }
+
+  long getRequestTimeoutMillis() {
+    return context.getConfig().progressTimeoutMillis();
+  }
+
+  private void avoidPeer(Peer peer, long durationMillis) {
+    avoidedUntilMillis.merge(peer, context.getTimeMillis() + durationMillis, Math::max);
+  }
+}
