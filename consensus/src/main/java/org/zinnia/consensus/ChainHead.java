@@ -1,5 +1,7 @@
 package org.zinnia.consensus;
 
+import org.zinnia.protocol.epoch.CommitteeChange;
+
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -12,8 +14,9 @@ import org.zinnia.protocol.evidence.Proof;
  *
  * @param commitCertificate the highest commit certificate on the replica's committed chain
  * @param checkpoint the highest certified checkpoint on that chain, with its state
+ * @param changes the pending committee changes of the current epoch
  * @param isStale whether reads must be served from {@code checkpoint} only, and marked
  */
 public record ChainHead(
     EpochHistory history, @Nullable Certificate commitCertificate,
-    @Nullable CertifiedSnapshot checkpoint, List<Proof> proofs, boolean isStale) {}
+    @Nullable CertifiedSnapshot checkpoint, List<Proof> proofs, List<CommitteeChange> changes, boolean isStale) {}

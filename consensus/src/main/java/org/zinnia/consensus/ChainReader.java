@@ -92,7 +92,7 @@ public final class ChainReader {
       displacement = new ReversalProof.Displacement(survivingId.hash(), path);
     }
     Receipt current = findReceipt(receipt.content().gatewayId(), receipt.content().sequence());
-    return current != null && current.getEpoch() <= epoch ? null : new ReversalProof(receipt, displacement, head.proofs(), current);
+    return current != null && current.getEpoch() <= epoch && !current.blockProof().isFinal() ? null : new ReversalProof(receipt, displacement, head.proofs(), current);
   }
 
   private long getCheckpointHeight() {
@@ -100,8 +100,8 @@ public final class ChainReader {
     return checkpoint == null ? 0 : checkpoint.checkpoint().getRank().height();
   }
 
-  /** Checks the path, because the committed chain can change while this thread reads it. */
-  private @Nullable List<Digest> findHistoryPath(BlockId ancestor, BlockHeader descendant) {
+  /** Returns null unless both blocks are committed. The path is checked, because the chain can change during the read. */
+  public @Nullable List<Digest> findHistoryPath(BlockId ancestor, BlockHeader descendant) {
     if (ancestor.height() >= descendant.height()) {
       return null;
     }

@@ -1,6 +1,6 @@
 package org.zinnia.consensus;
 
-import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.epoch.CommitteeChange;

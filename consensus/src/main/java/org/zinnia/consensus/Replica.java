@@ -1,7 +1,7 @@
 package org.zinnia.consensus;
 
 import org.zinnia.consensus.chain.AccountReader;
-import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.protocol.epoch.CommitteeChange;
@@ -87,11 +87,11 @@ public final class Replica {
       runTimers();
     }
     epochs.applyPendingChanges();
-    boolean hasMoreWork = !parts.snapshotFetcher.isActive() && parts.committer.runTasks(epochs.isFrozen());
-    epochs.applyPendingChanges();
+    boolean hasMoreWork = runCommitter();
     long proposalMillis = runConsensus();
+    // A commit certificate can have been waiting for the proposal that was just validated.
+    hasMoreWork = hasMoreWork || runCommitter();
     hasMoreWork |= parts.backfill.runTasks();
-    hasMoreWork |= parts.committer.canCommitAtOnce() && !epochs.isFrozen() && !parts.snapshotFetcher.isActive();
     epochs.applyPendingChanges();
     parts.signer.flush();
     publishChanges(isTick);
@@ -203,6 +203,12 @@ public final class Replica {
       parts.rejoin.runTimers(change.getRule(), null, true);
     }
     gossip.runTimers();
+  }
+
+  private boolean runCommitter() {
+    boolean hasMoreWork = !parts.snapshotFetcher.isActive() && parts.committer.runTasks(epochs.isFrozen());
+    epochs.applyPendingChanges();
+    return hasMoreWork;
   }
 
   private long runConsensus() {

@@ -1,7 +1,7 @@
 package org.zinnia.consensus.batch;
 
 import java.util.Arrays;
-import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.consensus.context.BoundedMap;
 import java.util.Collection;
 import org.zinnia.protocol.hash.Digest;

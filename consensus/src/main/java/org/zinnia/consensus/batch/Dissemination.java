@@ -2,7 +2,7 @@ package org.zinnia.consensus.batch;
 
 import java.util.ArrayList;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.consensus.context.BoundedMap;
 import java.util.stream.Collectors;
 import org.zinnia.protocol.hash.Digest;

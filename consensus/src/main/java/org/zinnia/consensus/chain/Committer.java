@@ -143,7 +143,8 @@ public final class Committer {
     }
     while (isReconciled() && !isFrozen && (target != null || highestTarget != null)) {
       // Headers are fetched backward, so the target stays fixed until it is reached.
-      Certificate current = target != null ? target : Objects.requireNonNull(highestTarget);
+      Certificate current = Objects.requireNonNull(
+          target == null || (highestTarget != null && executor.isExecuted(highestTarget.getBlockId())) ? highestTarget : target);
       target = current;
       if (!commitTarget(current)) {
         break;

@@ -1,7 +1,7 @@
 package org.zinnia.consensus.chain;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.consensus.sync.BlockFetcher;

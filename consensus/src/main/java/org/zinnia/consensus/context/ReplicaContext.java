@@ -1,5 +1,7 @@
 package org.zinnia.consensus.context;
 
+import org.zinnia.protocol.codec.InvalidDataException;
+
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.consensus.port.ChainStore;

@@ -83,6 +83,10 @@ public final class ConsensusInstance {
     return highestPrepare;
   }
 
+  public boolean isChainReady() {
+    return chain.isReady();
+  }
+
   /** Applies new proofs or governance documents, which can complete certificates. */
   public void setRules(InstanceRules newRules) {
     rules = newRules;

@@ -1,5 +1,7 @@
 package org.zinnia.consensus.port;
 
+import org.zinnia.ledger.LedgerSnapshot;
+
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.ledger.BlockSource;
 import org.zinnia.protocol.chain.Certificate;

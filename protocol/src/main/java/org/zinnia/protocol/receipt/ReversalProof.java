@@ -106,8 +106,8 @@ public record ReversalProof(
     InvalidDataException.require(
         receipt.content().gatewayId() == content.gatewayId() && receipt.content().sequence() == content.sequence(),
         "the current receipt is for another sequence number");
-    // Only a certificate of a later epoch shows that the block is on the surviving branch.
+    // Only a checkpoint or a certificate of a later epoch shows that the block is on the surviving branch.
     InvalidDataException.require(
-        receipt.getEpoch() > displacedEpoch, "the current receipt is not certified after epoch %d", displacedEpoch);
+        receipt.getEpoch() > displacedEpoch || receipt.blockProof().isFinal(), "the current receipt is not certified after epoch %d", displacedEpoch);
   }
 }
