@@ -1,5 +1,7 @@
 package org.zinnia.testbed.adversary;
 
+import org.zinnia.consensus.engine.LeaderSchedule;
+
 import java.util.ArrayList;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.chain.Block;

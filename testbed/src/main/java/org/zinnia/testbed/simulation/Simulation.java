@@ -1,0 +1,240 @@
+package org.zinnia.testbed.simulation;
+
+import org.zinnia.testbed.adversary.AdversaryCommand;
+import org.zinnia.protocol.committee.BankSet;
+import java.util.function.BooleanSupplier;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.testbed.simulation.world.Cluster;
+import org.zinnia.testbed.simulation.world.ClusterOptions;
+import java.util.stream.Collectors;
+import org.zinnia.testbed.simulation.world.Consortium;
+import java.util.function.Consumer;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.testbed.simulation.invariant.FinalAudit;
+import org.zinnia.testbed.simulation.world.Gateway;
+import org.zinnia.testbed.simulation.world.Host;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.testbed.simulation.invariant.Invariant;
+import org.zinnia.testbed.simulation.invariant.InvariantViolation;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.testbed.simulation.world.Network;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.testbed.simulation.invariant.SafetyMonitor;
+import org.zinnia.protocol.chain.Statement;
+import java.util.stream.Stream;
+import org.zinnia.testbed.simulation.world.Trace;
+import org.zinnia.protocol.chain.Vote;
+
+/**
+ * A simulated cluster under the invariant checks, and the steps from which scripts are written. Any
+ * method that advances the time throws {@link InvariantViolation} as soon as a promise is broken.
+ */
+public final class Simulation {
+  private static final long STATUS_CHECK_MILLIS = 200;
+  private static final long AUDIT_INTERVAL_MILLIS = 400;
+  private static final long OPTIONAL_CONVERGENCE_MILLIS = 10_000;
+  private static final long REQUIRED_CONVERGENCE_MILLIS = 180_000;
+
+  private final SafetyMonitor monitor;
+  private final Cluster cluster;
+  private long statusCheckMillis;
+
+  /** Starts every replica, with no load and no trace. */
+  public Simulation(ClusterOptions options) {
+    this(options, Trace.Level.OFF, _ -> {});
+  }
+
+  public Simulation(ClusterOptions options, Trace.Level traceLevel, Consumer<String> traceOutput) {
+    monitor = new SafetyMonitor(options);
+    cluster = new Cluster(options, monitor, traceLevel, traceOutput);
+    cluster.getTrace().recordEvent("run", options.toString());
+    cluster.getHosts().forEach(Host::startReplica);
+  }
+
+  public Cluster getCluster() {
+    return cluster;
+  }
+
+  public SafetyMonitor getMonitor() {
+    return monitor;
+  }
+
+  public Network getNetwork() {
+    return cluster.getNetwork();
+  }
+
+  public Host getHost(int bank) {
+    return cluster.getHost(bank);
+  }
+
+  public ReplicaStatus getStatus(int bank) {
+    return getHost(bank).getReplica().getStatus();
+  }
+
+  public long getTimeMillis() {
+    return cluster.getScheduler().getTimeMillis();
+  }
+
+  public void runFor(long durationMillis) {
+    tryRunUntil(() -> false, durationMillis);
+  }
+
+  /** Tests {@code condition} after each instant, and returns whether it became true in time. */
+  public boolean tryRunUntil(BooleanSupplier condition, long timeoutMillis) {
+    long limitMillis = getTimeMillis() + timeoutMillis;
+    while (!condition.getAsBoolean()) {
+      if (getTimeMillis() >= limitMillis) {
+        return false;
+      }
+      cluster.getScheduler().runNextInstant(limitMillis);
+      if (getTimeMillis() >= statusCheckMillis) {
+        statusCheckMillis = getTimeMillis() + STATUS_CHECK_MILLIS;
+        checkPeriodicInvariants();
+      }
+    }
+    return true;
+  }
+
+  /** Throws unless {@code condition} becomes true within {@code timeoutMillis}. */
+  public void runUntil(BooleanSupplier condition, long timeoutMillis) {
+    if (!tryRunUntil(condition, timeoutMillis)) {
+      throw new AssertionError("the condition is false after timeoutMillis=" + timeoutMillis + formatStatuses());
+    }
+  }
+
+  /** Runs until every running honest replica is writable and has committed {@code blockCount} more blocks. */
+  public void runUntilCommitted(int blockCount) {
+    List<Host> hosts = cluster.getHonestHosts().stream().filter(Host::isRunning).toList();
+    long height = blockCount + hosts.stream().mapToLong(host -> host.getReplica().getStatus().committedTip().height()).max().orElseThrow();
+    runUntil(
+        () -> hosts.stream().map(host -> host.getReplica().getStatus())
+            .allMatch(status -> status.isWritable() && status.committedTip().height() >= height),
+        REQUIRED_CONVERGENCE_MILLIS);
+  }
+
+  /** Signs with the genesis key of {@code bank}, under no signing rule. */
+  public Vote signVote(int bank, Statement statement) {
+    return Vote.sign(cluster.getGenesisHistory().getChainId(), statement, bank, Consortium.getReplicaKey(bank));
+  }
+
+  public Certificate signCertificate(BankSet signers, Statement statement) {
+    return Certificate.of(statement, signers, bank -> signVote(bank, statement).signature());
+  }
+
+  /** Sends over the links of {@code sender}, without the knowledge of its replica. */
+  public void injectMessage(int sender, BankSet receivers, Message message) {
+    List<PublicKey> peers = cluster.getHosts(receivers.subtract(BankSet.of(sender))).stream().map(Host::getTransportKey).toList();
+    getNetwork().sendMessage(getHost(sender), peers, message);
+  }
+
+  public void setMisbehavior(BankSet banks, AdversaryCommand.Misbehave command) {
+    cluster.getTrace().recordEvent("script", banks + " " + command);
+    cluster.getHosts().stream().filter(host -> host.isMalicious() && banks.contains(host.getBank()))
+        .forEach(host -> host.executeCommand(command));
+  }
+
+  /** Commands the malicious replicas, and partitions the honest ones and the gateways. */
+  public void startFork(AdversaryCommand.Fork plan) {
+    cluster.getTrace().recordEvent("script", plan.toString());
+    cluster.getHosts(plan.malicious()).forEach(host -> host.executeCommand(plan));
+    getNetwork().partitionHosts(cluster.getHosts(plan.firstSide()), cluster.getHosts(plan.secondSide()), false);
+    splitGateways(cluster.getHosts(plan.firstSide()), cluster.getHosts(plan.secondSide()));
+  }
+
+  /** Gives each side one unmodified instance of every malicious replica, and returns the new instances. */
+  public List<Host> startTwins(BankSet firstSide, BankSet secondSide) {
+    List<Host> twins = cluster.getHosts(cluster.getOptions().malicious()).stream().map(cluster::addTwin).toList();
+    getNetwork().partitionHosts(
+        cluster.getHosts(firstSide.union(cluster.getOptions().malicious())),
+        Stream.concat(cluster.getHosts(secondSide).stream(), twins.stream()).toList(), false);
+    twins.forEach(Host::startReplica);
+    splitGateways(cluster.getHosts(firstSide), cluster.getHosts(secondSide));
+    return twins;
+  }
+
+  /** Ends forks, partitions, filters and message loss. Misbehavior modes stay. */
+  public void healNetwork() {
+    cluster.getHosts(cluster.getOptions().malicious()).forEach(host -> host.executeCommand(new AdversaryCommand.Heal()));
+    cluster.getGateways().forEach(gateway -> gateway.setReachableHosts(null));
+    getNetwork().removeFilters();
+    getNetwork().healPartitions();
+    getNetwork().setConditions(Network.Conditions.RELIABLE);
+    getNetwork().releaseHeldMessages();
+  }
+
+  /**
+   * Heals the network, starts every honest replica, replaces the load by one last transfer of each
+   * gateway, presents all receipts, and checks the invariants of the final state.
+   *
+   * @return the dispositions of the displaced receipts, or null if writes did not resume and need not
+   */
+  public @Nullable Map<Disposition, Integer> finishRun() {
+    healNetwork();
+    cluster.getHonestHosts().forEach(Host::startReplica);
+    cluster.setTransferRate(0);
+    cluster.getGateways().forEach(Gateway::createTransfer);
+    checkPeriodicInvariants();
+    FinalAudit audit = new FinalAudit(cluster, monitor);
+    long startMillis = getTimeMillis();
+    while (true) {
+      audit.presentReceipts();
+      runFor(AUDIT_INTERVAL_MILLIS);
+      long elapsedMillis = getTimeMillis() - startMillis;
+      boolean isExpired = elapsedMillis >= REQUIRED_CONVERGENCE_MILLIS;
+      String obstacle = audit.findObstacle();
+      if (obstacle == null && tryCheckConvergence(audit, isExpired)) {
+        return audit.countDispositions();
+      }
+      if (isExpired) {
+        audit.checkProofs();
+        if (audit.isConvergenceRequired()) {
+          throw new InvariantViolation(Invariant.WRITES_RESUME, "%d ms after the last fault, %s".formatted(elapsedMillis, obstacle), null);
+        }
+      }
+      if (obstacle != null && elapsedMillis >= OPTIONAL_CONVERGENCE_MILLIS && !audit.isConvergenceRequired() && !audit.isProofOutstanding()) {
+        return null;
+      }
+    }
+  }
+
+  /** Returns one line for each host, each preceded by a line break. */
+  public String formatStatuses() {
+    return cluster.getHosts().stream()
+        .map(host -> "\n  " + host + " " + (host.isRunning() ? Trace.formatStatus(host.getReplica().getStatus()) : "is stopped"))
+        .collect(Collectors.joining());
+  }
+
+  /** A replica can lag or still lack a proof, so a failed check counts only at the timeout. */
+  private static boolean tryCheckConvergence(FinalAudit audit, boolean isLastAttempt) {
+    try {
+      audit.checkProofs();
+      audit.checkConvergence();
+      return true;
+    } catch (InvariantViolation violation) {
+      if (isLastAttempt) {
+        throw violation;
+      }
+      return false;
+    }
+  }
+
+  private void checkPeriodicInvariants() {
+    cluster.getHiddenReceipts().forEach(receipt -> monitor.addCommittedHeader(receipt.blockProof().header(), "the adversary"));
+    for (Host host : cluster.getHosts()) {
+      if (!host.isMalicious() && host.isResponsive()) {
+        monitor.checkStatus(host);
+      }
+    }
+  }
+
+  /** Each bank has a gateway on each side, so that both sides spend from the same accounts. */
+  private void splitGateways(List<Host> firstSide, List<Host> secondSide) {
+    for (Gateway gateway : cluster.getGateways()) {
+      gateway.setReachableHosts(Ids.getGatewayIndex(gateway.getGatewayId()) % 2 == 0 ? firstSide : secondSide);
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package org.zinnia.testbed.adversary;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Disposition;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import org.zinnia.testbed.simulation.world.MessageFilter;
+import java.util.Set;
+import org.zinnia.testbed.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+import org.zinnia.protocol.chain.Vote;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.zinnia.testbed.simulation.Clusters.EIGHT_HONEST;
+import static org.zinnia.testbed.simulation.Clusters.FOURTEEN;
+import static org.zinnia.testbed.simulation.Clusters.NINE_HONEST;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.testbed.simulation.Clusters;
+
+/** The forks of the example scenarios, at 31 replicas. */
+class ForkModeTest {
+  @ParameterizedTest
+  @EnumSource(names = {"SAME_VIEW", "CROSS_VIEW"})
+  void keepsBothSidesCommittingWithoutEvidenceUntilHealed(ForkMode mode) {
+    var simulation = Clusters.startCluster(1, 31, FOURTEEN);
+    var sidesByView = recordVotedSides(simulation);
+    simulation.startFork(new AdversaryCommand.Fork(mode, FOURTEEN, NINE_HONEST, EIGHT_HONEST, BankSet.EMPTY));
+    simulation.runFor(Adversary.PARTITION_DEADLINE_MILLIS);
+    sidesByView.clear();
+    simulation.runUntil(simulation.getMonitor()::hasForked, 15_000);
+    for (int round = 0; round < 3; round++) {
+      long firstCount = simulation.getStatus(0).entryCount();
+      long secondCount = simulation.getStatus(2).entryCount();
+      simulation.runFor(5_000);
+      assertThat(simulation.getStatus(0).entryCount()).isGreaterThan(firstCount);
+      assertThat(simulation.getStatus(2).entryCount()).isGreaterThan(secondCount);
+    }
+    assertThat(simulation.getMonitor().getProvenBanks()).isEqualTo(BankSet.EMPTY);
+    assertThat(sidesByView.values().stream().filter(sides -> sides.size() == 2)).hasSize(mode == ForkMode.SAME_VIEW ? 1 : 0);
+
+    simulation.healNetwork();
+    Clusters.setMode(simulation, MisbehaviorMode.SILENT);
+
+    assertThat(simulation.finishRun()).containsKeys(Disposition.REPLAYED, Disposition.REVERTED);
+    assertThat(simulation.getStatus(0).committee().getSize()).isBetween(17, 20);
+  }
+
+  @Test
+  void hidesTheCertificateUntilItIsPresented() {
+    var simulation = Clusters.startCluster(2, 31, FOURTEEN);
+    simulation.startFork(new AdversaryCommand.Fork(ForkMode.HIDDEN_CERTIFICATE, FOURTEEN, NINE_HONEST, EIGHT_HONEST, BankSet.EMPTY));
+    simulation.runUntil(simulation.getMonitor()::hasForked, 15_000);
+    simulation.healNetwork();
+    simulation.runUntilCommitted(15);
+    assertThat(simulation.getCluster().getHiddenReceipts()).hasSize(1);
+    assertThat(simulation.getMonitor().getProvenBanks()).isEqualTo(BankSet.EMPTY);
+
+    assertThat(simulation.finishRun()).isNotEmpty();
+    assertThat(simulation.getMonitor().getProvenBanks().size()).isGreaterThanOrEqualTo(11);
+  }
+
+  @Test
+  void leavesNoProofAgainstReplicasThatSignOneSide() {
+    var accomplices = BankSet.of(1, 3, 4);
+    var firstSide = BankSet.of(0, 2, 5, 7, 8, 10, 12);
+    var simulation = Clusters.startCluster(3, 31, FOURTEEN);
+    simulation.startFork(new AdversaryCommand.Fork(
+        ForkMode.SAME_VIEW, FOURTEEN, firstSide, simulation.getCluster().getHonestBanks().subtract(firstSide), accomplices));
+    simulation.runUntil(simulation.getMonitor()::hasForked, 15_000);
+    simulation.runFor(3_000);
+    simulation.healNetwork();
+    simulation.setMisbehavior(accomplices, new AdversaryCommand.Misbehave(MisbehaviorMode.SILENT));
+
+    assertThat(simulation.finishRun()).isNotNull();
+    assertThat(simulation.getMonitor().getProvenBanks()).isEqualTo(FOURTEEN.subtract(accomplices));
+  }
+
+  @Test
+  void rejectsOverlappingSides() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new AdversaryCommand.Fork(ForkMode.SAME_VIEW, FOURTEEN, NINE_HONEST, BankSet.of(0), BankSet.EMPTY))
+        .withMessageContaining("must be disjoint");
+  }
+
+  /** Records, for each view, whether malicious block votes went to the first side, the second or both. */
+  private static Map<Long, Set<Boolean>> recordVotedSides(Simulation simulation) {
+    Map<Long, Set<Boolean>> sidesByView = new HashMap<>();
+    simulation.getNetwork().addFilter((sender, receiver, message) -> {
+      Vote vote = Messages.findVote(message);
+      if (sender.isMalicious() && !receiver.isMalicious() && vote != null && vote.statement().kind().isBlockVote()) {
+        sidesByView.computeIfAbsent(vote.statement().getView(), _ -> new HashSet<>()).add(NINE_HONEST.contains(receiver.getBank()));
+      }
+      return MessageFilter.Verdict.DELIVER;
+    });
+    return sidesByView;
+  }
+}
