@@ -1,12 +1,11 @@
 package org.zinnia.consensus;
 
-import org.zinnia.protocol.epoch.CommitteeChange;
-
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.protocol.epoch.EpochHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 
 /**
@@ -18,5 +17,9 @@ import org.zinnia.protocol.evidence.Proof;
  * @param isStale whether reads must be served from {@code checkpoint} only, and marked
  */
 public record ChainHead(
-    EpochHistory history, @Nullable Certificate commitCertificate,
-    @Nullable CertifiedSnapshot checkpoint, List<Proof> proofs, List<CommitteeChange> changes, boolean isStale) {}
+    EpochHistory history,
+    @Nullable Certificate commitCertificate,
+    @Nullable CertifiedSnapshot checkpoint,
+    List<Proof> proofs,
+    List<CommitteeChange> changes,
+    boolean isStale) {}

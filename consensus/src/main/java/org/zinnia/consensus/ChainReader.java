@@ -1,24 +1,27 @@
 package org.zinnia.consensus;
 
 import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.consensus.sync.Branch;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.consensus.sync.Branch;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.chain.FullBlock;
-import java.util.List;
+import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleTree;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.receipt.ReversalProof;
 
-/** Builds receipts and reversal proofs from the store as of one {@link ChainHead}. Any thread; reads the disk. */
+/**
+ * Builds receipts and reversal proofs from the store as of one {@link ChainHead}. Any thread; reads
+ * the disk.
+ */
 public final class ChainReader {
   private final ChainStore store;
   private final ChainHead head;
@@ -34,11 +37,15 @@ public final class ChainReader {
     return Math.max(getCheckpointHeight(), committed == null ? 0 : committed.getRank().height());
   }
 
-  /** Returns a final proof if the checkpoint covers the block, or null if it is not provably committed. */
+  /**
+   * Returns a final proof if the checkpoint covers the block, or null if it is not provably
+   * committed.
+   */
   public @Nullable BlockProof findBlockProof(BlockHeader header) {
     CertifiedSnapshot checkpoint = head.checkpoint();
     boolean isFinal = checkpoint != null && header.height() <= getCheckpointHeight();
-    Certificate certificate = checkpoint != null && isFinal ? checkpoint.checkpoint() : head.commitCertificate();
+    Certificate certificate =
+        checkpoint != null && isFinal ? checkpoint.checkpoint() : head.commitCertificate();
     if (certificate == null || header.height() > getReadableHeight()) {
       return null;
     }
@@ -65,13 +72,22 @@ public final class ChainReader {
     block.visitResults(
         (batch, index, outcome, leafIndex) -> {
           if (batch.getGatewayId(index) == gatewayId && batch.getSequence(index) == sequence) {
-            receipts.add(new Receipt(batch.getEntry(index).content(), outcome, leafIndex, results.getPath(leafIndex), proof));
+            receipts.add(
+                new Receipt(
+                    batch.getEntry(index).content(),
+                    outcome,
+                    leafIndex,
+                    results.getPath(leafIndex),
+                    proof));
           }
         });
     return receipts.isEmpty() ? null : receipts.getFirst();
   }
 
-  /** Returns null unless the receipt's block is displaced and a later epoch has committed its replay. */
+  /**
+   * Returns null unless the receipt's block is displaced and a later epoch has committed its
+   * replay.
+   */
   public @Nullable ReversalProof findReversalProof(Receipt receipt) {
     int epoch = receipt.getEpoch();
     if (epoch >= head.history().getEpoch() || head.isStale()) {
@@ -92,7 +108,9 @@ public final class ChainReader {
       displacement = new ReversalProof.Displacement(survivingId.hash(), path);
     }
     Receipt current = findReceipt(receipt.content().gatewayId(), receipt.content().sequence());
-    return current != null && current.getEpoch() <= epoch && !current.blockProof().isFinal() ? null : new ReversalProof(receipt, displacement, head.proofs(), current);
+    return current != null && current.getEpoch() <= epoch && !current.blockProof().isFinal()
+        ? null
+        : new ReversalProof(receipt, displacement, head.proofs(), current);
   }
 
   private long getCheckpointHeight() {
@@ -100,13 +118,19 @@ public final class ChainReader {
     return checkpoint == null ? 0 : checkpoint.checkpoint().getRank().height();
   }
 
-  /** Returns null unless both blocks are committed. The path is checked, because the chain can change during the read. */
+  /**
+   * Returns null unless both blocks are committed. The path is checked, because the chain can
+   * change during the read.
+   */
   public @Nullable List<Digest> findHistoryPath(BlockId ancestor, BlockHeader descendant) {
     if (ancestor.height() >= descendant.height()) {
       return null;
     }
-    List<Digest> path = Merkle.computePath(store::getHistoryNodeOrZero, ancestor.height(), descendant.height());
-    Digest root = Merkle.computeRoot(ancestor.hashHistoryLeaf(), ancestor.height(), descendant.height(), path);
+    List<Digest> path =
+        Merkle.computePath(store::getHistoryNodeOrZero, ancestor.height(), descendant.height());
+    Digest root =
+        Merkle.computeRoot(
+            ancestor.hashHistoryLeaf(), ancestor.height(), descendant.height(), path);
     return root.equals(descendant.historyRoot()) ? path : null;
   }
 }

@@ -1,32 +1,38 @@
 package org.zinnia.consensus;
 
-import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.chain.MainChain;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.consensus.engine.InstanceRules;
+import org.zinnia.consensus.evidence.VoteMonitor;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.recovery.EpochChange;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.consensus.recovery.EpochChange;
-import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.protocol.chain.Instance;
-import org.zinnia.consensus.engine.InstanceRules;
-import java.util.List;
-import org.zinnia.consensus.chain.MainChain;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.signer.SignerState;
-import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
-import org.zinnia.protocol.chain.Vote;
-import org.zinnia.consensus.evidence.VoteMonitor;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.epoch.EpochRecord;
 
-/** Owns the current epoch: its main-chain consensus, its freeze, its epoch change, and the step to the next. */
+/**
+ * Owns the current epoch: its main-chain consensus, its freeze, its epoch change, and the step to
+ * the next.
+ */
 final class EpochManager {
   private static final String FREEZE_DOCUMENT = "freeze";
 
-  /** {@code conflict} is a commit certificate that conflicts with the committed chain, if that was the cause. */
+  /**
+   * {@code conflict} is a commit certificate that conflicts with the committed chain, if that was
+   * the cause.
+   */
   private record Freeze(int epoch, @Nullable Certificate conflict) implements Encodable {
     static Freeze read(ByteReader reader) {
       return new Freeze(reader.readEpoch(), reader.readOptional(Certificate::read));
@@ -133,7 +139,10 @@ final class EpochManager {
   /** Acts on new proofs, governance documents and conflicts. Call this between events. */
   void applyPendingChanges() {
     Certificate newConflict = conflict == null ? parts.conflictingCommit : null;
-    boolean maySign = parts.rejoin.isSynced() && !parts.rejoin.isCloneDetected() && parts.executor.getDivergence() == null;
+    boolean maySign =
+        parts.rejoin.isSynced()
+            && !parts.rejoin.isCloneDetected()
+            && parts.executor.getDivergence() == null;
     if (!parts.areRulesChanged && newConflict == null && maySign == areKeysEnabled) {
       return;
     }
@@ -141,7 +150,10 @@ final class EpochManager {
     parts.isHeadChanged = true;
     areKeysEnabled = maySign;
     provenSeats = parts.proofs.getProvenSeats();
-    context.getPeers().assignRoles(context.getHistory(), parts.governance.getChanges(), parts.proofs.getProvenKeys());
+    context
+        .getPeers()
+        .assignRoles(
+            context.getHistory(), parts.governance.getChanges(), parts.proofs.getProvenKeys());
     if (newConflict != null) {
       conflict = newConflict;
       context.saveDocument(FREEZE_DOCUMENT, new Freeze(context.getEpoch(), newConflict));
@@ -170,7 +182,10 @@ final class EpochManager {
   private void assignKeys() {
     int bank = context.getPeers().getOwnBank();
     List<PublicKey> changeKeys = change == null ? List.of() : change.getRule().getKeys(bank);
-    parts.signer.setKey(Instance.MAIN, bank, findOwnKey(isFrozen() ? List.of() : context.getCommittee().getKeys(bank)));
+    parts.signer.setKey(
+        Instance.MAIN,
+        bank,
+        findOwnKey(isFrozen() ? List.of() : context.getCommittee().getKeys(bank)));
     parts.signer.setKey(Instance.EPOCH_CHANGE, bank, findOwnKey(changeKeys));
   }
 
@@ -186,8 +201,16 @@ final class EpochManager {
     parts.signer.beginEpoch(context.getEpoch());
     MainChain chain =
         new MainChain(
-            context, parts.executor, parts.committer, parts.fetcher, parts.batchPool, parts.dissemination, parts.detector::examineCertificate);
-    InstanceRules rules = InstanceRules.forMainChain(context.getCommittee(), parts.proofs.getProvenSeats());
-    return new ConsensusInstance(context, Instance.MAIN, chain, parts.signer, rules, this::observeCertificate);
+            context,
+            parts.executor,
+            parts.committer,
+            parts.fetcher,
+            parts.batchPool,
+            parts.dissemination,
+            parts.detector::examineCertificate);
+    InstanceRules rules =
+        InstanceRules.forMainChain(context.getCommittee(), parts.proofs.getProvenSeats());
+    return new ConsensusInstance(
+        context, Instance.MAIN, chain, parts.signer, rules, this::observeCertificate);
   }
 }

@@ -1,22 +1,22 @@
 package org.zinnia.consensus;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.epoch.CommitteeChange;
-import org.zinnia.consensus.engine.ConsensusInstance;
-import org.zinnia.consensus.recovery.EpochChange;
 import java.util.HashMap;
-import org.zinnia.consensus.context.IntervalTimer;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.protocol.epoch.Report;
+import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.recovery.EpochChange;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.epoch.Waiver;
 
 /** Sends this replica's status, and sends a peer what its status shows that it lacks. */
@@ -71,7 +71,9 @@ final class Gossip {
     boolean lacksProofs = false;
     if (status.epoch() == context.getEpoch()) {
       addMissingDocuments(status, messages);
-      lacksProofs = !status.provenSeats().containsAll(epochs.getProvenSeats()) || status.proofCount() < parts.proofs.countMemberKeys();
+      lacksProofs =
+          !status.provenSeats().containsAll(epochs.getProvenSeats())
+              || status.proofCount() < parts.proofs.countMemberKeys();
     }
     if ((lacksProofs || !messages.isEmpty()) && tryRestart(catchUpTimers, peer, 2)) {
       if (lacksProofs) {
@@ -83,7 +85,10 @@ final class Gossip {
 
   private void addMissingDocuments(Message.Status status, List<Message> messages) {
     if (status.changeNumber() < getChangeNumber()) {
-      parts.governance.getChanges().forEach(change -> messages.add(new Message.CommitteeChangeMessage(change)));
+      parts
+          .governance
+          .getChanges()
+          .forEach(change -> messages.add(new Message.CommitteeChangeMessage(change)));
     }
     Waiver waiver = parts.governance.getWaiver();
     if (waiver != null && !status.hasWaiver()) {
@@ -97,7 +102,10 @@ final class Gossip {
   }
 
   private void sendProofs(Peer peer) {
-    parts.proofs.getProofs().forEach(proof -> context.getPeers().send(peer, new Message.ProofMessage(proof)));
+    parts
+        .proofs
+        .getProofs()
+        .forEach(proof -> context.getPeers().send(peer, new Message.ProofMessage(proof)));
   }
 
   private Message.Status createStatus(long nonce, List<Vote> receiverVotes) {
@@ -113,9 +121,15 @@ final class Gossip {
       certificates.add(consensus.getHighestPrepare());
     }
     return new Message.Status(
-        nonce, context.getEpoch(), epochs.getProvenSeats(), parts.proofs.countMemberKeys(),
-        change == null ? BankSet.EMPTY : change.getReporters(), getChangeNumber(), parts.governance.getWaiver() != null,
-        certificates.stream().filter(Objects::nonNull).toList(), receiverVotes);
+        nonce,
+        context.getEpoch(),
+        epochs.getProvenSeats(),
+        parts.proofs.countMemberKeys(),
+        change == null ? BankSet.EMPTY : change.getReporters(),
+        getChangeNumber(),
+        parts.governance.getWaiver() != null,
+        certificates.stream().filter(Objects::nonNull).toList(),
+        receiverVotes);
   }
 
   private int getChangeNumber() {
@@ -125,7 +139,10 @@ final class Gossip {
 
   private boolean tryRestart(Map<Peer, IntervalTimer> timers, Peer peer, int gossipIntervalCount) {
     return timers
-        .computeIfAbsent(peer, _ -> new IntervalTimer(gossipIntervalCount * context.getConfig().gossipIntervalMillis()))
+        .computeIfAbsent(
+            peer,
+            _ ->
+                new IntervalTimer(gossipIntervalCount * context.getConfig().gossipIntervalMillis()))
         .tryRestart(context.getTimeMillis());
   }
 }

@@ -1,28 +1,30 @@
 package org.zinnia.consensus;
 
-import org.zinnia.protocol.entry.Batch;
+import java.util.List;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.epoch.CommitteeChange;
-import org.zinnia.consensus.engine.ConsensusInstance;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.consensus.recovery.EpochChange;
-import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.chain.Instance;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.context.Peer;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.protocol.epoch.Report;
-import org.zinnia.protocol.committee.SignerRule;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.SignerRule;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
 
-/** Hands each message to the part that it is for. Invalid data throws {@link InvalidDataException}. */
+/**
+ * Hands each message to the part that it is for. Invalid data throws {@link InvalidDataException}.
+ */
 final class MessageRouter {
   private final ReplicaParts parts;
   private final ReplicaContext context;
@@ -56,13 +58,20 @@ final class MessageRouter {
       }
       case Message.ProofMessage(Proof proof) -> parts.proofs.addProof(proof);
       case Message.ReportMessage(Report report) -> routeReport(peer, report);
-      case Message.EpochRecordMessage(EpochRecord record) -> runInEpoch(record.getClosedEpoch(), () -> epochs.adoptRecord(record));
-      case Message.CommitteeChangeMessage(CommitteeChange change) -> runInEpoch(change.epoch(), () -> parts.governance.addChange(change));
-      case Message.WaiverMessage(Waiver waiver) -> runInEpoch(waiver.epoch(), () -> parts.governance.addWaiver(waiver));
+      case Message.EpochRecordMessage(EpochRecord record) ->
+          runInEpoch(record.getClosedEpoch(), () -> epochs.adoptRecord(record));
+      case Message.CommitteeChangeMessage(CommitteeChange change) ->
+          runInEpoch(change.epoch(), () -> parts.governance.addChange(change));
+      case Message.WaiverMessage(Waiver waiver) ->
+          runInEpoch(waiver.epoch(), () -> parts.governance.addWaiver(waiver));
       case Message.BatchRequest(List<Digest> digests) ->
-          parts.dissemination.onBatchRequest(peer, digests, parts.executor.streamSpeculativeBlocks().flatMap(block -> block.batches().stream()));
+          parts.dissemination.onBatchRequest(
+              peer,
+              digests,
+              parts.executor.streamSpeculativeBlocks().flatMap(block -> block.batches().stream()));
       case Message.BatchAcknowledgement(List<Digest> digests) ->
-          parts.dissemination.onAcknowledgement(peer, digests, epochs.getMain().getLeader() == context.getPeers().getOwnBank());
+          parts.dissemination.onAcknowledgement(
+              peer, digests, epochs.getMain().getLeader() == context.getPeers().getOwnBank());
       case Message.HeaderRequest request -> parts.syncServer.onHeaderRequest(peer, request);
       case Message.HeaderResponse response -> parts.fetcher.onHeaderResponse(peer, response);
       case Message.BlockRequest request -> routeBlockRequest(peer, request);
@@ -72,9 +81,12 @@ final class MessageRouter {
           parts.fetcher.onBlockResponse(peer, response);
         }
       }
-      case Message.ManifestRequest _ -> parts.syncServer.onManifestRequest(peer, parts.checkpointer.getCheckpoint());
-      case Message.ManifestResponse response -> parts.snapshotFetcher.onManifestResponse(peer, response);
-      case Message.ChunkRequest request -> parts.syncServer.onChunkRequest(peer, request, parts.checkpointer.getCheckpoint());
+      case Message.ManifestRequest _ ->
+          parts.syncServer.onManifestRequest(peer, parts.checkpointer.getCheckpoint());
+      case Message.ManifestResponse response ->
+          parts.snapshotFetcher.onManifestResponse(peer, response);
+      case Message.ChunkRequest request ->
+          parts.syncServer.onChunkRequest(peer, request, parts.checkpointer.getCheckpoint());
       case Message.ChunkResponse response -> parts.snapshotFetcher.onChunkResponse(peer, response);
     }
   }
@@ -86,15 +98,21 @@ final class MessageRouter {
   void routeReceiptCertificate(Certificate presented) {
     Statement statement = presented.statement();
     InvalidDataException.require(
-        statement.instance() == Instance.MAIN && (statement.kind().isBlockVote() || statement.kind() == StatementKind.CONFIRM),
-        "a %s certificate is not part of a receipt", statement.kind());
+        statement.instance() == Instance.MAIN
+            && (statement.kind().isBlockVote() || statement.kind() == StatementKind.CONFIRM),
+        "a %s certificate is not part of a receipt",
+        statement.kind());
     if (parts.detector.isKnown(presented)) {
       return;
     }
-    SignerRule rule = context.getHistory().getCommittee(statement.epoch()).getRule(statement.kind());
-    Certificate certificate = presented.retainSigners(context.getVerifier().findValidSigners(presented, rule));
+    SignerRule rule =
+        context.getHistory().getCommittee(statement.epoch()).getRule(statement.kind());
+    Certificate certificate =
+        presented.retainSigners(context.getVerifier().findValidSigners(presented, rule));
     InvalidDataException.require(
-        rule.isSufficient(certificate.signers()), "certificate has only %d valid signatures", certificate.signers().size());
+        rule.isSufficient(certificate.signers()),
+        "certificate has only %d valid signatures",
+        certificate.signers().size());
     routeCertificate(certificate);
     if (statement.kind().isBlockVote()) {
       parts.detector.examineCertificate(certificate);
@@ -118,9 +136,14 @@ final class MessageRouter {
     if (statement.instance() == Instance.MAIN && statement.kind().isBlockVote()) {
       BlockHeader tip = parts.executor.getCommittedHeader();
       // The committer finds out whether a higher certificate extends the tip.
-      boolean isAhead = consensus != null && statement.getHeight() > tip.height() && tip.getRank(statement.epoch()).isBelow(statement.rank());
+      boolean isAhead =
+          consensus != null
+              && statement.getHeight() > tip.height()
+              && tip.getRank(statement.epoch()).isBelow(statement.rank());
       if (!isAhead && !parts.detector.isKnown(certificate)) {
-        context.getVerifier().verifyCertificate(certificate, context.getHistory().getCommittee(statement.epoch()));
+        context
+            .getVerifier()
+            .verifyCertificate(certificate, context.getHistory().getCommittee(statement.epoch()));
         parts.detector.examineCertificate(certificate);
         runInEpoch(statement.epoch(), () -> epochs.observeCertificate(certificate));
       }
@@ -178,7 +201,8 @@ final class MessageRouter {
   /** Records a vote, and returns whether it is of the current epoch and for its sender's seat. */
   private boolean acceptOwnVote(Peer peer, Vote vote) {
     Statement statement = vote.statement();
-    boolean isEvidenceKind = statement.kind().isBlockVote() || statement.kind() == StatementKind.REPORT;
+    boolean isEvidenceKind =
+        statement.kind().isBlockVote() || statement.kind() == StatementKind.REPORT;
     if (isEvidenceKind) {
       peer.recordVote(vote);
     }
@@ -186,7 +210,8 @@ final class MessageRouter {
       return false;
     }
     if (vote.bank() != peer.getBank()) {
-      throw new InvalidDataException("seat " + peer.getBank() + " sent a vote of seat " + vote.bank());
+      throw new InvalidDataException(
+          "seat " + peer.getBank() + " sent a vote of seat " + vote.bank());
     }
     if (isEvidenceKind) {
       epochs.observeVote(vote);

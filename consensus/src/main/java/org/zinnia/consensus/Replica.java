@@ -1,24 +1,24 @@
 package org.zinnia.consensus;
 
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.chain.AccountReader;
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.consensus.recovery.EpochChange;
-import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.ledger.GatewayKeys;
 import org.zinnia.ledger.GatewayState;
-import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.ledger.LedgerSnapshot;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.consensus.context.Peer;
-import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.protocol.evidence.Proof;
 
 /**
  * One replica's deterministic core. The host delivers events and then calls {@link #runTasks}. All
@@ -78,12 +78,17 @@ public final class Replica {
     epochs.applyPendingChanges();
   }
 
-  /** Does the work that events and time have made possible. Returns when to call it again at the latest. */
+  /**
+   * Does the work that events and time have made possible. Returns when to call it again at the
+   * latest.
+   */
   public long runTasks() {
     long nowMillis = context.getTimeMillis();
     boolean isTick = nowMillis >= nextTickMillis;
     if (isTick) {
-      nextTickMillis = nowMillis + Math.max(1, context.getConfig().gossipIntervalMillis() / TICKS_PER_GOSSIP_INTERVAL);
+      nextTickMillis =
+          nowMillis
+              + Math.max(1, context.getConfig().gossipIntervalMillis() / TICKS_PER_GOSSIP_INTERVAL);
       runTimers();
     }
     epochs.applyPendingChanges();
@@ -98,7 +103,10 @@ public final class Replica {
     return hasMoreWork ? nowMillis : Math.min(nextTickMillis, proposalMillis);
   }
 
-  /** Returns whether the peer is a proven culprit, whose frames the host can drop undecoded. Any thread. */
+  /**
+   * Returns whether the peer is a proven culprit, whose frames the host can drop undecoded. Any
+   * thread.
+   */
   public boolean isQuarantined(PublicKey peer) {
     return context.getPeers().isQuarantined(peer);
   }
@@ -124,7 +132,10 @@ public final class Replica {
         && parts.dissemination.submitBatch(batch);
   }
 
-  /** Takes the certificate of a presented receipt as evidence. Throws {@link InvalidDataException} if it is invalid. */
+  /**
+   * Takes the certificate of a presented receipt as evidence. Throws {@link InvalidDataException}
+   * if it is invalid.
+   */
   public void submitCertificate(Certificate certificate) {
     router.routeReceiptCertificate(certificate);
     epochs.applyPendingChanges();
@@ -172,11 +183,16 @@ public final class Replica {
   public AccountReading readAccount(long accountId) {
     if (statusTracker.isStale()) {
       CertifiedSnapshot checkpoint = parts.checkpointer.getCheckpoint();
-      LedgerSnapshot snapshot = checkpoint == null ? parts.executor.getGenesisSnapshot() : checkpoint.snapshot();
-      return new AccountReading(snapshot.getAccount(accountId), snapshot.getEpoch(), snapshot.getHeight(), true);
+      LedgerSnapshot snapshot =
+          checkpoint == null ? parts.executor.getGenesisSnapshot() : checkpoint.snapshot();
+      return new AccountReading(
+          snapshot.getAccount(accountId), snapshot.getEpoch(), snapshot.getHeight(), true);
     }
     return new AccountReading(
-        AccountReader.readCommitted(parts.executor, accountId), context.getEpoch(), parts.executor.getCommittedId().height(), false);
+        AccountReader.readCommitted(parts.executor, accountId),
+        context.getEpoch(),
+        parts.executor.getCommittedId().height(),
+        false);
   }
 
   /** The used sequence numbers include those of uncommitted blocks. */
@@ -206,7 +222,8 @@ public final class Replica {
   }
 
   private boolean runCommitter() {
-    boolean hasMoreWork = !parts.snapshotFetcher.isActive() && parts.committer.runTasks(epochs.isFrozen());
+    boolean hasMoreWork =
+        !parts.snapshotFetcher.isActive() && parts.committer.runTasks(epochs.isFrozen());
     epochs.applyPendingChanges();
     return hasMoreWork;
   }
@@ -239,7 +256,11 @@ public final class Replica {
 
   private ChainHead createHead() {
     return new ChainHead(
-        context.getHistory(), parts.committer.getCertificate(), parts.checkpointer.getCheckpoint(),
-        parts.proofs.getProofs(), parts.governance.getChanges(), statusTracker.isStale());
+        context.getHistory(),
+        parts.committer.getCertificate(),
+        parts.checkpointer.getCheckpoint(),
+        parts.proofs.getProofs(),
+        parts.governance.getChanges(),
+        statusTracker.isStale());
   }
 }

@@ -13,9 +13,14 @@ package org.zinnia.consensus;
  * @param maximumPoolBytes the limit on one peer's unordered batches
  */
 public record ReplicaConfig(
-    long blockIntervalMillis, long idleBlockIntervalMillis, long viewDurationMillis,
-    long progressTimeoutMillis, long checkpointIntervalMillis, long gossipIntervalMillis,
-    long snapshotSyncDistance, long maximumPoolBytes) {
+    long blockIntervalMillis,
+    long idleBlockIntervalMillis,
+    long viewDurationMillis,
+    long progressTimeoutMillis,
+    long checkpointIntervalMillis,
+    long gossipIntervalMillis,
+    long snapshotSyncDistance,
+    long maximumPoolBytes) {
   public static final ReplicaConfig DEFAULT =
       new ReplicaConfig(25, 400, 5_000, 2_000, 5_000, 250, 4_096, 16 << 20);
 }

@@ -1,32 +1,34 @@
 package org.zinnia.consensus;
 
-import org.zinnia.consensus.chain.AbandonedBlockPruner;
-import org.zinnia.consensus.sync.Backfill;
-import org.zinnia.consensus.batch.BatchPool;
-import org.zinnia.consensus.sync.BlockFetcher;
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.consensus.checkpoint.Checkpointer;
-import org.zinnia.consensus.chain.Committer;
-import org.zinnia.consensus.batch.Dissemination;
-import org.zinnia.consensus.chain.ExecutedBlock;
-import org.zinnia.consensus.chain.Executor;
-import org.zinnia.consensus.evidence.ForkDetector;
-import org.zinnia.consensus.recovery.Governance;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.evidence.ProofPool;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.signer.Rejoin;
+import org.zinnia.consensus.batch.BatchPool;
+import org.zinnia.consensus.batch.Dissemination;
+import org.zinnia.consensus.chain.AbandonedBlockPruner;
+import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.chain.ExecutedBlock;
+import org.zinnia.consensus.chain.Executor;
+import org.zinnia.consensus.checkpoint.Checkpointer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.evidence.ForkDetector;
+import org.zinnia.consensus.evidence.ProofPool;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.recovery.Governance;
+import org.zinnia.consensus.signer.Rejoin;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.SignerState;
-import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.consensus.sync.Backfill;
+import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.SnapshotFetcher;
 import org.zinnia.consensus.sync.SyncServer;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
 
-/** Constructs and connects the parts of a replica that outlive an epoch. Internal to this module. */
+/**
+ * Constructs and connects the parts of a replica that outlive an epoch. Internal to this module.
+ */
 public final class ReplicaParts {
   public final ReplicaContext context;
   public final Signer signer;
@@ -57,7 +59,11 @@ public final class ReplicaParts {
     context = new ReplicaContext(setup);
     keys = setup.replicaKeys();
     byte[] state = setup.signerState();
-    signer = new Signer(context.getHistory().getChainId(), state == null ? null : ByteReader.decode(state, SignerState::read), setup.environment());
+    signer =
+        new Signer(
+            context.getHistory().getChainId(),
+            state == null ? null : ByteReader.decode(state, SignerState::read),
+            setup.environment());
     rejoin = new Rejoin(context, signer, keys);
     batchPool = new BatchPool(context);
     dissemination = new Dissemination(context, batchPool);
@@ -68,7 +74,9 @@ public final class ReplicaParts {
     snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);
     governance = new Governance(context, () -> areRulesChanged = true);
     proofs = new ProofPool(context, this::isMemberKey, () -> areRulesChanged = true);
-    detector = new ForkDetector(context, committer, fetcher, proofs, certificate -> conflictingCommit = certificate);
+    detector =
+        new ForkDetector(
+            context, committer, fetcher, proofs, certificate -> conflictingCommit = certificate);
     backfill = new Backfill(context, fetcher);
     syncServer = new SyncServer(context, backfill);
     pruner = new AbandonedBlockPruner(context, signer);
@@ -82,7 +90,9 @@ public final class ReplicaParts {
         committer.restoreChain(
             certificate == null ? -1 : certificate.getRank().height(),
             block -> {
-              if (certificate != null && block.snapshot() != null && block.id().equals(certificate.getBlockId())) {
+              if (certificate != null
+                  && block.snapshot() != null
+                  && block.id().equals(certificate.getBlockId())) {
                 checkpointer.setCheckpoint(new CertifiedSnapshot(certificate, block.snapshot()));
               }
             });

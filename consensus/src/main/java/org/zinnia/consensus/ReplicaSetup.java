@@ -1,13 +1,13 @@
 package org.zinnia.consensus;
 
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.consensus.port.Environment;
-import org.zinnia.protocol.epoch.EpochHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.consensus.port.Environment;
 import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
  * Everything from which a replica is constructed.
@@ -20,6 +20,11 @@ import org.zinnia.protocol.crypto.SigningKey;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ReplicaSetup(
-    ReplicaConfig config, EpochHistory genesisHistory, PublicKey transportKey,
-    List<SigningKey> replicaKeys, byte @Nullable [] signerState, ChainStore store,
-    Environment environment, ReplicaListener listener) {}
+    ReplicaConfig config,
+    EpochHistory genesisHistory,
+    PublicKey transportKey,
+    List<SigningKey> replicaKeys,
+    byte @Nullable [] signerState,
+    ChainStore store,
+    Environment environment,
+    ReplicaListener listener) {}

@@ -1,9 +1,9 @@
 package org.zinnia.consensus;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.committee.Committee;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
 
 /**
  * A summary of one replica. {@code unreachable} and {@code provenFaulty} never overlap.
@@ -16,10 +16,25 @@ import org.jspecify.annotations.Nullable;
  * @param fetchedBytes the bytes of blocks and state fetched since the start
  */
 public record ReplicaStatus(
-    ReplicaState state, long sinceMillis, String reason, String nextAction, boolean isStale,
-    boolean isSigning, int epoch, long view, int leader, BlockId committedTip, long entryCount,
-    long checkpointHeight, long checkpointMillis, Committee committee, BankSet unreachable,
-    BankSet provenFaulty, @Nullable Recovery recovery, long lowestHeight, long fetchedBytes) {
+    ReplicaState state,
+    long sinceMillis,
+    String reason,
+    String nextAction,
+    boolean isStale,
+    boolean isSigning,
+    int epoch,
+    long view,
+    int leader,
+    BlockId committedTip,
+    long entryCount,
+    long checkpointHeight,
+    long checkpointMillis,
+    Committee committee,
+    BankSet unreachable,
+    BankSet provenFaulty,
+    @Nullable Recovery recovery,
+    long lowestHeight,
+    long fetchedBytes) {
 
   public enum Phase {
     REPORTING,
@@ -29,7 +44,8 @@ public record ReplicaStatus(
   }
 
   /** {@code signers} have reported; with the proven culprits they must number {@code required}. */
-  public record Recovery(Phase phase, BankSet signers, int required, BankSet waitingFor, long blocksRemaining) {}
+  public record Recovery(
+      Phase phase, BankSet signers, int required, BankSet waitingFor, long blocksRemaining) {}
 
   public boolean isWritable() {
     return state == ReplicaState.ACTIVE;

@@ -1,19 +1,21 @@
 package org.zinnia.consensus;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.protocol.committee.Committee;
-import org.zinnia.consensus.engine.ConsensusInstance;
-import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.consensus.recovery.EpochChange;
-import org.zinnia.protocol.chain.Instance;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.recovery.EpochChange;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.epoch.Decision;
 
 /** Derives the state that operators and gateways see, with its reason and the next action. */
 final class StatusTracker {
-  /** Without a commit for this many progress timeouts, the replica reports that it has no quorum. */
+  /**
+   * Without a commit for this many progress timeouts, the replica reports that it has no quorum.
+   */
   private static final int STALL_TIMEOUT_COUNT = 5;
 
   private static final int SYNCING_BLOCK_COUNT = 256;
@@ -32,7 +34,9 @@ final class StatusTracker {
     context = parts.context;
   }
 
-  /** Returns whether reads come from the checkpoint: from a freeze until the replay is committed. */
+  /**
+   * Returns whether reads come from the checkpoint: from a freeze until the replay is committed.
+   */
   boolean isStale() {
     return epochs.isFrozen() || !parts.committer.isReconciled() || parts.executor.isReplaying();
   }
@@ -54,12 +58,21 @@ final class StatusTracker {
 
   private static List<Object> describeKind(ReplicaStatus status) {
     ReplicaStatus.Recovery recovery = status.recovery();
-    return List.of(status.state(), status.epoch(), status.isSigning(), status.isStale(), recovery == null ? "" : recovery.phase());
+    return List.of(
+        status.state(),
+        status.epoch(),
+        status.isSigning(),
+        status.isStale(),
+        recovery == null ? "" : recovery.phase());
   }
 
   private ReplicaStatus createStatus(@Nullable ReplicaStatus previous) {
     Committee committee = context.getCommittee();
-    BankSet unreachable = committee.getBanks().subtract(epochs.getProvenSeats()).filter(bank -> !context.getPeers().isReachable(bank));
+    BankSet unreachable =
+        committee
+            .getBanks()
+            .subtract(epochs.getProvenSeats())
+            .filter(bank -> !context.getPeers().isReachable(bank));
     ReplicaStatus.Recovery recovery = describeRecovery();
     Diagnosis diagnosis = diagnose(unreachable, recovery);
     EpochChange change = epochs.getChange();
@@ -67,19 +80,35 @@ final class StatusTracker {
     CertifiedSnapshot checkpoint = parts.checkpointer.getCheckpoint();
     return new ReplicaStatus(
         diagnosis.state,
-        previous != null && previous.state() == diagnosis.state ? previous.sinceMillis() : context.getEnvironment().getWallClockMillis(),
-        diagnosis.reason, diagnosis.nextAction, isStale(),
-        parts.signer.canSign(context.getEpoch(), change == null ? Instance.MAIN : Instance.EPOCH_CHANGE),
-        context.getEpoch(), consensus.getView(), consensus.getLeader(), parts.executor.getCommittedId(),
-        parts.executor.getCommittedHeader().entryCount(), checkpoint == null ? 0 : checkpoint.snapshot().getHeight(),
-        parts.checkpointer.getCheckpointMillis(), committee, unreachable, findProvenBanks(), recovery,
-        context.getStore().getLowestHeight(), parts.fetcher.getFetchedBytes());
+        previous != null && previous.state() == diagnosis.state
+            ? previous.sinceMillis()
+            : context.getEnvironment().getWallClockMillis(),
+        diagnosis.reason,
+        diagnosis.nextAction,
+        isStale(),
+        parts.signer.canSign(
+            context.getEpoch(), change == null ? Instance.MAIN : Instance.EPOCH_CHANGE),
+        context.getEpoch(),
+        consensus.getView(),
+        consensus.getLeader(),
+        parts.executor.getCommittedId(),
+        parts.executor.getCommittedHeader().entryCount(),
+        checkpoint == null ? 0 : checkpoint.snapshot().getHeight(),
+        parts.checkpointer.getCheckpointMillis(),
+        committee,
+        unreachable,
+        findProvenBanks(),
+        recovery,
+        context.getStore().getLowestHeight(),
+        parts.fetcher.getFetchedBytes());
   }
 
   private BankSet findProvenBanks() {
     BankSet excluded = BankSet.EMPTY;
     for (int epoch = 0; epoch < context.getEpoch(); epoch++) {
-      excluded = excluded.union(context.getHistory().getCommittee(epoch).findBanks(parts.proofs.getProvenKeys()));
+      excluded =
+          excluded.union(
+              context.getHistory().getCommittee(epoch).findBanks(parts.proofs.getProvenKeys()));
     }
     return excluded.subtract(context.getCommittee().getBanks()).union(epochs.getProvenSeats());
   }
@@ -92,24 +121,38 @@ final class StatusTracker {
     if (!isStale()) {
       return null;
     }
-    BankSet signers = context.getHistory().getRecords().getLast().blockProof().certificate().signers();
+    BankSet signers =
+        context.getHistory().getRecords().getLast().blockProof().certificate().signers();
     int required = context.getHistory().getCommittee(context.getEpoch() - 1).getSupermajority();
     return parts.committer.isReconciled()
         ? new ReplicaStatus.Recovery(
-            ReplicaStatus.Phase.REPLAYING, signers, required, BankSet.EMPTY, parts.executor.getLedger().getReplayBlocksRemaining())
-        : new ReplicaStatus.Recovery(ReplicaStatus.Phase.RECONCILING, signers, required, BankSet.EMPTY, parts.committer.getRemainingCount());
+            ReplicaStatus.Phase.REPLAYING,
+            signers,
+            required,
+            BankSet.EMPTY,
+            parts.executor.getLedger().getReplayBlocksRemaining())
+        : new ReplicaStatus.Recovery(
+            ReplicaStatus.Phase.RECONCILING,
+            signers,
+            required,
+            BankSet.EMPTY,
+            parts.committer.getRemainingCount());
   }
 
   private Diagnosis diagnose(BankSet unreachable, ReplicaStatus.@Nullable Recovery recovery) {
-    if (!parts.keys.isEmpty() && parts.keys.stream().allMatch(key -> parts.proofs.getProvenKeys().contains(key.getPublicKey()))) {
+    if (!parts.keys.isEmpty()
+        && parts.keys.stream()
+            .allMatch(key -> parts.proofs.getProvenKeys().contains(key.getPublicKey()))) {
       return new Diagnosis(
-          ReplicaState.EXCLUDED, "This replica's key signed two contradictory statements.",
+          ReplicaState.EXCLUDED,
+          "This replica's key signed two contradictory statements.",
           "Treat the key and this machine as compromised. Start an observer with a new key and propose its readmission.");
     }
     String divergence = parts.executor.getDivergence();
     if (divergence != null) {
       return new Diagnosis(
-          ReplicaState.SYNCING, "Signing has stopped: " + divergence + ".",
+          ReplicaState.SYNCING,
+          "Signing has stopped: " + divergence + ".",
           "Keep the data directory for analysis and rejoin with an empty one.");
     }
     if (recovery != null && epochs.isFrozen()) {
@@ -118,14 +161,26 @@ final class StatusTracker {
     if (!parts.rejoin.isSynced() || parts.snapshotFetcher.isActive()) {
       return new Diagnosis(
           ReplicaState.SYNCING,
-          parts.rejoin.getAnsweredSeats().size() + " peers have answered; " + parts.committer.getRemainingCount() + " blocks remain.",
-          unreachable.isEmpty() ? NO_ACTION : "If this lasts, check the replicas of banks " + unreachable + ".");
+          parts.rejoin.getAnsweredSeats().size()
+              + " peers have answered; "
+              + parts.committer.getRemainingCount()
+              + " blocks remain.",
+          unreachable.isEmpty()
+              ? NO_ACTION
+              : "If this lasts, check the replicas of banks " + unreachable + ".");
     }
     if (recovery != null) {
       Decision decision = context.getHistory().getRecords().getLast().decision();
       return new Diagnosis(
-          decision.change() != null && decision.proofs().isEmpty() ? ReplicaState.RECONFIGURING : ReplicaState.RECOVERING,
-          "Epoch " + context.getEpoch() + " is decided; " + recovery.blocksRemaining() + " blocks remain to be applied.", NO_ACTION);
+          decision.change() != null && decision.proofs().isEmpty()
+              ? ReplicaState.RECONFIGURING
+              : ReplicaState.RECOVERING,
+          "Epoch "
+              + context.getEpoch()
+              + " is decided; "
+              + recovery.blocksRemaining()
+              + " blocks remain to be applied.",
+          NO_ACTION);
     }
     return diagnoseProgress(unreachable);
   }
@@ -134,16 +189,27 @@ final class StatusTracker {
     boolean isReporting = recovery.phase() == ReplicaStatus.Phase.REPORTING;
     String nextAction =
         isReporting
-            ? "Recovery is automatic once " + recovery.required() + " seats have reported or are proven. Still awaited: banks "
-                + recovery.waitingFor() + ". If they cannot return, propose fresh seats or a waiver."
+            ? "Recovery is automatic once "
+                + recovery.required()
+                + " seats have reported or are proven. Still awaited: banks "
+                + recovery.waitingFor()
+                + ". If they cannot return, propose fresh seats or a waiver."
             : "None. The replicas are deciding the next epoch.";
-    if (epochs.getConflict() == null && !epochs.hasProvenTooMany() && !parts.governance.getChanges().isEmpty()) {
-      return new Diagnosis(ReplicaState.RECONFIGURING, "A committee change closes epoch " + context.getEpoch() + ".", nextAction);
+    if (epochs.getConflict() == null
+        && !epochs.hasProvenTooMany()
+        && !parts.governance.getChanges().isEmpty()) {
+      return new Diagnosis(
+          ReplicaState.RECONFIGURING,
+          "A committee change closes epoch " + context.getEpoch() + ".",
+          nextAction);
     }
     String reason =
         (epochs.getConflict() == null ? "" : "Two commit certificates conflict. ")
-            + "The keys of " + epochs.getProvenSeats().size() + " replicas are proven to have signed contradictory statements.";
-    return new Diagnosis(isReporting ? ReplicaState.CONFLICT : ReplicaState.RECOVERING, reason, nextAction);
+            + "The keys of "
+            + epochs.getProvenSeats().size()
+            + " replicas are proven to have signed contradictory statements.";
+    return new Diagnosis(
+        isReporting ? ReplicaState.CONFLICT : ReplicaState.RECOVERING, reason, nextAction);
   }
 
   private Diagnosis diagnoseProgress(BankSet unreachable) {
@@ -152,16 +218,28 @@ final class StatusTracker {
     if (availableCount < committee.getQuorum()) {
       return new Diagnosis(
           ReplicaState.NO_QUORUM,
-          availableCount + " of " + committee.getSize() + " replicas are reachable; " + committee.getQuorum() + " are required. Nobody is accused.",
-          "Restore the replicas of banks " + unreachable + " or the links to them; writes then resume by themselves."
+          availableCount
+              + " of "
+              + committee.getSize()
+              + " replicas are reachable; "
+              + committee.getQuorum()
+              + " are required. Nobody is accused.",
+          "Restore the replicas of banks "
+              + unreachable
+              + " or the links to them; writes then resume by themselves."
               + " If they cannot return, propose fresh seats for them.");
     }
     if (parts.committer.getRemainingCount() > SYNCING_BLOCK_COUNT) {
-      return new Diagnosis(ReplicaState.SYNCING, parts.committer.getRemainingCount() + " committed blocks remain to be fetched.", NO_ACTION);
-    }
-    if (context.getTimeMillis() - parts.lastCommitMillis > STALL_TIMEOUT_COUNT * context.getConfig().progressTimeoutMillis()) {
       return new Diagnosis(
-          ReplicaState.NO_QUORUM, "Enough replicas are reachable, but too few vote in time. Nobody is accused.",
+          ReplicaState.SYNCING,
+          parts.committer.getRemainingCount() + " committed blocks remain to be fetched.",
+          NO_ACTION);
+    }
+    if (context.getTimeMillis() - parts.lastCommitMillis
+        > STALL_TIMEOUT_COUNT * context.getConfig().progressTimeoutMillis()) {
+      return new Diagnosis(
+          ReplicaState.NO_QUORUM,
+          "Enough replicas are reachable, but too few vote in time. Nobody is accused.",
           "Run `zinnia status --all` to find the replicas that are not signing; writes resume by themselves.");
     }
     return diagnoseSigning();
@@ -170,11 +248,13 @@ final class StatusTracker {
   private Diagnosis diagnoseSigning() {
     if (parts.rejoin.isCloneDetected()) {
       return new Diagnosis(
-          ReplicaState.ACTIVE, "Not signing: votes under this replica's key exist that it did not sign.",
+          ReplicaState.ACTIVE,
+          "Not signing: votes under this replica's key exist that it did not sign.",
           "Find and stop the second process, then restart this one. If there is none, the key is stolen: re-key the seat.");
     }
     if (context.getPeers().getOwnBank() < 0) {
-      return new Diagnosis(ReplicaState.ACTIVE, "Following the log as an observer, without a seat.", NO_ACTION);
+      return new Diagnosis(
+          ReplicaState.ACTIVE, "Following the log as an observer, without a seat.", NO_ACTION);
     }
     return new Diagnosis(
         ReplicaState.ACTIVE,

@@ -1,19 +1,21 @@
 package org.zinnia.consensus.batch;
 
 import java.util.Arrays;
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.consensus.context.BoundedMap;
 import java.util.Collection;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.entry.Ids;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.context.ReplicaContext;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
 
-/** The batches of the current epoch that the executed chain does not contain, in order of arrival. */
+/**
+ * The batches of the current epoch that the executed chain does not contain, in order of arrival.
+ */
 public final class BatchPool {
   /** About ten seconds of batches at full load. A later duplicate only costs skipped entries. */
   private static final int ORDERED_DIGEST_COUNT = 32_768;
@@ -23,7 +25,10 @@ public final class BatchPool {
 
   private static final int NO_SENDER = -1;
 
-  /** {@code sender} is the seat whose quota the batch uses; {@link #NO_SENDER} for one of an undone block. */
+  /**
+   * {@code sender} is the seat whose quota the batch uses; {@link #NO_SENDER} for one of an undone
+   * block.
+   */
   record PooledBatch(Batch batch, int sender, long arrivalMillis) {
     /** Returns whether it came from a peer other than its origin, so that few may hold it. */
     boolean isRelayed() {
@@ -58,7 +63,8 @@ public final class BatchPool {
     for (Batch batch : undone) {
       orderedDigests.remove(batch.getDigest());
       if (batch.getEpoch() == context.getEpoch() && batch.getOrigin() != Batch.REPLAY_ORIGIN) {
-        batches.putIfAbsent(batch.getDigest(), new PooledBatch(batch, NO_SENDER, context.getTimeMillis()));
+        batches.putIfAbsent(
+            batch.getDigest(), new PooledBatch(batch, NO_SENDER, context.getTimeMillis()));
       }
     }
   }
@@ -73,7 +79,9 @@ public final class BatchPool {
     if (bytesBySender[sender] + getSize(batch) > limitBytes) {
       return false;
     }
-    if (batches.putIfAbsent(batch.getDigest(), new PooledBatch(batch, sender, context.getTimeMillis())) == null) {
+    if (batches.putIfAbsent(
+            batch.getDigest(), new PooledBatch(batch, sender, context.getTimeMillis()))
+        == null) {
       bytesBySender[sender] += getSize(batch);
     }
     return true;

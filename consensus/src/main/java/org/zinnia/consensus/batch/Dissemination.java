@@ -1,29 +1,28 @@
 package org.zinnia.consensus.batch;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.consensus.context.BoundedMap;
-import java.util.stream.Collectors;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.EntryPayload;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.zinnia.consensus.context.IntervalTimer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.zinnia.consensus.batch.BatchPool.PooledBatch;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import java.util.Set;
-import java.util.stream.Stream;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
-import java.util.TreeMap;
-
-import org.zinnia.consensus.batch.BatchPool.PooledBatch;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * Moves batches between replicas. A batch is acknowledged only once it has stayed unordered for a
@@ -38,7 +37,10 @@ public final class Dissemination {
   /** A batch is dropped after this many progress timeouts; its gateways have retried by then. */
   private static final int EXPIRY_TIMEOUT_COUNT = 15;
 
-  /** Peers order this replica's batches a little later than it does, so it uses only part of its quota. */
+  /**
+   * Peers order this replica's batches a little later than it does, so it uses only part of its
+   * quota.
+   */
   private static final int OWN_QUOTA_DIVISOR = 4;
 
   private record MissingBatch(Peer source, long requestMillis, int requestCount) {}
@@ -60,7 +62,8 @@ public final class Dissemination {
 
   /** Returns false if too many of this replica's batches are still unordered. */
   public boolean submitBatch(Batch batch) {
-    if (!pool.addBatch(batch, batch.getOrigin(), context.getConfig().maximumPoolBytes() / OWN_QUOTA_DIVISOR)) {
+    if (!pool.addBatch(
+        batch, batch.getOrigin(), context.getConfig().maximumPoolBytes() / OWN_QUOTA_DIVISOR)) {
       return false;
     }
     context.getPeers().broadcast(new Message.BatchMessage(batch));
@@ -83,7 +86,11 @@ public final class Dissemination {
   public void onBatchRequest(Peer peer, List<Digest> digests, Stream<Batch> proposedBatches) {
     Set<Digest> requested = new LinkedHashSet<>(digests);
     Stream<Batch> pooledBatches = requested.stream().map(pool::getBatch).filter(Objects::nonNull);
-    for (Batch batch : Stream.concat(pooledBatches, proposedBatches.filter(batch -> requested.contains(batch.getDigest()))).toList()) {
+    for (Batch batch :
+        Stream.concat(
+                pooledBatches,
+                proposedBatches.filter(batch -> requested.contains(batch.getDigest())))
+            .toList()) {
       context.getPeers().send(peer, new Message.BatchMessage(batch));
       if (peer.getBank() >= 0) {
         requestersByOrigin.merge(batch.getOrigin(), BankSet.of(peer.getBank()), BankSet::union);
@@ -99,7 +106,11 @@ public final class Dissemination {
     if (isLeader) {
       // Among f + 1 holders is an honest one, and each of them is tried in turn.
       int faultBound = Thresholds.getFaultBound(context.getCommittee().getSize());
-      fetchBatches(digests.stream().filter(digest -> !pool.isOrdered(digest) && countHolders(digest) > faultBound).toList(), peer);
+      fetchBatches(
+          digests.stream()
+              .filter(digest -> !pool.isOrdered(digest) && countHolders(digest) > faultBound)
+              .toList(),
+          peer);
     }
   }
 
@@ -109,13 +120,16 @@ public final class Dissemination {
     for (Digest digest : digests) {
       if (pool.getBatch(digest) == null) {
         missingBatches.merge(
-            digest, new MissingBatch(source, requestMillis, 0),
+            digest,
+            new MissingBatch(source, requestMillis, 0),
             (known, _) -> new MissingBatch(source, known.requestMillis, 0));
       }
     }
   }
 
-  /** Returns the oldest batches that fit a block, leaving out those that voters would have to fetch. */
+  /**
+   * Returns the oldest batches that fit a block, leaving out those that voters would have to fetch.
+   */
   public List<Batch> selectBatches() {
     int faultBound = Thresholds.getFaultBound(context.getCommittee().getSize());
     List<Batch> selected = new ArrayList<>();
@@ -125,7 +139,8 @@ public final class Dissemination {
       if (!hasSpareRoom(selected.size(), entryCount)) {
         break;
       }
-      boolean causedFetches = requestersByOrigin.getOrDefault(batch.getOrigin(), BankSet.EMPTY).size() > faultBound;
+      boolean causedFetches =
+          requestersByOrigin.getOrDefault(batch.getOrigin(), BankSet.EMPTY).size() > faultBound;
       if (!(pooled.isRelayed() || causedFetches) || isHeldByQuorum(batch.getDigest())) {
         selected.add(batch);
         entryCount += batch.getEntryCount();
@@ -146,14 +161,20 @@ public final class Dissemination {
     }
   }
 
-  /** Returns whether blocks with spare room have omitted, for a while in this view, a batch that a quorum holds. */
+  /**
+   * Returns whether blocks with spare room have omitted, for a while in this view, a batch that a
+   * quorum holds.
+   */
   public boolean isLeaderCensoring(long viewStartMillis) {
     long deadlineMillis = spareRoomMillis - context.getConfig().progressTimeoutMillis() / 2;
-    if (quorumSinceMillis.isEmpty() || spareRoomMillis < viewStartMillis || deadlineMillis < viewStartMillis) {
+    if (quorumSinceMillis.isEmpty()
+        || spareRoomMillis < viewStartMillis
+        || deadlineMillis < viewStartMillis) {
       return false;
     }
     return quorumSinceMillis.entrySet().stream()
-        .anyMatch(entry -> entry.getValue() < deadlineMillis && pool.getBatch(entry.getKey()) != null);
+        .anyMatch(
+            entry -> entry.getValue() < deadlineMillis && pool.getBatch(entry.getKey()) != null);
   }
 
   /** Call this periodically. */
@@ -172,7 +193,9 @@ public final class Dissemination {
   private void requestMissingBatches() {
     long nowMillis = context.getTimeMillis();
     Map<Peer, List<Digest>> requests = new LinkedHashMap<>();
-    missingBatches.values().removeIf(missing -> missing.requestMillis <= nowMillis && missing.requestCount >= 4);
+    missingBatches
+        .values()
+        .removeIf(missing -> missing.requestMillis <= nowMillis && missing.requestCount >= 4);
     for (Map.Entry<Digest, MissingBatch> entry : missingBatches.entrySet()) {
       MissingBatch missing = entry.getValue();
       List<Digest> digests = requests.computeIfAbsent(missing.source, _ -> new ArrayList<>());
@@ -183,26 +206,33 @@ public final class Dissemination {
       }
     }
     requests.values().removeIf(List::isEmpty);
-    requests.forEach((peer, digests) -> context.getPeers().send(peer, new Message.BatchRequest(digests)));
+    requests.forEach(
+        (peer, digests) -> context.getPeers().send(peer, new Message.BatchRequest(digests)));
   }
 
   private void acknowledgeUnorderedBatches() {
     long nowMillis = context.getTimeMillis();
     long timeoutMillis = context.getConfig().progressTimeoutMillis();
     pool.getBatches().stream()
-        .takeWhile(pooled -> nowMillis - pooled.arrivalMillis() > EXPIRY_TIMEOUT_COUNT * timeoutMillis)
+        .takeWhile(
+            pooled -> nowMillis - pooled.arrivalMillis() > EXPIRY_TIMEOUT_COUNT * timeoutMillis)
         .toList()
         .forEach(pooled -> pool.removeBatch(pooled.batch().getDigest()));
     List<PooledBatch> unordered =
-        pool.getBatches().stream().takeWhile(pooled -> nowMillis - pooled.arrivalMillis() > timeoutMillis / 2).toList();
+        pool.getBatches().stream()
+            .takeWhile(pooled -> nowMillis - pooled.arrivalMillis() > timeoutMillis / 2)
+            .toList();
     List<Digest> digests = selectEvenly(unordered);
     if (!digests.isEmpty()) {
       context.getPeers().broadcast(new Message.BatchAcknowledgement(digests));
     }
     Map<Digest, Long> previous = quorumSinceMillis;
     quorumSinceMillis =
-        digests.stream().filter(this::isHeldByQuorum)
-            .collect(Collectors.toMap(digest -> digest, digest -> previous.getOrDefault(digest, nowMillis)));
+        digests.stream()
+            .filter(this::isHeldByQuorum)
+            .collect(
+                Collectors.toMap(
+                    digest -> digest, digest -> previous.getOrDefault(digest, nowMillis)));
     if (spareRoomMillis > nowMillis - timeoutMillis / 2) {
       resendOwnBatches(unordered, nowMillis - timeoutMillis);
     }
@@ -214,7 +244,8 @@ public final class Dissemination {
     Map<Integer, Integer> counts = new HashMap<>();
     List<Digest> digests = new ArrayList<>();
     for (PooledBatch pooled : unordered) {
-      if (counts.merge(pooled.batch().getOrigin(), 1, Integer::sum) <= limit && digests.size() < ACKNOWLEDGED_DIGEST_COUNT) {
+      if (counts.merge(pooled.batch().getOrigin(), 1, Integer::sum) <= limit
+          && digests.size() < ACKNOWLEDGED_DIGEST_COUNT) {
         digests.add(pooled.batch().getDigest());
       }
     }
@@ -227,8 +258,10 @@ public final class Dissemination {
     long byteCount = 0;
     for (PooledBatch pooled : unordered) {
       Batch batch = pooled.batch();
-      if (batch.getOrigin() == ownBank && pooled.arrivalMillis() < arrivedBeforeMillis
-          && byteCount < RESEND_BYTES && !isHeldByQuorum(batch.getDigest())) {
+      if (batch.getOrigin() == ownBank
+          && pooled.arrivalMillis() < arrivedBeforeMillis
+          && byteCount < RESEND_BYTES
+          && !isHeldByQuorum(batch.getDigest())) {
         context.getPeers().broadcast(new Message.BatchMessage(batch));
         byteCount += batch.getEntryBytes().length;
       }
@@ -236,7 +269,8 @@ public final class Dissemination {
   }
 
   private int countHolders(Digest digest) {
-    return (int) acknowledgements.values().stream().filter(digests -> digests.contains(digest)).count();
+    return (int)
+        acknowledgements.values().stream().filter(digests -> digests.contains(digest)).count();
   }
 
   private boolean isHeldByQuorum(Digest digest) {

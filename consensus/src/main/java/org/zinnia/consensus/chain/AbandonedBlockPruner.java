@@ -1,22 +1,25 @@
 package org.zinnia.consensus.chain;
 
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.context.BoundedMap;
-import org.zinnia.consensus.sync.Branch;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.FullBlock;
 import java.util.HashSet;
-import org.zinnia.consensus.context.IntervalTimer;
 import java.util.NavigableSet;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.protocol.epoch.Report;
 import java.util.Set;
-import org.zinnia.consensus.signer.Signer;
 import java.util.TreeSet;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.IntervalTimer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.consensus.signer.Signer;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.hash.Digest;
 
-/** Drops a commit-voted, abandoned block from future reports once the log has each of its entries with the same outcome. */
+/**
+ * Drops a commit-voted, abandoned block from future reports once the log has each of its entries
+ * with the same outcome.
+ */
 public final class AbandonedBlockPruner {
   private enum Verdict {
     COVERED,
@@ -27,7 +30,8 @@ public final class AbandonedBlockPruner {
   private final ReplicaContext context;
   private final Signer signer;
   private final IntervalTimer timer;
-  private final Set<Certificate> differentBlocks = BoundedMap.createSet(Report.Body.MAXIMUM_BRANCH_COUNT);
+  private final Set<Certificate> differentBlocks =
+      BoundedMap.createSet(Report.Body.MAXIMUM_BRANCH_COUNT);
 
   public AbandonedBlockPruner(ReplicaContext context, Signer signer) {
     this.context = context;
@@ -42,15 +46,17 @@ public final class AbandonedBlockPruner {
     }
     for (Certificate abandoned : signer.getState().abandoned()) {
       if (!differentBlocks.contains(abandoned)) {
-        context.getEnvironment().runInBackground(
-            () -> compareWithLog(context.getStore(), abandoned.getBlockId()),
-            verdict -> {
-              if (verdict == Verdict.COVERED) {
-                signer.forgetAbandonedBlock(abandoned);
-              } else if (verdict == Verdict.DIFFERENT) {
-                differentBlocks.add(abandoned);
-              }
-            });
+        context
+            .getEnvironment()
+            .runInBackground(
+                () -> compareWithLog(context.getStore(), abandoned.getBlockId()),
+                verdict -> {
+                  if (verdict == Verdict.COVERED) {
+                    signer.forgetAbandonedBlock(abandoned);
+                  } else if (verdict == Verdict.DIFFERENT) {
+                    differentBlocks.add(abandoned);
+                  }
+                });
       }
     }
   }
@@ -78,7 +84,9 @@ public final class AbandonedBlockPruner {
       if (block == null) {
         return Verdict.INCOMPLETE;
       }
-      block.visitResults((batch, index, outcome, _) -> missingResults.remove(batch.getEntry(index).content().hashResult(outcome)));
+      block.visitResults(
+          (batch, index, outcome, _) ->
+              missingResults.remove(batch.getEntry(index).content().hashResult(outcome)));
     }
     return missingResults.isEmpty() ? Verdict.COVERED : Verdict.DIFFERENT;
   }

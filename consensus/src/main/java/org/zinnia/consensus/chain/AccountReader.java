@@ -1,9 +1,9 @@
 package org.zinnia.consensus.chain;
 
-import org.zinnia.ledger.Account;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.Account;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
@@ -15,15 +15,20 @@ public final class AccountReader {
   public static @Nullable Account readCommitted(Executor executor, long accountId) {
     Account account = executor.getLedger().getAccount(accountId);
     List<Operation> applied = new ArrayList<>();
-    executor.streamSpeculativeBlocks().forEach(
-        block -> block.visitResults(
-            (batch, index, outcome, _) -> {
-              // An operation that opens an account has its id where a transfer has the debit account.
-              if (outcome == Outcome.APPLIED
-                  && (batch.getDebitAccount(index) == accountId || batch.getCreditAccount(index) == accountId)) {
-                applied.add(batch.getEntry(index).content().operation());
-              }
-            }));
+    executor
+        .streamSpeculativeBlocks()
+        .forEach(
+            block ->
+                block.visitResults(
+                    (batch, index, outcome, _) -> {
+                      // An operation that opens an account has its id where a transfer has the
+                      // debit account.
+                      if (outcome == Outcome.APPLIED
+                          && (batch.getDebitAccount(index) == accountId
+                              || batch.getCreditAccount(index) == accountId)) {
+                        applied.add(batch.getEntry(index).content().operation());
+                      }
+                    }));
     for (Operation operation : applied) {
       account = account == null ? null : undoOperation(account, operation);
     }
@@ -34,8 +39,11 @@ public final class AccountReader {
     long id = account.accountId();
     return switch (operation) {
       case Operation.Transfer transfer -> {
-        long change = (transfer.creditAccount() == id ? transfer.amount() : 0) - (transfer.debitAccount() == id ? transfer.amount() : 0);
-        yield new Account(id, account.currency(), account.balance() - change, account.creditLimit());
+        long change =
+            (transfer.creditAccount() == id ? transfer.amount() : 0)
+                - (transfer.debitAccount() == id ? transfer.amount() : 0);
+        yield new Account(
+            id, account.currency(), account.balance() - change, account.creditLimit());
       }
       case Operation.OpenAccount opening when opening.accountId() == id -> null;
       case Operation.ApproveFundingAccount approval when approval.accountId() == id -> null;

@@ -1,24 +1,24 @@
 package org.zinnia.consensus.chain;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.consensus.sync.BlockFetcher;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.sync.Branch;
-import org.zinnia.consensus.sync.BranchDownload;
-import org.zinnia.protocol.chain.Certificate;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.consensus.port.ChainStore;
-import java.util.function.Consumer;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.consensus.sync.BranchDownload;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
-import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.ledger.LedgerSnapshot;
-import java.util.List;
 import org.zinnia.protocol.hash.MerkleFrontier;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.zinnia.consensus.context.ReplicaContext;
 
 /**
  * Moves the committed chain to its target: first the current epoch's starting block, rolling back
@@ -56,7 +56,8 @@ public final class Committer {
   private @Nullable BranchDownload winnerDownload;
   private int remainingWork;
 
-  public Committer(ReplicaContext context, Executor executor, BlockFetcher fetcher, Listener listener) {
+  public Committer(
+      ReplicaContext context, Executor executor, BlockFetcher fetcher, Listener listener) {
     this.context = context;
     this.executor = executor;
     this.fetcher = fetcher;
@@ -70,10 +71,12 @@ public final class Committer {
    *
    * @param checkpointHeight the one height at which to pass a snapshot to {@code onCheckpointBlock}
    */
-  public @Nullable CertifiedSnapshot restoreChain(long checkpointHeight, Consumer<ExecutedBlock> onCheckpointBlock) {
+  public @Nullable CertifiedSnapshot restoreChain(
+      long checkpointHeight, Consumer<ExecutedBlock> onCheckpointBlock) {
     CertifiedSnapshot saved = store.loadSnapshot();
     BlockId savedId = saved == null ? null : saved.checkpoint().getBlockId();
-    BlockHeader savedHeader = savedId != null && Branch.isCommitted(store, savedId) ? store.getHeader(savedId) : null;
+    BlockHeader savedHeader =
+        savedId != null && Branch.isCommitted(store, savedId) ? store.getHeader(savedId) : null;
     if (saved != null && savedHeader != null) {
       executor.loadSnapshot(saved.snapshot(), savedHeader);
     } else if (store.getCommittedTip() == null || store.getLowestHeight() > 0) {
@@ -143,8 +146,12 @@ public final class Committer {
     }
     while (isReconciled() && !isFrozen && (target != null || highestTarget != null)) {
       // Headers are fetched backward, so the target stays fixed until it is reached.
-      Certificate current = Objects.requireNonNull(
-          target == null || (highestTarget != null && executor.isExecuted(highestTarget.getBlockId())) ? highestTarget : target);
+      Certificate current =
+          Objects.requireNonNull(
+              target == null
+                      || (highestTarget != null && executor.isExecuted(highestTarget.getBlockId()))
+                  ? highestTarget
+                  : target);
       target = current;
       if (!commitTarget(current)) {
         break;
@@ -167,7 +174,8 @@ public final class Committer {
     } else if (id.height() > executor.getCommittedId().height()) {
       BranchDownload download = fetcher.getDownload(committed);
       Branch branch = download.pollHeaders();
-      if (branch == null || (branch.contains(executor.getCommittedId()) && !commitBranch(download, branch))) {
+      if (branch == null
+          || (branch.contains(executor.getCommittedId()) && !commitBranch(download, branch))) {
         return false;
       }
     }
@@ -183,14 +191,17 @@ public final class Committer {
 
   private void reconcile() {
     if (winnerDownload == null) {
-      winnerDownload = fetcher.getDownload(context.getHistory().getStartHeader(context.getEpoch()).computeId(), BankSet.EMPTY);
+      winnerDownload =
+          fetcher.getDownload(
+              context.getHistory().getStartHeader(context.getEpoch()).computeId(), BankSet.EMPTY);
     }
     BranchDownload download = winnerDownload;
     Branch branch = download.pollHeaders();
     if (branch == null) {
       return;
     }
-    if (branch.contains(executor.getCommittedId()) || (download.pollBlocks() != null && rollBack(branch.forkHeight()))) {
+    if (branch.contains(executor.getCommittedId())
+        || (download.pollBlocks() != null && rollBack(branch.forkHeight()))) {
       if (commitBranch(download, branch) && beginEpochs()) {
         winnerDownload = null;
         listener.onCommitCertified();
@@ -235,7 +246,9 @@ public final class Committer {
       FullBlock block = store.getBlock(executor.getCommittedId());
       BlockHeader parent = store.getHeader(executor.getCommittedHeader().getParentId());
       if (block == null || parent == null) {
-        fetcher.requestBlocks(List.of(executor.getCommittedId(), executor.getCommittedHeader().getParentId()), BankSet.EMPTY);
+        fetcher.requestBlocks(
+            List.of(executor.getCommittedId(), executor.getCommittedHeader().getParentId()),
+            BankSet.EMPTY);
         break;
       }
       executor.undoCommittedBlock(block, parent);
@@ -251,10 +264,14 @@ public final class Committer {
     return newHeight == height;
   }
 
-  /** Starts each epoch whose starting block is the committed tip. Returns false while blocks for its replay are missing. */
+  /**
+   * Starts each epoch whose starting block is the committed tip. Returns false while blocks for its
+   * replay are missing.
+   */
   private boolean beginEpochs() {
     while (!isReconciled()) {
-      Decision decision = context.getHistory().getRecords().get(executor.getLedger().getEpoch()).decision();
+      Decision decision =
+          context.getHistory().getRecords().get(executor.getLedger().getEpoch()).decision();
       if (!decision.winner().equals(executor.getCommittedHeader())) {
         return true;
       }

@@ -1,11 +1,11 @@
 package org.zinnia.consensus.chain;
 
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.ledger.LedgerSnapshot;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.hash.MerkleTree;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A block that the ledger has executed.
@@ -15,4 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot the state after a checkpoint block, unless it is not needed
  */
 public record ExecutedBlock(
-    BlockId id, FullBlock block, MerkleFrontier history, @Nullable MerkleTree results, @Nullable LedgerSnapshot snapshot) {}
+    BlockId id,
+    FullBlock block,
+    MerkleFrontier history,
+    @Nullable MerkleTree results,
+    @Nullable LedgerSnapshot snapshot) {}

@@ -2,20 +2,19 @@ package org.zinnia.consensus.chain;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import org.zinnia.consensus.batch.BatchPool;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.protocol.chain.FullBlock;
 import java.util.Iterator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.batch.BatchPool;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.hash.MerkleTree;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.context.ReplicaContext;
-import java.util.stream.Stream;
-import org.zinnia.consensus.sync.SyncServer;
 
 /**
  * Keeps the ledger at the head of one chain: the committed chain and then a stack of speculative
@@ -79,7 +78,8 @@ public final class Executor {
   /** Returns whether the replay queue is not empty as of the committed tip. */
   public boolean isReplaying() {
     return ledger.isReplaying()
-        || (!speculativeBlocks.isEmpty() && speculativeBlocks.getFirst().block().getHeader().hasFlag(BlockHeader.REPLAY));
+        || (!speculativeBlocks.isEmpty()
+            && speculativeBlocks.getFirst().block().getHeader().hasFlag(BlockHeader.REPLAY));
   }
 
   BlockId getHeadId() {
@@ -87,7 +87,9 @@ public final class Executor {
   }
 
   BlockHeader getHeadHeader() {
-    return speculativeBlocks.isEmpty() ? committedHeader : speculativeBlocks.getLast().block().getHeader();
+    return speculativeBlocks.isEmpty()
+        ? committedHeader
+        : speculativeBlocks.getLast().block().getHeader();
   }
 
   MerkleFrontier getHeadHistory() {
@@ -96,12 +98,14 @@ public final class Executor {
 
   /** Returns the lowest height to which the ledger can be undone. */
   long getUndoLimit() {
-    return Math.max(snapshotHeight, context.getHistory().getStartHeader(ledger.getEpoch()).height());
+    return Math.max(
+        snapshotHeight, context.getHistory().getStartHeader(ledger.getEpoch()).height());
   }
 
   /** Returns whether {@code id} is the committed tip or a speculative block. */
   boolean isExecuted(BlockId id) {
-    for (Iterator<ExecutedBlock> blocks = speculativeBlocks.descendingIterator(); blocks.hasNext(); ) {
+    for (Iterator<ExecutedBlock> blocks = speculativeBlocks.descendingIterator();
+        blocks.hasNext(); ) {
       BlockId executedId = blocks.next().id();
       if (executedId.height() <= id.height()) {
         return executedId.equals(id);
@@ -128,7 +132,10 @@ public final class Executor {
     }
   }
 
-  /** Executes a stored block on top of its executed parent. Returns false if it is unreadable or diverges. */
+  /**
+   * Executes a stored block on top of its executed parent. Returns false if it is unreadable or
+   * diverges.
+   */
   boolean executeStoredBlock(BlockId id, boolean needsSnapshot) {
     FullBlock block = divergence == null ? store.getBlock(id) : null;
     if (block == null) {
@@ -147,8 +154,11 @@ public final class Executor {
 
   /** Records a block that the ledger has just executed on top of the head. */
   void pushBlock(BlockId id, FullBlock block, @Nullable MerkleTree results, boolean needsSnapshot) {
-    LedgerSnapshot snapshot = needsSnapshot && block.getHeader().isCheckpoint() ? ledger.takeSnapshot() : null;
-    speculativeBlocks.addLast(new ExecutedBlock(id, block, getHeadHistory().appendLeaf(id.hashHistoryLeaf()), results, snapshot));
+    LedgerSnapshot snapshot =
+        needsSnapshot && block.getHeader().isCheckpoint() ? ledger.takeSnapshot() : null;
+    speculativeBlocks.addLast(
+        new ExecutedBlock(
+            id, block, getHeadHistory().appendLeaf(id.hashHistoryLeaf()), results, snapshot));
     pool.markOrdered(block.block().getEntryPayload().batchDigests());
   }
 
@@ -171,6 +181,8 @@ public final class Executor {
   private void setCommittedHeader(BlockHeader header) {
     committedHeader = header;
     committedId = header.computeId();
-    committedHistory = MerkleFrontier.load(store::getHistoryNodeOrZero, header.height()).appendLeaf(committedId.hashHistoryLeaf());
+    committedHistory =
+        MerkleFrontier.load(store::getHistoryNodeOrZero, header.height())
+            .appendLeaf(committedId.hashHistoryLeaf());
   }
 }

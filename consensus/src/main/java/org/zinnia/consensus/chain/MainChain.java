@@ -1,34 +1,36 @@
 package org.zinnia.consensus.chain;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.consensus.batch.BatchPool;
-import org.zinnia.protocol.chain.Block;
-import org.zinnia.consensus.sync.BlockFetcher;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.engine.BlockSlot;
-import org.zinnia.consensus.sync.Branch;
-import org.zinnia.consensus.sync.BranchDownload;
-import org.zinnia.protocol.chain.Certificate;
-import java.util.function.Consumer;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.consensus.batch.Dissemination;
-import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.consensus.engine.InstanceChain;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.ledger.Ledger;
 import java.util.List;
-import org.zinnia.protocol.hash.MerkleTree;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.consensus.batch.BatchPool;
+import org.zinnia.consensus.batch.Dissemination;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.BlockSlot;
+import org.zinnia.consensus.engine.InstanceChain;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.consensus.sync.BranchDownload;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleTree;
 
-/** Builds and validates the main-chain blocks of one epoch. The leader executes before it proposes. */
+/**
+ * Builds and validates the main-chain blocks of one epoch. The leader executes before it proposes.
+ */
 public final class MainChain implements InstanceChain {
   /** Outside a replay, a checkpoint block follows the previous one within this many blocks. */
   static final int CHECKPOINT_DISTANCE = 256;
@@ -48,10 +50,17 @@ public final class MainChain implements InstanceChain {
   private final BlockId startId;
   private long lastCheckpointMillis;
 
-  /** {@code onConflict} receives prepare certificates above the committed tip that do not extend it. */
+  /**
+   * {@code onConflict} receives prepare certificates above the committed tip that do not extend it.
+   */
   public MainChain(
-      ReplicaContext context, Executor executor, Committer committer, BlockFetcher fetcher, BatchPool pool,
-      Dissemination dissemination, Consumer<Certificate> onConflict) {
+      ReplicaContext context,
+      Executor executor,
+      Committer committer,
+      BlockFetcher fetcher,
+      BatchPool pool,
+      Dissemination dissemination,
+      Consumer<Certificate> onConflict) {
     this.context = context;
     this.executor = executor;
     this.committer = committer;
@@ -117,14 +126,18 @@ public final class MainChain implements InstanceChain {
     }
     BlockSlot slot = BlockSlot.of(block);
     slot.verifyPosition(executor.getHeadHeader(), this);
-    List<Batch> batches = executor.getLedger().isReplaying() ? executor.getLedger().getReplayBatches() : findBatches(block);
+    List<Batch> batches =
+        executor.getLedger().isReplaying()
+            ? executor.getLedger().getReplayBatches()
+            : findBatches(block);
     if (batches == null) {
       return Validity.PENDING;
     }
     BuiltBlock built = executeBlock(slot, batches, header.isCheckpoint());
     if (!built.block.getHeader().equals(header)) {
       executor.getLedger().undo(batches, built.block.getOutcomes());
-      throw new InvalidDataException("the header at height " + id.height() + " differs from the recomputed one");
+      throw new InvalidDataException(
+          "the header at height " + id.height() + " differs from the recomputed one");
     }
     storeBlock(id, built);
     return Validity.VALID;
@@ -146,7 +159,8 @@ public final class MainChain implements InstanceChain {
 
   @Override
   public @Nullable Block buildBlock(BlockSlot slot, boolean isDue) {
-    boolean isOverLimit = slot.parentId().height() - getCommittedHeight() >= UNCOMMITTED_BLOCK_LIMIT;
+    boolean isOverLimit =
+        slot.parentId().height() - getCommittedHeight() >= UNCOMMITTED_BLOCK_LIMIT;
     if (!isReady() || moveHead(slot.parentId()) != Validity.VALID) {
       return null;
     }
@@ -156,11 +170,16 @@ public final class MainChain implements InstanceChain {
       return null;
     }
     Ledger ledger = executor.getLedger();
-    List<Batch> batches = ledger.isReplaying() ? ledger.getReplayBatches() : isOverLimit ? List.of() : dissemination.selectBatches();
+    List<Batch> batches =
+        ledger.isReplaying()
+            ? ledger.getReplayBatches()
+            : isOverLimit ? List.of() : dissemination.selectBatches();
     if (batches.isEmpty() && !isDue && !ledger.isReplaying()) {
       return null;
     }
-    boolean isCheckpointDue = context.getTimeMillis() - lastCheckpointMillis >= context.getConfig().checkpointIntervalMillis();
+    boolean isCheckpointDue =
+        context.getTimeMillis() - lastCheckpointMillis
+            >= context.getConfig().checkpointIntervalMillis();
     BuiltBlock built = executeBlock(slot, batches, isCheckpointDue);
     storeBlock(built.block.getHeader().computeId(), built);
     return built.block.block();
@@ -213,29 +232,45 @@ public final class MainChain implements InstanceChain {
       entryCount += batch.getEntryCount();
     }
     InvalidDataException.require(
-        entryCount == block.getEntryPayload().outcomes().length, "block has %d entries and another number of outcomes", entryCount);
+        entryCount == block.getEntryPayload().outcomes().length,
+        "block has %d entries and another number of outcomes",
+        entryCount);
     return batches;
   }
 
-  /** Executes {@code batches} on the head and derives the block. The leader and each voter do the same. */
-  private BuiltBlock executeBlock(BlockSlot slot, List<Batch> batches, boolean isCheckpointRequested) {
+  /**
+   * Executes {@code batches} on the head and derives the block. The leader and each voter do the
+   * same.
+   */
+  private BuiltBlock executeBlock(
+      BlockSlot slot, List<Batch> batches, boolean isCheckpointRequested) {
     BlockHeader parent = executor.getHeadHeader();
     boolean isReplay = executor.getLedger().isReplaying();
     byte[] outcomes = executor.getLedger().execute(batches);
     MerkleTree results = ResultsTree.build(batches, outcomes);
     boolean isCheckpoint =
-        !isReplay && (isCheckpointRequested || parent.height() + 1 - parent.checkpointHeight() >= CHECKPOINT_DISTANCE);
-    int flags = (isReplay ? BlockHeader.REPLAY : 0) | (rotatesAdminKey(batches, outcomes) ? BlockHeader.ROTATES_ADMIN_KEY : 0);
-    EntryPayload payload = new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
-    BlockSlot.Content content = new BlockSlot.Content(payload, results.getRoot(), results.getLeafCount(), isCheckpoint, flags);
-    return new BuiltBlock(new FullBlock(slot.createBlock(parent, executor.getHeadHistory(), this, content), batches), results);
+        !isReplay
+            && (isCheckpointRequested
+                || parent.height() + 1 - parent.checkpointHeight() >= CHECKPOINT_DISTANCE);
+    int flags =
+        (isReplay ? BlockHeader.REPLAY : 0)
+            | (rotatesAdminKey(batches, outcomes) ? BlockHeader.ROTATES_ADMIN_KEY : 0);
+    EntryPayload payload =
+        new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
+    BlockSlot.Content content =
+        new BlockSlot.Content(
+            payload, results.getRoot(), results.getLeafCount(), isCheckpoint, flags);
+    return new BuiltBlock(
+        new FullBlock(slot.createBlock(parent, executor.getHeadHistory(), this, content), batches),
+        results);
   }
 
   private static boolean rotatesAdminKey(List<Batch> batches, byte[] outcomes) {
     int position = 0;
     for (Batch batch : batches) {
       for (int index = 0; index < batch.getEntryCount(); index++, position++) {
-        if (batch.getOperationKind(index) == Operation.ROTATE_ADMIN_KEY && outcomes[position] == Outcome.APPLIED.getCode()) {
+        if (batch.getOperationKind(index) == Operation.ROTATE_ADMIN_KEY
+            && outcomes[position] == Outcome.APPLIED.getCode()) {
           return true;
         }
       }

@@ -1,23 +1,23 @@
 package org.zinnia.consensus.checkpoint;
 
-import org.zinnia.consensus.sync.Branch;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.protocol.committee.Committee;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.chain.ExecutedBlock;
 import org.zinnia.consensus.chain.Executor;
-import org.zinnia.ledger.LedgerSnapshot;
-import org.zinnia.consensus.message.Message;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.VotePool;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.consensus.signer.Signer;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
-import java.util.TreeMap;
 import org.zinnia.protocol.chain.Vote;
-import org.zinnia.consensus.engine.VotePool;
+import org.zinnia.protocol.committee.Committee;
 
 /** Attests committed checkpoint blocks, confirms them, and keeps the highest certified state. */
 public final class Checkpointer {
@@ -40,7 +40,8 @@ public final class Checkpointer {
   private @Nullable CertifiedSnapshot checkpoint;
   private long checkpointMillis;
 
-  public Checkpointer(ReplicaContext context, Signer signer, Executor executor, Runnable onCheckpointChanged) {
+  public Checkpointer(
+      ReplicaContext context, Signer signer, Executor executor, Runnable onCheckpointChanged) {
     this.context = context;
     this.signer = signer;
     this.executor = executor;
@@ -87,7 +88,9 @@ public final class Checkpointer {
   /** {@code vote} is an ATTEST or CONFIRM vote of the current epoch from its signer's link. */
   public void onVote(Vote vote) {
     Certificate certificate =
-        isNew(vote.statement()) ? votes.addVote(vote, context.getCommittee().getCheckpointRule()) : null;
+        isNew(vote.statement())
+            ? votes.addVote(vote, context.getCommittee().getCheckpointRule())
+            : null;
     if (certificate == null) {
       return;
     }
@@ -110,10 +113,14 @@ public final class Checkpointer {
   }
 
   private boolean isNew(Statement statement) {
-    return highestCertificate == null || highestCertificate.getRank().height() < statement.getHeight();
+    return highestCertificate == null
+        || highestCertificate.getRank().height() < statement.getHeight();
   }
 
-  /** One root is computed at a time; checkpoints that are committed meanwhile are skipped but for the last. */
+  /**
+   * One root is computed at a time; checkpoints that are committed meanwhile are skipped but for
+   * the last.
+   */
   private void hashNextSnapshot() {
     ExecutedBlock block = nextBlock;
     if (isHashing || block == null) {
@@ -122,13 +129,19 @@ public final class Checkpointer {
     nextBlock = null;
     isHashing = true;
     LedgerSnapshot snapshot = Objects.requireNonNull(block.snapshot());
-    context.getEnvironment().runInBackground(
-        snapshot::getStateRoot,
-        stateRoot -> {
-          isHashing = false;
-          addCandidate(new Candidate(Statement.forAttestation(block.block().getHeader().epoch(), block.id(), stateRoot), snapshot));
-          hashNextSnapshot();
-        });
+    context
+        .getEnvironment()
+        .runInBackground(
+            snapshot::getStateRoot,
+            stateRoot -> {
+              isHashing = false;
+              addCandidate(
+                  new Candidate(
+                      Statement.forAttestation(
+                          block.block().getHeader().epoch(), block.id(), stateRoot),
+                      snapshot));
+              hashNextSnapshot();
+            });
   }
 
   private void addCandidate(Candidate candidate) {
@@ -151,15 +164,19 @@ public final class Checkpointer {
 
   private void matchCandidate() {
     Certificate certificate = highestCertificate;
-    Candidate candidate = certificate == null ? null : candidates.get(certificate.getRank().height());
-    if (certificate == null || candidate == null || !candidate.attestation.getBlockId().equals(certificate.getBlockId())) {
+    Candidate candidate =
+        certificate == null ? null : candidates.get(certificate.getRank().height());
+    if (certificate == null
+        || candidate == null
+        || !candidate.attestation.getBlockId().equals(certificate.getBlockId())) {
       return;
     }
     if (candidate.attestation.dataDigest().equals(certificate.statement().dataDigest())) {
       publishCheckpoint(new CertifiedSnapshot(certificate, candidate.snapshot));
     } else {
       executor.recordDivergence(
-          "the local state root differs from the certified checkpoint at height " + certificate.getRank().height());
+          "the local state root differs from the certified checkpoint at height "
+              + certificate.getRank().height());
     }
   }
 

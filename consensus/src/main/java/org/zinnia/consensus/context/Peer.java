@@ -2,10 +2,10 @@ package org.zinnia.consensus.context;
 
 import java.util.List;
 import java.util.Map;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.chain.Statement;
 import java.util.TreeMap;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.crypto.PublicKey;
 
 /** What this replica knows about one other machine. */
 public final class Peer {
@@ -42,7 +42,8 @@ public final class Peer {
     Vote newest = newestVotes.get(slot);
     if (newest == null
         || statement.epoch() > newest.statement().epoch()
-        || (statement.epoch() == newest.statement().epoch() && newest.statement().rank().isBelow(statement.rank()))) {
+        || (statement.epoch() == newest.statement().epoch()
+            && newest.statement().rank().isBelow(statement.rank()))) {
       newestVotes.put(slot, vote);
     }
   }
@@ -53,12 +54,14 @@ public final class Peer {
 
   /** Charges an invalid message to the peer's verification budget. */
   public void recordRejection(long nowMillis) {
-    rejectionDebtEndMillis = Math.max(rejectionDebtEndMillis, nowMillis) + REJECTION_INTERVAL_MILLIS;
+    rejectionDebtEndMillis =
+        Math.max(rejectionDebtEndMillis, nowMillis) + REJECTION_INTERVAL_MILLIS;
   }
 
   /** Notes a message and returns whether to handle it: not from a culprit or beyond the budget. */
   public boolean admitMessage(long nowMillis) {
-    if (isQuarantined || rejectionDebtEndMillis - nowMillis > REJECTION_BURST * REJECTION_INTERVAL_MILLIS) {
+    if (isQuarantined
+        || rejectionDebtEndMillis - nowMillis > REJECTION_BURST * REJECTION_INTERVAL_MILLIS) {
       return false;
     }
     lastMessageMillis = nowMillis;

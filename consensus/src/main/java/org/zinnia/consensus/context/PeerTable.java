@@ -1,19 +1,19 @@
 package org.zinnia.consensus.context;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.epoch.CommitteeChange;
-import org.zinnia.consensus.port.Environment;
-import org.zinnia.protocol.epoch.EpochHistory;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.ReplicaConfig;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.port.Environment;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochHistory;
 
 /** Maps transport keys to seats, tracks reachability, and addresses messages. */
 public final class PeerTable {
@@ -35,25 +35,33 @@ public final class PeerTable {
     silenceMillis = SILENT_INTERVAL_COUNT * config.gossipIntervalMillis();
   }
 
-  /** Recomputes each peer's seat and quarantine. A re-keyed seat is also held by its new machine. */
-  public void assignRoles(EpochHistory history, List<CommitteeChange> changes, Set<PublicKey> provenKeys) {
+  /**
+   * Recomputes each peer's seat and quarantine. A re-keyed seat is also held by its new machine.
+   */
+  public void assignRoles(
+      EpochHistory history, List<CommitteeChange> changes, Set<PublicKey> provenKeys) {
     Map<PublicKey, PublicKey> newestReplicaKeys = new HashMap<>();
     for (int epoch = 0; epoch <= history.getEpoch(); epoch++) {
-      history.getCommittee(epoch).getSeats().values()
+      history
+          .getCommittee(epoch)
+          .getSeats()
+          .values()
           .forEach(seat -> newestReplicaKeys.put(seat.transportKey(), seat.replicaKey()));
     }
     Committee committee = history.getCommittee();
     banksByKey.clear();
     for (CommitteeChange change : changes) {
-      change.applyTo(committee).forEach(
-          (bank, seat) -> {
-            if (!seat.equals(committee.getSeats().get(bank))) {
-              newestReplicaKeys.put(seat.transportKey(), seat.replicaKey());
-            }
-            if (committee.getBanks().contains(bank)) {
-              banksByKey.put(seat.transportKey(), bank);
-            }
-          });
+      change
+          .applyTo(committee)
+          .forEach(
+              (bank, seat) -> {
+                if (!seat.equals(committee.getSeats().get(bank))) {
+                  newestReplicaKeys.put(seat.transportKey(), seat.replicaKey());
+                }
+                if (committee.getBanks().contains(bank)) {
+                  banksByKey.put(seat.transportKey(), bank);
+                }
+              });
     }
     committee.getSeats().forEach((bank, seat) -> banksByKey.put(seat.transportKey(), bank));
     newestReplicaKeys.values().retainAll(provenKeys);

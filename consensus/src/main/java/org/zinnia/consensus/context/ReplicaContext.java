@@ -1,20 +1,19 @@
 package org.zinnia.consensus.context;
 
-import org.zinnia.protocol.codec.InvalidDataException;
-
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.chain.CertificateVerifier;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.consensus.port.Environment;
-import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.epoch.EpochRecord;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ReplicaConfig;
-import org.zinnia.consensus.port.ReplicaListener;
 import org.zinnia.consensus.ReplicaSetup;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.consensus.port.Environment;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
 
 /** The host's ports, the known epochs and the peer table. */
 public final class ReplicaContext {
@@ -29,7 +28,8 @@ public final class ReplicaContext {
     peers = new PeerTable(setup.environment(), setup.config(), setup.transportKey());
     history = setup.genesisHistory();
     EpochRecord record;
-    while ((record = loadDocument(EPOCH_DOCUMENT_PREFIX + history.getEpoch(), EpochRecord::read)) != null) {
+    while ((record = loadDocument(EPOCH_DOCUMENT_PREFIX + history.getEpoch(), EpochRecord::read))
+        != null) {
       history = history.appendRecord(record);
     }
   }

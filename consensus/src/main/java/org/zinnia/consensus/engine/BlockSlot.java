@@ -1,60 +1,92 @@
 package org.zinnia.consensus.engine;
 
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.hash.MerkleFrontier;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Payload;
 import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
 
 /** The leader's choices for a block, apart from its content. The rest of the header is derived. */
 public record BlockSlot(
-    int epoch, long view, BlockId parentId, @Nullable Certificate justify, boolean isLastInView, long timestampMillis) {
+    int epoch,
+    long view,
+    BlockId parentId,
+    @Nullable Certificate justify,
+    boolean isLastInView,
+    long timestampMillis) {
 
   /** The most blocks that may lie between a block and its justify block. */
   public static final int PIPELINE_WINDOW = 64;
 
   /** The header fields that follow from a block's content. */
-  public record Content(Payload payload, Digest resultsRoot, int resultCount, boolean isCheckpoint, int flags) {}
+  public record Content(
+      Payload payload, Digest resultsRoot, int resultCount, boolean isCheckpoint, int flags) {}
 
   public static BlockSlot of(Block block) {
     BlockHeader header = block.header();
     return new BlockSlot(
-        header.epoch(), header.view(), header.getParentId(), block.justify(),
-        header.hasFlag(BlockHeader.LAST_IN_VIEW), header.timestampMillis());
+        header.epoch(),
+        header.view(),
+        header.getParentId(),
+        block.justify(),
+        header.hasFlag(BlockHeader.LAST_IN_VIEW),
+        header.timestampMillis());
   }
 
   /** Throws unless a block may stand in this slot after {@code parent}. */
   public void verifyPosition(BlockHeader parent, InstanceChain chain) {
     BlockId justifyId = getJustifyId(chain);
     long parentView = parent.getRank(epoch).view();
-    InvalidDataException.require(parentView <= view, "parent view %d is above view %d", parentView, view);
+    InvalidDataException.require(
+        parentView <= view, "parent view %d is above view %d", parentView, view);
     if (parentView < view) {
-      InvalidDataException.require(justifyId.equals(parentId), "the first block of view %d is not justified by its parent", view);
+      InvalidDataException.require(
+          justifyId.equals(parentId),
+          "the first block of view %d is not justified by its parent",
+          view);
       return;
     }
-    InvalidDataException.require(!parent.hasFlag(BlockHeader.LAST_IN_VIEW), "a block follows the last block of view %d", view);
     InvalidDataException.require(
-        !getJustifyRank(chain).isBelow(parent.justifyRank()), "justify rank is below that of the parent");
+        !parent.hasFlag(BlockHeader.LAST_IN_VIEW),
+        "a block follows the last block of view %d",
+        view);
     InvalidDataException.require(
-        parentId.height() - justifyId.height() < PIPELINE_WINDOW, "justify block is outside the pipeline window");
-    InvalidDataException.require(chain.isAncestor(justifyId, parentId), "justify block is not an ancestor");
+        !getJustifyRank(chain).isBelow(parent.justifyRank()),
+        "justify rank is below that of the parent");
+    InvalidDataException.require(
+        parentId.height() - justifyId.height() < PIPELINE_WINDOW,
+        "justify block is outside the pipeline window");
+    InvalidDataException.require(
+        chain.isAncestor(justifyId, parentId), "justify block is not an ancestor");
   }
 
   /** {@code history} is the history tree up to and including {@code parent}. */
-  public Block createBlock(BlockHeader parent, MerkleFrontier history, InstanceChain chain, Content content) {
+  public Block createBlock(
+      BlockHeader parent, MerkleFrontier history, InstanceChain chain, Content content) {
     long height = parent.height() + 1;
     BlockHeader header =
         new BlockHeader(
-            parent.chainId(), epoch, parent.instance(), view, height, parentId.hash(), getJustifyRank(chain),
-            getJustifyId(chain).hash(), content.payload.computeDigest(), content.resultsRoot, content.resultCount,
-            history.computeRoot(), parent.entryCount() + content.resultCount,
+            parent.chainId(),
+            epoch,
+            parent.instance(),
+            view,
+            height,
+            parentId.hash(),
+            getJustifyRank(chain),
+            getJustifyId(chain).hash(),
+            content.payload.computeDigest(),
+            content.resultsRoot,
+            content.resultCount,
+            history.computeRoot(),
+            parent.entryCount() + content.resultCount,
             content.isCheckpoint ? height : parent.checkpointHeight(),
-            content.flags | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0), timestampMillis);
+            content.flags | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
+            timestampMillis);
     return new Block(header, content.payload, justify);
   }
 

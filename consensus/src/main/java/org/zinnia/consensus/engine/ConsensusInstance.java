@@ -1,23 +1,23 @@
 package org.zinnia.consensus.engine;
 
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.signer.Signer;
+import org.zinnia.consensus.signer.VotingState;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.protocol.chain.Certificate;
-import java.util.function.Consumer;
 import org.zinnia.protocol.chain.Instance;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.Map;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.context.Peer;
 import org.zinnia.protocol.chain.Rank;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
-import org.zinnia.consensus.signer.VotingState;
+import org.zinnia.protocol.codec.InvalidDataException;
 
 /**
  * One run of consensus in one epoch. It turns votes into certificates and certificates into view
@@ -45,7 +45,11 @@ public final class ConsensusInstance {
 
   /** {@code onForeignCertificate} sees each verified certificate that another replica assembled. */
   public ConsensusInstance(
-      ReplicaContext context, Instance instance, InstanceChain chain, Signer signer, InstanceRules rules,
+      ReplicaContext context,
+      Instance instance,
+      InstanceChain chain,
+      Signer signer,
+      InstanceRules rules,
       Consumer<Certificate> onForeignCertificate) {
     this.context = context;
     this.instance = instance;
@@ -56,7 +60,13 @@ public final class ConsensusInstance {
     epoch = context.getEpoch();
     votes = new VotePool(context.getVerifier());
     pacemaker = new Pacemaker(context);
-    voter = new Voter(context, chain, signer, pacemaker, vote -> publishVote(vote, new Message.VoteMessage(vote)));
+    voter =
+        new Voter(
+            context,
+            chain,
+            signer,
+            pacemaker,
+            vote -> publishVote(vote, new Message.VoteMessage(vote)));
     proposer = new Proposer(context, chain, pacemaker);
     if (signer.getState().epoch() == epoch) {
       VotingState voting = signer.getState().getVoting(instance);
@@ -103,12 +113,16 @@ public final class ConsensusInstance {
     BlockHeader header = block.header();
     Vote vote = proposal.leaderVote();
     InvalidDataException.require(
-        header.view() >= 1 && header.height() >= 1 && vote.bank() == pacemaker.getLeader(header.view())
+        header.view() >= 1
+            && header.height() >= 1
+            && vote.bank() == pacemaker.getLeader(header.view())
             && vote.statement().equals(Statement.forBlock(StatementKind.PREPARE, header)),
-        "proposal for view %d lacks its leader's vote", header.view());
+        "proposal for view %d lacks its leader's vote",
+        header.view());
     block.verifyStructure();
     Certificate justify = block.justify() == null ? null : verifyAndApply(block.justify());
-    voter.addProposal(vote.statement().getBlockId(), new Block(header, block.payload(), justify), sender);
+    voter.addProposal(
+        vote.statement().getBlockId(), new Block(header, block.payload(), justify), sender);
     onVote(vote);
   }
 
@@ -132,13 +146,18 @@ public final class ConsensusInstance {
     }
   }
 
-  /** Takes an unverified PREPARE, COMMIT or TIMEOUT certificate. One that tells nothing new is not verified. */
+  /**
+   * Takes an unverified PREPARE, COMMIT or TIMEOUT certificate. One that tells nothing new is not
+   * verified.
+   */
   public void onCertificate(Certificate certificate) {
     Statement statement = certificate.statement();
     InvalidDataException.require(
-        statement.epoch() == epoch && statement.instance() == instance
+        statement.epoch() == epoch
+            && statement.instance() == instance
             && (statement.kind().isBlockVote() || statement.kind() == StatementKind.TIMEOUT),
-        "a %s certificate does not belong to this consensus instance", statement.kind());
+        "a %s certificate does not belong to this consensus instance",
+        statement.kind());
     if (isUseful(statement)) {
       verifyAndApply(certificate);
     }
@@ -162,9 +181,11 @@ public final class ConsensusInstance {
       proposeBlock();
     }
     long view = getView();
-    if (pacemaker.isTimeoutDue(rules, votes.getSenders(Statement.forTimeout(epoch, instance, view)), chain)) {
+    if (pacemaker.isTimeoutDue(
+        rules, votes.getSenders(Statement.forTimeout(epoch, instance, view)), chain)) {
       Certificate viewEntry = getViewEntry();
-      signer.signTimeout(epoch, instance, view, vote -> publishVote(vote, new Message.Timeout(vote, viewEntry)));
+      signer.signTimeout(
+          epoch, instance, view, vote -> publishVote(vote, new Message.Timeout(vote, viewEntry)));
     }
     return proposer.getDeadlineMillis();
   }
@@ -197,7 +218,8 @@ public final class ConsensusInstance {
     certificates.put(statement, certificate);
     if (statement.kind() == StatementKind.PREPARE) {
       applyPrepareCertificate(certificate);
-    } else if (statement.kind() == StatementKind.COMMIT && highestCommitRank.isBelow(statement.rank())) {
+    } else if (statement.kind() == StatementKind.COMMIT
+        && highestCommitRank.isBelow(statement.rank())) {
       highestCommitRank = statement.rank();
       pacemaker.resetBackoff();
       chain.commitBlock(certificate);
@@ -227,7 +249,9 @@ public final class ConsensusInstance {
     }
   }
 
-  /** The view is entered before this is sent, so no lock can rise above the announced certificate. */
+  /**
+   * The view is entered before this is sent, so no lock can rise above the announced certificate.
+   */
   private void announceView() {
     Certificate entry = getViewEntry();
     if (entry != null && announcedView < getView()) {
@@ -242,7 +266,8 @@ public final class ConsensusInstance {
   private void proposeBlock() {
     Block block = proposer.createProposal(rules, highestPrepare);
     if (block != null
-        && !signer.signPrepare(block.header(), chain, vote -> publishVote(vote, new Message.Proposal(block, vote)))) {
+        && !signer.signPrepare(
+            block.header(), chain, vote -> publishVote(vote, new Message.Proposal(block, vote)))) {
       // A leader that restarts in its own view must not propose a second chain.
       proposer.finishView();
       pacemaker.abandonView();

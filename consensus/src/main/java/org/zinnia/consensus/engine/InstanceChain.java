@@ -1,11 +1,11 @@
 package org.zinnia.consensus.engine;
 
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.context.Peer;
 
 /** The blocks of one consensus instance: what they contain, and what committing them means. */
 public interface InstanceChain extends Ancestry {
@@ -33,7 +33,10 @@ public interface InstanceChain extends Ancestry {
    */
   Validity acceptProposal(BlockId id, Block block);
 
-  /** Returns whether the certified block and its ancestors are held and extend the committed tip; fetches them. */
+  /**
+   * Returns whether the certified block and its ancestors are held and extend the committed tip;
+   * fetches them.
+   */
   boolean holdBlock(Certificate prepared);
 
   /**
@@ -43,10 +46,15 @@ public interface InstanceChain extends Ancestry {
    */
   @Nullable Block buildBlock(BlockSlot slot, boolean isDue);
 
-  /** Commits the block of a verified commit certificate and its ancestors, fetching them if needed. */
+  /**
+   * Commits the block of a verified commit certificate and its ancestors, fetching them if needed.
+   */
   void commitBlock(Certificate committed);
 
-  /** Returns whether the leader of the view that began at that time keeps omitting available batches. */
+  /**
+   * Returns whether the leader of the view that began at that time keeps omitting available
+   * batches.
+   */
   default boolean isLeaderCensoring(long viewStartMillis) {
     return false;
   }

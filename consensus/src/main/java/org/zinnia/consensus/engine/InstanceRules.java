@@ -1,10 +1,10 @@
 package org.zinnia.consensus.engine;
 
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.SignerRule;
 import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.Waiver;
 
 /**
@@ -16,7 +16,9 @@ import org.zinnia.protocol.epoch.Waiver;
 public record InstanceRules(SignerRule signerRule, BankSet activeSeats, int joinCount) {
   public static InstanceRules forMainChain(Committee committee, BankSet provenSeats) {
     return new InstanceRules(
-        committee, committee.getBanks().subtract(provenSeats), Thresholds.getFaultBound(committee.getSize()) + 1);
+        committee,
+        committee.getBanks().subtract(provenSeats),
+        Thresholds.getFaultBound(committee.getSize()) + 1);
   }
 
   public static InstanceRules forEpochChange(ClosingRule rule) {
@@ -26,6 +28,8 @@ public record InstanceRules(SignerRule signerRule, BankSet activeSeats, int join
     return waiver != null
         ? new InstanceRules(rule, waiver.seats(), 1)
         : new InstanceRules(
-            rule, committee.getBanks().subtract(rule.provenSeats()), committee.getSize() - committee.getSupermajority() + 1);
+            rule,
+            committee.getBanks().subtract(rule.provenSeats()),
+            committee.getSize() - committee.getSupermajority() + 1);
   }
 }

@@ -1,10 +1,10 @@
 package org.zinnia.consensus.engine;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.codec.Domain;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.zinnia.protocol.codec.Domain;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.hash.Digest;
 
 /** One fixed pseudo-random permutation of an epoch's seats. View 1 has the first leader. */
 public final class LeaderSchedule {
@@ -13,7 +13,10 @@ public final class LeaderSchedule {
   public LeaderSchedule(Digest chainId, int epoch, BankSet seats) {
     NavigableMap<Digest, Integer> order = new TreeMap<>();
     for (int bank : seats.toArray()) {
-      order.put(Digest.compute(Domain.LEADER_ORDER.createWriter().write(chainId).writeInt(epoch).writeByte(bank)), bank);
+      order.put(
+          Digest.compute(
+              Domain.LEADER_ORDER.createWriter().write(chainId).writeInt(epoch).writeByte(bank)),
+          bank);
     }
     leaders = order.values().stream().mapToInt(Integer::intValue).toArray();
   }

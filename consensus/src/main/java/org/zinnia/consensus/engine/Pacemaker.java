@@ -1,13 +1,15 @@
 package org.zinnia.consensus.engine;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.context.IntervalTimer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.committee.BankSet;
 
-/** Tracks the view and decides when to time it out. A timeout never unlocks and is never evidence. */
+/**
+ * Tracks the view and decides when to time it out. A timeout never unlocks and is never evidence.
+ */
 final class Pacemaker {
   private static final int MAXIMUM_BACKOFF_FACTOR = 8;
 
@@ -23,7 +25,11 @@ final class Pacemaker {
 
   Pacemaker(ReplicaContext context) {
     this.context = context;
-    schedule = new LeaderSchedule(context.getHistory().getChainId(), context.getEpoch(), context.getCommittee().getBanks());
+    schedule =
+        new LeaderSchedule(
+            context.getHistory().getChainId(),
+            context.getEpoch(),
+            context.getCommittee().getBanks());
     resendTimer = new IntervalTimer(context.getConfig().progressTimeoutMillis() / 2);
     restartTimers();
   }
@@ -83,7 +89,8 @@ final class Pacemaker {
     hasTimedOut =
         hasTimedOut
             || nowMillis - lastProgressMillis > getTimeoutMillis()
-            || nowMillis - viewStartMillis > context.getConfig().viewDurationMillis() + 2 * getTimeoutMillis()
+            || nowMillis - viewStartMillis
+                > context.getConfig().viewDurationMillis() + 2 * getTimeoutMillis()
             || !isLeaderAvailable(rules)
             || timeoutSenders.intersect(rules.activeSeats()).size() >= rules.joinCount()
             || chain.isLeaderCensoring(viewStartMillis);

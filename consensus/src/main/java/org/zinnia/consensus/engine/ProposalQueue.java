@@ -1,17 +1,17 @@
 package org.zinnia.consensus.engine;
 
-import org.zinnia.protocol.chain.Block;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.EntryPayload;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Peer;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.chain.Rank;
-import java.util.TreeMap;
+import org.zinnia.protocol.hash.Digest;
 
 /** Proposals that wait for their view, their parent or their batches. Bounded for each leader. */
 final class ProposalQueue {
@@ -27,7 +27,9 @@ final class ProposalQueue {
 
     int getWeight() {
       return block.payload() instanceof EntryPayload entries
-          ? 1 + (entries.outcomes().length + Digest.LENGTH * entries.batchDigests().size()) / (16 << 10)
+          ? 1
+              + (entries.outcomes().length + Digest.LENGTH * entries.batchDigests().size())
+                  / (16 << 10)
           : DECISION_WEIGHT;
     }
   }
@@ -35,16 +37,22 @@ final class ProposalQueue {
   private final NavigableMap<Rank, QueuedProposal> proposals = new TreeMap<>();
   private final Map<Peer, Integer> weights = new HashMap<>();
 
-  /** Proposals of this rank or below are ignored, so a leader gets one block accepted at each rank. */
+  /**
+   * Proposals of this rank or below are ignored, so a leader gets one block accepted at each rank.
+   */
   private Rank finishedRank = Rank.ZERO;
 
-  /** Returns false if the rank is finished or taken. Evicts the leader's lowest proposals if needed. */
+  /**
+   * Returns false if the rank is finished or taken. Evicts the leader's lowest proposals if needed.
+   */
   boolean add(QueuedProposal proposal) {
-    if (!finishedRank.isBelow(proposal.getRank()) || proposals.putIfAbsent(proposal.getRank(), proposal) != null) {
+    if (!finishedRank.isBelow(proposal.getRank())
+        || proposals.putIfAbsent(proposal.getRank(), proposal) != null) {
       return false;
     }
     int weight = weights.merge(proposal.leader, proposal.getWeight(), Integer::sum);
-    for (Iterator<QueuedProposal> queued = proposals.values().iterator(); weight > WEIGHT_PER_LEADER; ) {
+    for (Iterator<QueuedProposal> queued = proposals.values().iterator();
+        weight > WEIGHT_PER_LEADER; ) {
       QueuedProposal candidate = queued.next();
       if (candidate.leader.equals(proposal.leader)) {
         queued.remove();
@@ -64,7 +72,9 @@ final class ProposalQueue {
   void finishRank(Rank rank) {
     finishedRank = Rank.max(finishedRank, rank);
     Map<Rank, QueuedProposal> finished = proposals.headMap(finishedRank, true);
-    finished.values().forEach(proposal -> weights.merge(proposal.leader, -proposal.getWeight(), Integer::sum));
+    finished
+        .values()
+        .forEach(proposal -> weights.merge(proposal.leader, -proposal.getWeight(), Integer::sum));
     finished.clear();
   }
 

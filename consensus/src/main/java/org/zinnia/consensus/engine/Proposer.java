@@ -1,12 +1,12 @@
 package org.zinnia.consensus.engine;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.Block;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.chain.Certificate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ReplicaConfig;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.committee.BankSet;
 
 /** The leader's part in one view: when to propose, and on which parent. */
 final class Proposer {
@@ -33,25 +33,44 @@ final class Proposer {
     newViewSenders = newViewSenders.add(bank);
   }
 
-  /** Returns when the next block may follow, or {@code Long.MAX_VALUE} if that does not depend on a timer. */
+  /**
+   * Returns when the next block may follow, or {@code Long.MAX_VALUE} if that does not depend on a
+   * timer.
+   */
   long getDeadlineMillis() {
     long deadlineMillis = lastProposalMillis + context.getConfig().blockIntervalMillis();
-    return tip == null || isFinished || deadlineMillis <= context.getTimeMillis() ? Long.MAX_VALUE : deadlineMillis;
+    return tip == null || isFinished || deadlineMillis <= context.getTimeMillis()
+        ? Long.MAX_VALUE
+        : deadlineMillis;
   }
 
   /** Returns the next block of this view, or null if none is due. */
   @Nullable Block createProposal(InstanceRules rules, @Nullable Certificate highestPrepare) {
     long nowMillis = context.getTimeMillis();
     ReplicaConfig config = context.getConfig();
-    BlockId parentId = isFinished ? null : tip == null ? chooseFirstParent(rules, highestPrepare) : chooseNextParent(tip, highestPrepare);
+    BlockId parentId =
+        isFinished
+            ? null
+            : tip == null
+                ? chooseFirstParent(rules, highestPrepare)
+                : chooseNextParent(tip, highestPrepare);
     if (parentId == null) {
       return null;
     }
     boolean isLast = nowMillis - pacemaker.getViewStartMillis() >= config.viewDurationMillis();
-    boolean isDue = tip == null || isLast || nowMillis - lastProposalMillis >= config.idleBlockIntervalMillis();
+    boolean isDue =
+        tip == null || isLast || nowMillis - lastProposalMillis >= config.idleBlockIntervalMillis();
     long timestampMillis = context.getEnvironment().getWallClockMillis();
     Block block =
-        chain.buildBlock(new BlockSlot(context.getEpoch(), pacemaker.getView(), parentId, justify, isLast, timestampMillis), isDue);
+        chain.buildBlock(
+            new BlockSlot(
+                context.getEpoch(),
+                pacemaker.getView(),
+                parentId,
+                justify,
+                isLast,
+                timestampMillis),
+            isDue);
     if (block != null) {
       tip = block.header().computeId();
       lastProposalMillis = nowMillis;
@@ -65,7 +84,8 @@ final class Proposer {
     isFinished = true;
   }
 
-  private @Nullable BlockId chooseFirstParent(InstanceRules rules, @Nullable Certificate highestPrepare) {
+  private @Nullable BlockId chooseFirstParent(
+      InstanceRules rules, @Nullable Certificate highestPrepare) {
     justify = highestPrepare;
     long view = pacemaker.getView();
     if (highestPrepare == null) {
@@ -80,7 +100,8 @@ final class Proposer {
     return canExtend ? highestPrepare.getBlockId() : null;
   }
 
-  private @Nullable BlockId chooseNextParent(BlockId currentTip, @Nullable Certificate highestPrepare) {
+  private @Nullable BlockId chooseNextParent(
+      BlockId currentTip, @Nullable Certificate highestPrepare) {
     if (context.getTimeMillis() - lastProposalMillis < context.getConfig().blockIntervalMillis()) {
       return null;
     }
@@ -96,8 +117,13 @@ final class Proposer {
       return false;
     }
     long nowMillis = context.getTimeMillis();
-    graceEndMillis = Math.min(graceEndMillis, nowMillis + pacemaker.getTimeoutMillis() / GRACE_DIVISOR);
+    graceEndMillis =
+        Math.min(graceEndMillis, nowMillis + pacemaker.getTimeoutMillis() / GRACE_DIVISOR);
     return nowMillis >= graceEndMillis
-        || rules.activeSeats().subtract(newViewSenders).filter(context.getPeers()::isReachable).isEmpty();
+        || rules
+            .activeSeats()
+            .subtract(newViewSenders)
+            .filter(context.getPeers()::isReachable)
+            .isEmpty();
   }
 }

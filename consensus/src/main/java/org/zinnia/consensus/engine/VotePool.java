@@ -1,21 +1,21 @@
 package org.zinnia.consensus.engine;
 
 import java.util.ArrayDeque;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.CertificateVerifier;
 import java.util.HashMap;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.codec.InvalidDataException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.zinnia.protocol.crypto.Signature;
-import org.zinnia.protocol.committee.SignerRule;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.SignerRule;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.entry.Ids;
 
 /**
  * Collects votes into certificates. Each vote arrives over its signer's authenticated link, so its
@@ -57,21 +57,26 @@ public final class VotePool {
   public @Nullable Certificate addVote(Vote vote, SignerRule rule) {
     Tally tally = tallies.computeIfAbsent(vote.statement(), Tally::new);
     int bank = vote.bank();
-    if (tally.isComplete || tally.verifiedSigners.contains(bank) || vote.signature().equals(tally.signatures[bank])) {
+    if (tally.isComplete
+        || tally.verifiedSigners.contains(bank)
+        || vote.signature().equals(tally.signatures[bank])) {
       return null;
     }
     if (tally.signatures[bank] == null) {
       retainTally(bank, tally);
     } else {
       // Two machines can speak for a seat that is being re-keyed; only a valid vote replaces one.
-      InvalidDataException.require(verifier.isValidVote(vote, rule), "vote of bank %d has an invalid signature", bank);
+      InvalidDataException.require(
+          verifier.isValidVote(vote, rule), "vote of bank %d has an invalid signature", bank);
       tally.verifiedSigners = tally.verifiedSigners.add(bank);
     }
     tally.signatures[bank] = vote.signature();
     tally.signers = tally.signers.add(bank);
     Certificate certificate = completeTally(tally, rule);
     InvalidDataException.require(
-        certificate != null || tally.signers.contains(bank), "vote of bank %d has an invalid signature", bank);
+        certificate != null || tally.signers.contains(bank),
+        "vote of bank %d has an invalid signature",
+        bank);
     return certificate;
   }
 
@@ -95,7 +100,8 @@ public final class VotePool {
       return null;
     }
     Certificate unverified = tally.createCertificate(tally.signers.subtract(tally.verifiedSigners));
-    tally.verifiedSigners = tally.verifiedSigners.union(verifier.findValidSigners(unverified, rule));
+    tally.verifiedSigners =
+        tally.verifiedSigners.union(verifier.findValidSigners(unverified, rule));
     tally.signers = tally.verifiedSigners;
     tally.isComplete = rule.isSufficient(tally.signers);
     return tally.isComplete ? tally.createCertificate(tally.signers) : null;

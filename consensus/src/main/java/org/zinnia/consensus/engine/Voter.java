@@ -1,19 +1,18 @@
 package org.zinnia.consensus.engine;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.ProposalQueue.QueuedProposal;
+import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import java.util.function.Consumer;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.NavigableMap;
-import org.zinnia.consensus.context.Peer;
 import org.zinnia.protocol.chain.Rank;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.signer.Signer;
-import java.util.TreeMap;
 import org.zinnia.protocol.chain.Vote;
-
-import org.zinnia.consensus.engine.ProposalQueue.QueuedProposal;
+import org.zinnia.protocol.codec.InvalidDataException;
 
 /** Validates queued proposals in order, and casts PREPARE and COMMIT votes. */
 final class Voter {
@@ -25,7 +24,12 @@ final class Voter {
   private final ProposalQueue proposals = new ProposalQueue();
   private final NavigableMap<Rank, Certificate> awaitingCommitVote = new TreeMap<>();
 
-  Voter(ReplicaContext context, InstanceChain chain, Signer signer, Pacemaker pacemaker, Consumer<Vote> publishVote) {
+  Voter(
+      ReplicaContext context,
+      InstanceChain chain,
+      Signer signer,
+      Pacemaker pacemaker,
+      Consumer<Vote> publishVote) {
     this.context = context;
     this.chain = chain;
     this.signer = signer;
@@ -55,7 +59,8 @@ final class Voter {
     processProposals(view, Long.MAX_VALUE);
     while (!awaitingCommitVote.isEmpty()) {
       Certificate prepared = awaitingCommitVote.firstEntry().getValue();
-      if (prepared.getRank().view() == view && prepared.getRank().height() > chain.getCommittedHeight()) {
+      if (prepared.getRank().view() == view
+          && prepared.getRank().height() > chain.getCommittedHeight()) {
         if (!chain.holdBlock(prepared)) {
           return;
         }
@@ -67,7 +72,8 @@ final class Voter {
 
   private void processProposals(long view, long maximumHeight) {
     QueuedProposal proposal;
-    while ((proposal = proposals.getFirst(view)) != null && proposal.id().height() <= maximumHeight) {
+    while ((proposal = proposals.getFirst(view)) != null
+        && proposal.id().height() <= maximumHeight) {
       try {
         InstanceChain.Validity validity = chain.acceptProposal(proposal.id(), proposal.block());
         if (validity == InstanceChain.Validity.PENDING) {

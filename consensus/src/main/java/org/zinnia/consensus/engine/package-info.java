@@ -1,4 +1,6 @@
-/** Pipelined two-phase consensus. The main chain and the epoch change each run one instance of it. */
+/**
+ * Pipelined two-phase consensus. The main chain and the epoch change each run one instance of it.
+ */
 @NullMarked
 package org.zinnia.consensus.engine;
 

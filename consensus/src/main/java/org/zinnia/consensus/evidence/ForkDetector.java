@@ -1,29 +1,32 @@
 package org.zinnia.consensus.evidence;
 
-import org.zinnia.consensus.sync.BlockFetcher;
-import org.zinnia.consensus.context.BoundedMap;
-import org.zinnia.consensus.sync.Branch;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.chain.Committer;
 import java.util.Comparator;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.protocol.evidence.Offense;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.protocol.epoch.Report;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
-import java.util.stream.Stream;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.evidence.Offense;
 
 /** Compares certificates that are not known to be on the committed chain with that chain. */
 public final class ForkDetector {
   private static final int OPEN_CASE_COUNT = 128;
   private static final int CLOSED_CASE_COUNT = 8_192;
 
-  /** A case whose blocks nobody serves is dropped after this many progress timeouts; gossip can reopen it. */
+  /**
+   * A case whose blocks nobody serves is dropped after this many progress timeouts; gossip can
+   * reopen it.
+   */
   private static final int CASE_TIMEOUT_COUNT = 15;
 
   private record Case(Certificate certificate, long deadlineMillis) {}
@@ -37,9 +40,16 @@ public final class ForkDetector {
   private final Map<Statement, Case> openCases = new BoundedMap<>(OPEN_CASE_COUNT);
   private final Set<Statement> closedCases = BoundedMap.createSet(CLOSED_CASE_COUNT);
 
-  /** {@code onConflictingCommit} receives a commit certificate of the current epoch that conflicts with the committed chain. */
+  /**
+   * {@code onConflictingCommit} receives a commit certificate of the current epoch that conflicts
+   * with the committed chain.
+   */
   public ForkDetector(
-      ReplicaContext context, Committer committer, BlockFetcher fetcher, ProofPool proofs, Consumer<Certificate> onConflictingCommit) {
+      ReplicaContext context,
+      Committer committer,
+      BlockFetcher fetcher,
+      ProofPool proofs,
+      Consumer<Certificate> onConflictingCommit) {
     this.context = context;
     this.committer = committer;
     this.fetcher = fetcher;
@@ -48,7 +58,10 @@ public final class ForkDetector {
     extractor = new ProofExtractor(context, fetcher, proofs);
   }
 
-  /** Returns whether the certificate's block is committed here or was already examined, so that it need not be verified. */
+  /**
+   * Returns whether the certificate's block is committed here or was already examined, so that it
+   * need not be verified.
+   */
   public boolean isKnown(Certificate certificate) {
     return Branch.isCommitted(fetcher, certificate.getBlockId())
         || openCases.containsKey(certificate.statement())
@@ -58,7 +71,9 @@ public final class ForkDetector {
   /** Takes a verified main-chain PREPARE or COMMIT certificate of any known epoch. */
   public void examineCertificate(Certificate certificate) {
     if (!isKnown(certificate)) {
-      long deadlineMillis = context.getTimeMillis() + CASE_TIMEOUT_COUNT * context.getConfig().progressTimeoutMillis();
+      long deadlineMillis =
+          context.getTimeMillis()
+              + CASE_TIMEOUT_COUNT * context.getConfig().progressTimeoutMillis();
       openCases.put(certificate.statement(), new Case(certificate, deadlineMillis));
       advanceCase(certificate);
     }
@@ -88,7 +103,8 @@ public final class ForkDetector {
       compareWithReports(foreign);
     }
     List<Certificate> ownCertificates = findOwnCertificates(epoch);
-    if (ownCertificates.isEmpty() || foreign.getRank().height() < context.getStore().getLowestHeight()) {
+    if (ownCertificates.isEmpty()
+        || foreign.getRank().height() < context.getStore().getLowestHeight()) {
       return false;
     }
     Certificate highest = ownCertificates.getLast();
@@ -97,10 +113,14 @@ public final class ForkDetector {
         return true;
       }
       reportConflict(foreign);
-      return extractor.extractProofs(foreign, highest, new Branch(fetcher, highest.getRank().height(), List.of()));
+      return extractor.extractProofs(
+          foreign, highest, new Branch(fetcher, highest.getRank().height(), List.of()));
     }
     Certificate ownCommit =
-        ownCertificates.reversed().stream().filter(own -> own.statement().kind() == StatementKind.COMMIT).findFirst().orElse(null);
+        ownCertificates.reversed().stream()
+            .filter(own -> own.statement().kind() == StatementKind.COMMIT)
+            .findFirst()
+            .orElse(null);
     return ownCommit == null || compareWithHigherBranch(ownCommit, foreign);
   }
 
@@ -121,7 +141,8 @@ public final class ForkDetector {
   }
 
   private void reportConflict(Certificate foreign) {
-    if (foreign.statement().kind() == StatementKind.COMMIT && foreign.statement().epoch() == context.getEpoch()) {
+    if (foreign.statement().kind() == StatementKind.COMMIT
+        && foreign.statement().epoch() == context.getEpoch()) {
       onConflictingCommit.accept(foreign);
     }
   }
@@ -132,12 +153,16 @@ public final class ForkDetector {
     for (Report report : context.getHistory().getRecords().get(epoch).decision().reports()) {
       Vote vote = report.toVote();
       if (Offense.find(foreign.statement(), vote.statement()) != null) {
-        proofs.addContradiction(foreign, vote.toCertificate(), null, context.getHistory().getCommittee(epoch));
+        proofs.addContradiction(
+            foreign, vote.toCertificate(), null, context.getHistory().getCommittee(epoch));
       }
     }
   }
 
-  /** Returns the highest known block certificates of {@code epoch} on the committed chain, in ascending rank. */
+  /**
+   * Returns the highest known block certificates of {@code epoch} on the committed chain, in
+   * ascending rank.
+   */
   private List<Certificate> findOwnCertificates(int epoch) {
     Stream<Certificate> candidates =
         epoch == context.getEpoch()

@@ -1,20 +1,23 @@
 package org.zinnia.consensus.evidence;
 
-import org.zinnia.consensus.sync.BlockFetcher;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.sync.Branch;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.FullBlock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.evidence.Offense;
 import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.hash.Digest;
 
-/** Finds the certificate on a conflicting branch whose signers broke a rule by also signing a commit certificate. */
+/**
+ * Finds the certificate on a conflicting branch whose signers broke a rule by also signing a commit
+ * certificate.
+ */
 public final class ProofExtractor {
   /** Later certificates have other signers, so testing a few of them can name more culprits. */
   private static final int NEIGHBOR_COUNT = 8;
@@ -86,11 +89,13 @@ public final class ProofExtractor {
     if (divergence == null && Offense.find(first, second) == null) {
       return false;
     }
-    proofs.addContradiction(committed, other, divergence, context.getHistory().getCommittee(first.epoch()));
+    proofs.addContradiction(
+        committed, other, divergence, context.getHistory().getCommittee(first.epoch()));
     return true;
   }
 
-  private Proof.@Nullable Divergence findDivergence(Branch branch, BlockId lower, long higherHeight) {
+  private Proof.@Nullable Divergence findDivergence(
+      Branch branch, BlockId lower, long higherHeight) {
     BlockId ancestor = branch.getId(lower.height());
     BlockHeader header = branch.getHeader(higherHeight);
     List<Digest> path = branch.findHistoryPath(context.getStore(), lower.height(), higherHeight);

@@ -1,23 +1,26 @@
 package org.zinnia.consensus.evidence;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.Certificate;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.function.Predicate;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.context.ReplicaContext;
 import java.util.Set;
-import org.zinnia.protocol.committee.SignerRule;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.SignerRule;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.evidence.Proof;
 
-/** The verified proofs of all epochs. A proof is kept only if it names a member's key that none before it did. */
+/**
+ * The verified proofs of all epochs. A proof is kept only if it names a member's key that none
+ * before it did.
+ */
 public final class ProofPool {
   private static final String DOCUMENT = "proofs";
 
@@ -27,11 +30,14 @@ public final class ProofPool {
   private final Set<PublicKey> provenKeys = new HashSet<>();
   private List<Proof> proofs = List.of();
 
-  public ProofPool(ReplicaContext context, Predicate<PublicKey> isMemberKey, Runnable onProofAdded) {
+  public ProofPool(
+      ReplicaContext context, Predicate<PublicKey> isMemberKey, Runnable onProofAdded) {
     this.context = context;
     this.isMemberKey = isMemberKey;
     this.onProofAdded = onProofAdded;
-    List<Proof> stored = context.loadDocument(DOCUMENT, reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read));
+    List<Proof> stored =
+        context.loadDocument(
+            DOCUMENT, reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read));
     Objects.requireNonNullElse(stored, List.<Proof>of()).forEach(this::retainProof);
   }
 
@@ -53,11 +59,16 @@ public final class ProofPool {
     return context.getCommittee().findBanks(provenKeys);
   }
 
-  /** Returns proofs for every proven current seat, larger proofs first and none that adds no seat. */
+  /**
+   * Returns proofs for every proven current seat, larger proofs first and none that adds no seat.
+   */
   public List<Proof> selectCurrentProofs() {
     List<Proof> selected = new ArrayList<>();
     BankSet covered = BankSet.EMPTY;
-    for (Proof proof : proofs.stream().sorted(Comparator.comparing(proof -> -proof.culprits().size())).toList()) {
+    for (Proof proof :
+        proofs.stream()
+            .sorted(Comparator.comparingInt(proof -> -proof.culprits().size()))
+            .toList()) {
       BankSet seats = context.getCommittee().findBanks(Proof.collectKeys(List.of(proof)));
       if (!covered.containsAll(seats)) {
         covered = covered.union(seats);
@@ -84,7 +95,11 @@ public final class ProofPool {
    * Adds the proof against those who signed both statements, which contradict each other. A signer
    * whose signatures do not verify is left out; returns false if there was one.
    */
-  public boolean addContradiction(Certificate first, Certificate second, Proof.@Nullable Divergence divergence, SignerRule rule) {
+  public boolean addContradiction(
+      Certificate first,
+      Certificate second,
+      Proof.@Nullable Divergence divergence,
+      SignerRule rule) {
     BankSet banks = first.signers().intersect(second.signers());
     if (banks.filter(bank -> rule.getKeys(bank).stream().anyMatch(this::isNewCulprit)).isEmpty()) {
       return true;
@@ -96,7 +111,8 @@ public final class ProofPool {
       PublicKey secondKey = context.getVerifier().findSigningKey(second, bank, rule);
       isValid &= firstKey != null && secondKey != null;
       if (firstKey != null && firstKey.equals(secondKey)) {
-        culprits.add(new Proof.Culprit(firstKey, first.getSignature(bank), second.getSignature(bank)));
+        culprits.add(
+            new Proof.Culprit(firstKey, first.getSignature(bank), second.getSignature(bank)));
       }
     }
     addProof(new Proof(first.statement(), second.statement(), divergence, culprits));

@@ -1,17 +1,17 @@
 package org.zinnia.consensus.evidence;
 
-import org.zinnia.consensus.context.BoundedMap;
-import org.zinnia.protocol.chain.Certificate;
 import java.util.HashMap;
-import org.zinnia.protocol.codec.InvalidDataException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.evidence.Offense;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Rank;
-import org.zinnia.protocol.committee.SignerRule;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.SignerRule;
+import org.zinnia.protocol.evidence.Offense;
 
 /** Compares each seat's loose votes of one epoch and instance with its own recent ones. */
 public final class VoteMonitor {
@@ -30,7 +30,10 @@ public final class VoteMonitor {
     this.proofs = proofs;
   }
 
-  /** Takes a block vote or a report, verified or not. Throws if it contradicts a vote and a signature is invalid. */
+  /**
+   * Takes a block vote or a report, verified or not. Throws if it contradicts a vote and a
+   * signature is invalid.
+   */
   public void observeVote(Vote vote, SignerRule rule) {
     SeatVotes seat = votesBySeat.computeIfAbsent(vote.bank(), _ -> new SeatVotes());
     Statement statement = vote.statement();
@@ -43,11 +46,13 @@ public final class VoteMonitor {
       throw new InvalidDataException("a vote of bank " + vote.bank() + " has an invalid signature");
     }
     if (statement.kind() == StatementKind.COMMIT
-        && (seat.highestCommit == null || seat.highestCommit.statement().rank().isBelow(statement.rank()))) {
+        && (seat.highestCommit == null
+            || seat.highestCommit.statement().rank().isBelow(statement.rank()))) {
       seat.highestCommit = vote;
     }
     // The first vote of a view has that view's lowest justify rank.
-    if (seat.latestViewEntry == null || seat.latestViewEntry.statement().getView() < statement.getView()) {
+    if (seat.latestViewEntry == null
+        || seat.latestViewEntry.statement().getView() < statement.getView()) {
       seat.latestViewEntry = vote;
     }
   }

@@ -1,27 +1,27 @@
 package org.zinnia.consensus.message;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.Batch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.epoch.CommitteeChange;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.Instance;
-import java.util.List;
-import org.zinnia.protocol.hash.MerkleFrontier;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
 
 /** A message between replicas. The transport authenticates the sender; nothing else is trusted. */
 public sealed interface Message extends Encodable {
@@ -80,7 +80,10 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** Asks a peer for its status with {@code nonce} and the newest votes that it holds from the sender. */
+  /**
+   * Asks a peer for its status with {@code nonce} and the newest votes that it holds from the
+   * sender.
+   */
   record Hello(long nonce) implements Message {
     @Override
     public void write(ByteWriter writer) {
@@ -101,22 +104,43 @@ public sealed interface Message extends Encodable {
    * @param receiverVotes in an answer, the newest votes of the receiver
    */
   record Status(
-      long nonce, int epoch, BankSet provenSeats, int proofCount, BankSet reporters, int changeNumber,
-      boolean hasWaiver, List<Certificate> certificates, List<Vote> receiverVotes) implements Message {
+      long nonce,
+      int epoch,
+      BankSet provenSeats,
+      int proofCount,
+      BankSet reporters,
+      int changeNumber,
+      boolean hasWaiver,
+      List<Certificate> certificates,
+      List<Vote> receiverVotes)
+      implements Message {
     private static final int MAXIMUM_ITEM_COUNT = 16;
 
     static Status read(ByteReader reader) {
       return new Status(
-          reader.readLong(), reader.readEpoch(), BankSet.read(reader), reader.readInt(), BankSet.read(reader),
-          reader.readInt(), reader.readBoolean(),
+          reader.readLong(),
+          reader.readEpoch(),
+          BankSet.read(reader),
+          reader.readInt(),
+          BankSet.read(reader),
+          reader.readInt(),
+          reader.readBoolean(),
           reader.readList("certificates", MAXIMUM_ITEM_COUNT, Certificate::read),
           reader.readList("receiverVotes", MAXIMUM_ITEM_COUNT, Vote::read));
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeLong(nonce).writeInt(epoch).write(provenSeats).writeInt(proofCount).write(reporters)
-          .writeInt(changeNumber).writeBoolean(hasWaiver).writeList(certificates).writeList(receiverVotes);
+      writer
+          .writeLong(nonce)
+          .writeInt(epoch)
+          .write(provenSeats)
+          .writeInt(proofCount)
+          .write(reporters)
+          .writeInt(changeNumber)
+          .writeBoolean(hasWaiver)
+          .writeList(certificates)
+          .writeList(receiverVotes);
     }
   }
 
@@ -199,7 +223,9 @@ public sealed interface Message extends Encodable {
   /** Headers in descending order from {@code tip}; none if the sender lacks it. */
   record HeaderResponse(BlockId tip, List<BlockHeader> headers) implements Message {
     static HeaderResponse read(ByteReader reader) {
-      return new HeaderResponse(BlockId.read(reader), reader.readList("headers", MAXIMUM_HEADER_COUNT, BlockHeader::read));
+      return new HeaderResponse(
+          BlockId.read(reader),
+          reader.readList("headers", MAXIMUM_HEADER_COUNT, BlockHeader::read));
     }
 
     @Override
@@ -215,7 +241,9 @@ public sealed interface Message extends Encodable {
 
   record BlockRequest(Instance instance, List<BlockId> ids) implements Message {
     static BlockRequest read(ByteReader reader) {
-      return new BlockRequest(reader.readEnum(Instance.values()), reader.readList("ids", MAXIMUM_BLOCK_COUNT, BlockId::read));
+      return new BlockRequest(
+          reader.readEnum(Instance.values()),
+          reader.readList("ids", MAXIMUM_BLOCK_COUNT, BlockId::read));
     }
 
     @Override
@@ -224,10 +252,13 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** Those requested blocks that the sender holds and that fit; {@code firstId} names the request. */
+  /**
+   * Those requested blocks that the sender holds and that fit; {@code firstId} names the request.
+   */
   record BlockResponse(BlockId firstId, List<FullBlock> blocks) implements Message {
     static BlockResponse read(ByteReader reader) {
-      return new BlockResponse(BlockId.read(reader), reader.readList("blocks", MAXIMUM_BLOCK_COUNT, FullBlock::read));
+      return new BlockResponse(
+          BlockId.read(reader), reader.readList("blocks", MAXIMUM_BLOCK_COUNT, FullBlock::read));
     }
 
     @Override
@@ -247,12 +278,17 @@ public sealed interface Message extends Encodable {
     public void write(ByteWriter writer) {}
   }
 
-  /** A checkpoint's certificate, its block, the history below it, and the leaves of its state root. */
-  record ManifestResponse(Certificate checkpoint, FullBlock block, MerkleFrontier history, List<Digest> chunkHashes)
+  /**
+   * A checkpoint's certificate, its block, the history below it, and the leaves of its state root.
+   */
+  record ManifestResponse(
+      Certificate checkpoint, FullBlock block, MerkleFrontier history, List<Digest> chunkHashes)
       implements Message {
     static ManifestResponse read(ByteReader reader) {
       return new ManifestResponse(
-          Certificate.read(reader), FullBlock.read(reader), MerkleFrontier.read(reader),
+          Certificate.read(reader),
+          FullBlock.read(reader),
+          MerkleFrontier.read(reader),
           reader.readList("chunkHashes", MAXIMUM_LENGTH / Digest.LENGTH, Digest::read));
     }
 
@@ -270,7 +306,9 @@ public sealed interface Message extends Encodable {
   record ChunkRequest(Digest stateRoot, int firstIndex, int count) implements Message {
     static ChunkRequest read(ByteReader reader) {
       return new ChunkRequest(
-          Digest.read(reader), reader.readInt("firstIndex", 1 << 30), reader.readInt("count", MAXIMUM_CHUNK_COUNT));
+          Digest.read(reader),
+          reader.readInt("firstIndex", 1 << 30),
+          reader.readInt("count", MAXIMUM_CHUNK_COUNT));
     }
 
     @Override
@@ -283,8 +321,12 @@ public sealed interface Message extends Encodable {
   record ChunkResponse(Digest stateRoot, int firstIndex, List<byte[]> chunks) implements Message {
     static ChunkResponse read(ByteReader reader) {
       return new ChunkResponse(
-          Digest.read(reader), reader.readInt("firstIndex", 1 << 30),
-          reader.readList("chunks", MAXIMUM_CHUNK_COUNT, chunk -> chunk.readSizedBytes("chunk", MAXIMUM_LENGTH)));
+          Digest.read(reader),
+          reader.readInt("firstIndex", 1 << 30),
+          reader.readList(
+              "chunks",
+              MAXIMUM_CHUNK_COUNT,
+              chunk -> chunk.readSizedBytes("chunk", MAXIMUM_LENGTH)));
     }
 
     @Override

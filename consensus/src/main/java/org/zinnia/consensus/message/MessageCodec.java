@@ -1,20 +1,8 @@
 package org.zinnia.consensus.message;
 
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.chain.BlockId;
 import java.nio.ByteBuffer;
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.epoch.CommitteeChange;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.epoch.EpochRecord;
-import java.util.function.Function;
 import java.util.List;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.epoch.Report;
-import org.zinnia.protocol.chain.Vote;
-import org.zinnia.protocol.epoch.Waiver;
-
+import java.util.function.Function;
 import org.zinnia.consensus.message.Message.BatchAcknowledgement;
 import org.zinnia.consensus.message.Message.BatchMessage;
 import org.zinnia.consensus.message.Message.BatchRequest;
@@ -37,12 +25,24 @@ import org.zinnia.consensus.message.Message.Status;
 import org.zinnia.consensus.message.Message.Timeout;
 import org.zinnia.consensus.message.Message.VoteMessage;
 import org.zinnia.consensus.message.Message.WaiverMessage;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
 
 /** The wire form of a message: a version byte, a type byte and the body. */
 public final class MessageCodec {
   private static final int FORMAT_VERSION = 1;
 
-  private record Type(Class<? extends Message> messageClass, Function<ByteReader, Message> decoder) {}
+  private record Type(
+      Class<? extends Message> messageClass, Function<ByteReader, Message> decoder) {}
 
   /** A type's code is its index; append only. */
   private static final Type[] TYPES = {
@@ -55,13 +55,18 @@ public final class MessageCodec {
     new Type(ProofMessage.class, reader -> new ProofMessage(Proof.read(reader))),
     new Type(ReportMessage.class, reader -> new ReportMessage(Report.read(reader))),
     new Type(EpochRecordMessage.class, reader -> new EpochRecordMessage(EpochRecord.read(reader))),
-    new Type(CommitteeChangeMessage.class, reader -> new CommitteeChangeMessage(CommitteeChange.read(reader))),
+    new Type(
+        CommitteeChangeMessage.class,
+        reader -> new CommitteeChangeMessage(CommitteeChange.read(reader))),
     new Type(WaiverMessage.class, reader -> new WaiverMessage(Waiver.read(reader))),
     new Type(BatchMessage.class, reader -> new BatchMessage(Batch.read(reader))),
     new Type(BatchRequest.class, reader -> new BatchRequest(readDigests(reader))),
     new Type(BatchAcknowledgement.class, reader -> new BatchAcknowledgement(readDigests(reader))),
-    new Type(HeaderRequest.class,
-        reader -> new HeaderRequest(BlockId.read(reader), reader.readInt("count", Message.MAXIMUM_HEADER_COUNT))),
+    new Type(
+        HeaderRequest.class,
+        reader ->
+            new HeaderRequest(
+                BlockId.read(reader), reader.readInt("count", Message.MAXIMUM_HEADER_COUNT))),
     new Type(HeaderResponse.class, HeaderResponse::read),
     new Type(BlockRequest.class, BlockRequest::read),
     new Type(BlockResponse.class, BlockResponse::read),

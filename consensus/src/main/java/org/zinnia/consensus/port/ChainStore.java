@@ -1,20 +1,19 @@
 package org.zinnia.consensus.port;
 
-import org.zinnia.ledger.LedgerSnapshot;
-
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.ledger.BlockSource;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.protocol.hash.MerkleFrontier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.BlockSource;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
 
 /**
  * The replica's blocks and small documents. One thread writes; any thread may read, and sees every
  * completed write. A write is durable only after {@link Environment#syncStorage}. After a crash the
- * store holds a prefix of its writes. An I/O failure throws {@link java.io.UncheckedIOException}.
- * A block whose checksum fails reads as absent, and can be stored again. No block is ever deleted.
+ * store holds a prefix of its writes. An I/O failure throws {@link java.io.UncheckedIOException}. A
+ * block whose checksum fails reads as absent, and can be stored again. No block is ever deleted.
  */
 public interface ChainStore extends BlockSource {
   /** Stores a block of any branch. Does nothing if it is already stored and intact. */

@@ -1,11 +1,11 @@
 package org.zinnia.consensus.port;
 
-import java.util.function.Consumer;
 import java.util.List;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.crypto.PublicKey;
 
 /**
  * The core's time, randomness, network and background work. The core calls these on its own thread.

@@ -1,11 +1,11 @@
 package org.zinnia.consensus.port;
 
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.protocol.hash.MerkleTree;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.hash.MerkleTree;
 
 /** Notifications from the core, on its thread. They must be quick and must not call the core. */
 public interface ReplicaListener {

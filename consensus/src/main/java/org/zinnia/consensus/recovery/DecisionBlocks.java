@@ -1,26 +1,26 @@
 package org.zinnia.consensus.recovery;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.chain.Block;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.context.BoundedMap;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.FullBlock;
 import java.util.HashSet;
-import org.zinnia.protocol.chain.Instance;
-import org.zinnia.consensus.context.IntervalTimer;
-import org.zinnia.protocol.codec.InvalidDataException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import java.util.Set;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.signer.Signer;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.InvalidDataException;
 
 /** The durable blocks of one epoch change, each validated here or certified. */
 final class DecisionBlocks {
@@ -41,10 +41,14 @@ final class DecisionBlocks {
   DecisionBlocks(ReplicaContext context, Signer signer) {
     this.context = context;
     this.signer = signer;
-    root = BlockHeader.createRoot(context.getHistory().getChainId(), context.getEpoch(), Instance.EPOCH_CHANGE);
+    root =
+        BlockHeader.createRoot(
+            context.getHistory().getChainId(), context.getEpoch(), Instance.EPOCH_CHANGE);
     rootId = root.computeId();
     requestTimer = new IntervalTimer(context.getConfig().gossipIntervalMillis());
-    List<Block> stored = context.loadDocument(DOCUMENT, reader -> reader.readList("blocks", Integer.MAX_VALUE, Block::read));
+    List<Block> stored =
+        context.loadDocument(
+            DOCUMENT, reader -> reader.readList("blocks", Integer.MAX_VALUE, Block::read));
     Objects.requireNonNullElse(stored, List.<Block>of()).stream()
         .filter(block -> block.header().epoch() == context.getEpoch())
         .forEach(block -> blocks.put(block.header().computeId(), block));
@@ -62,7 +66,10 @@ final class DecisionBlocks {
     return id.equals(rootId) ? root : Objects.requireNonNull(blocks.get(id)).header();
   }
 
-  /** Returns {@code tip} and its ancestors in ascending order, as far down as they are held, and one more. */
+  /**
+   * Returns {@code tip} and its ancestors in ascending order, as far down as they are held, and one
+   * more.
+   */
   List<BlockId> listAncestors(BlockId tip) {
     List<BlockId> descending = new ArrayList<>(List.of(tip));
     for (Block block = blocks.get(tip); block != null; block = blocks.get(descending.getLast())) {
@@ -75,15 +82,21 @@ final class DecisionBlocks {
     return listAncestors(tip).getFirst().equals(rootId);
   }
 
-  /** Returns whether the certified block and its ancestors are held, and asks a signer for them if not. */
+  /**
+   * Returns whether the certified block and its ancestors are held, and asks a signer for them if
+   * not.
+   */
   boolean pollBlocks(Certificate certificate) {
     BlockId lowestId = listAncestors(certificate.getBlockId()).getFirst();
     if (!lowestId.equals(rootId) && requestTimer.tryRestart(context.getTimeMillis())) {
       int[] holders = certificate.signers().filter(context.getPeers()::isReachable).toArray();
       requestedIds.add(lowestId);
       if (holders.length > 0) {
-        context.getPeers().sendToBank(
-            holders[Math.floorMod(rotation++, holders.length)], new Message.BlockRequest(Instance.EPOCH_CHANGE, List.of(lowestId)));
+        context
+            .getPeers()
+            .sendToBank(
+                holders[Math.floorMod(rotation++, holders.length)],
+                new Message.BlockRequest(Instance.EPOCH_CHANGE, List.of(lowestId)));
       }
     }
     return lowestId.equals(rootId);
@@ -96,7 +109,10 @@ final class DecisionBlocks {
       Set<BlockId> neededIds = new HashSet<>(listAncestors(id));
       neededIds.addAll(lock == null ? List.of() : listAncestors(lock.getBlockId()));
       neededIds.addAll(requestedIds);
-      blocks.keySet().stream().filter(heldId -> !neededIds.contains(heldId)).findFirst().ifPresent(blocks::remove);
+      blocks.keySet().stream()
+          .filter(heldId -> !neededIds.contains(heldId))
+          .findFirst()
+          .ifPresent(blocks::remove);
     }
     context.saveDocument(DOCUMENT, writer -> writer.writeList(List.copyOf(blocks.values())));
   }
@@ -121,7 +137,10 @@ final class DecisionBlocks {
       return false;
     }
     for (FullBlock block : response.blocks()) {
-      InvalidDataException.require(block.getHeader().computeId().equals(id), "block at height %d does not match its hash", id.height());
+      InvalidDataException.require(
+          block.getHeader().computeId().equals(id),
+          "block at height %d does not match its hash",
+          id.height());
       block.verifyStructure();
       if (!blocks.containsKey(id)) {
         addBlock(id, block.block());

@@ -1,25 +1,28 @@
 package org.zinnia.consensus.recovery;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.engine.BlockSlot;
+import org.zinnia.consensus.engine.InstanceChain;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.consensus.engine.BlockSlot;
-import java.util.function.BooleanSupplier;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.Payload;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.consensus.engine.InstanceChain;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.hash.MerkleTree;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.chain.Payload;
 
-/** The chain of an epoch change: the decision at height 1, then one empty block for each further view. */
+/**
+ * The chain of an epoch change: the decision at height 1, then one empty block for each further
+ * view.
+ */
 final class DecisionChain implements InstanceChain {
   private final DecisionBlocks blocks;
   private final DecisionRules rules;
@@ -42,8 +45,11 @@ final class DecisionChain implements InstanceChain {
     List<BlockId> ids = blocks.listAncestors(certificate.getBlockId());
     BlockProof.Descendant descendant = null;
     if (ids.size() > 2) {
-      List<Digest> leaves = ids.subList(0, ids.size() - 1).stream().map(BlockId::hashHistoryLeaf).toList();
-      descendant = new BlockProof.Descendant(blocks.getHeader(ids.getLast()), MerkleTree.fromLeafHashes(leaves).getPath(1));
+      List<Digest> leaves =
+          ids.subList(0, ids.size() - 1).stream().map(BlockId::hashHistoryLeaf).toList();
+      descendant =
+          new BlockProof.Descendant(
+              blocks.getHeader(ids.getLast()), MerkleTree.fromLeafHashes(leaves).getPath(1));
     }
     return new BlockProof(blocks.getHeader(ids.get(1)), descendant, certificate);
   }
@@ -76,10 +82,12 @@ final class DecisionChain implements InstanceChain {
       return Validity.PENDING;
     }
     BlockHeader parent = blocks.getHeader(slot.parentId());
-    InvalidDataException.require(parent.view() < slot.view(), "a second block in view %d of the epoch change", slot.view());
+    InvalidDataException.require(
+        parent.view() < slot.view(), "a second block in view %d of the epoch change", slot.view());
     slot.verifyPosition(parent, this);
     InvalidDataException.require(
-        block.header().equals(createBlock(slot, block.payload()).header()), "the header differs from the recomputed one");
+        block.header().equals(createBlock(slot, block.payload()).header()),
+        "the header differs from the recomputed one");
     if (id.height() == 1 && block.payload() instanceof Decision decision) {
       if (!id.equals(verifiedInputsId)) {
         rules.verifyInputs(decision);
@@ -90,7 +98,9 @@ final class DecisionChain implements InstanceChain {
       }
     } else {
       InvalidDataException.require(
-          id.height() > 1 && block.payload().equals(EntryPayload.EMPTY), "wrong payload at height %d of the epoch change", id.height());
+          id.height() > 1 && block.payload().equals(EntryPayload.EMPTY),
+          "wrong payload at height %d of the epoch change",
+          id.height());
     }
     blocks.addBlock(id, block);
     return Validity.VALID;
@@ -103,10 +113,14 @@ final class DecisionChain implements InstanceChain {
 
   @Override
   public @Nullable Block buildBlock(BlockSlot slot, boolean isDue) {
-    if (!blocks.isHeld(slot.parentId()) || blocks.getHeader(slot.parentId()).view() == slot.view()) {
+    if (!blocks.isHeld(slot.parentId())
+        || blocks.getHeader(slot.parentId()).view() == slot.view()) {
       return null;
     }
-    Payload payload = slot.parentId().height() > 0 ? EntryPayload.EMPTY : canFetchBranches.getAsBoolean() ? rules.composeDecision() : null;
+    Payload payload =
+        slot.parentId().height() > 0
+            ? EntryPayload.EMPTY
+            : canFetchBranches.getAsBoolean() ? rules.composeDecision() : null;
     if (payload == null) {
       return null;
     }
@@ -126,6 +140,9 @@ final class DecisionChain implements InstanceChain {
       history = history.appendLeaf(id.hashHistoryLeaf());
     }
     return slot.createBlock(
-        blocks.getHeader(slot.parentId()), history, this, new BlockSlot.Content(payload, Merkle.EMPTY_ROOT, 0, false, 0));
+        blocks.getHeader(slot.parentId()),
+        history,
+        this,
+        new BlockSlot.Content(payload, Merkle.EMPTY_ROOT, 0, false, 0));
   }
 }

@@ -1,28 +1,28 @@
 package org.zinnia.consensus.recovery;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.consensus.sync.BlockFetcher;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.sync.Branch;
-import org.zinnia.protocol.epoch.CommitteeChange;
-import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.consensus.chain.Executor;
-import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.codec.InvalidDataException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.consensus.chain.Executor;
+import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.evidence.ProofExtractor;
 import org.zinnia.consensus.evidence.ProofPool;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.protocol.epoch.Report;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.evidence.Proof;
 
 /** Composes a decision as a leader and checks one as a voter. */
 final class DecisionRules {
@@ -35,7 +35,12 @@ final class DecisionRules {
   private long sufficientSinceMillis = Long.MAX_VALUE;
 
   DecisionRules(
-      ReplicaContext context, Executor executor, BlockFetcher fetcher, ProofPool proofs, Governance governance, ReportPool reports) {
+      ReplicaContext context,
+      Executor executor,
+      BlockFetcher fetcher,
+      ProofPool proofs,
+      Governance governance,
+      ReportPool reports) {
     this.context = context;
     this.executor = executor;
     this.proofs = proofs;
@@ -48,7 +53,9 @@ final class DecisionRules {
   boolean pollReports() {
     BankSet provenSeats = proofs.getProvenSeats();
     boolean isSufficient =
-        governance.createClosingRule(provenSeats).isSufficient(ReportPool.collectBanks(reports.pollUsableReports(provenSeats)));
+        governance
+            .createClosingRule(provenSeats)
+            .isSufficient(ReportPool.collectBanks(reports.pollUsableReports(provenSeats)));
     if (isSufficient) {
       sufficientSinceMillis = Math.min(sufficientSinceMillis, context.getTimeMillis());
     }
@@ -62,23 +69,35 @@ final class DecisionRules {
     }
     BankSet provenSeats = proofs.getProvenSeats();
     List<Report> usable = reports.pollUsableReports(provenSeats);
-    BankSet awaited = context.getCommittee().getBanks().subtract(provenSeats).subtract(ReportPool.collectBanks(usable));
-    boolean isGraceOver = context.getTimeMillis() - sufficientSinceMillis >= context.getConfig().progressTimeoutMillis() / 4;
+    BankSet awaited =
+        context
+            .getCommittee()
+            .getBanks()
+            .subtract(provenSeats)
+            .subtract(ReportPool.collectBanks(usable));
+    boolean isGraceOver =
+        context.getTimeMillis() - sufficientSinceMillis
+            >= context.getConfig().progressTimeoutMillis() / 4;
     if (!isGraceOver && !awaited.filter(context.getPeers()::isReachable).isEmpty()) {
       return null;
     }
     BranchSelection selection = reports.selectBranch(usable);
     for (BranchSelection.Conflict conflict : selection.findConflicts()) {
       if (!exceedsFaultBound(proofs.getProvenSeats())
-          && !(extractor.extractProofs(conflict.committed(), conflict.conflicting(), conflict.branch())
+          && !(extractor.extractProofs(
+                  conflict.committed(), conflict.conflicting(), conflict.branch())
               && exceedsFaultBound(proofs.getProvenSeats()))) {
         return null;
       }
     }
-    return deriveDecision(usable, proofs.selectCurrentProofs(), governance.getHighestChange(), selection);
+    return deriveDecision(
+        usable, proofs.selectCurrentProofs(), governance.getHighestChange(), selection);
   }
 
-  /** Throws unless the reports, proofs and change are valid and sufficient. Adopts the proofs and the change. */
+  /**
+   * Throws unless the reports, proofs and change are valid and sufficient. Adopts the proofs and
+   * the change.
+   */
   void verifyInputs(Decision decision) {
     for (Proof proof : decision.proofs()) {
       if (!proofs.getProofs().contains(proof)) {
@@ -93,40 +112,59 @@ final class DecisionRules {
     BankSet provenSeats = findProvenSeats(decision);
     int previousBank = -1;
     for (Report report : decision.reports()) {
-      InvalidDataException.require(report.bank() > previousBank, "the decision's reports are not in ascending order");
+      InvalidDataException.require(
+          report.bank() > previousBank, "the decision's reports are not in ascending order");
       previousBank = report.bank();
       reports.verifyReport(report);
       InvalidDataException.require(
-          provenSeats.containsAll(report.body().culprits()), "the decision lacks a proof that bank %d lists", report.bank());
+          provenSeats.containsAll(report.body().culprits()),
+          "the decision lacks a proof that bank %d lists",
+          report.bank());
       CommitteeChange cited = report.body().change();
       InvalidDataException.require(
           cited == null || (change != null && change.number() >= cited.number()),
-          "the decision lacks the committee change that bank %d cites", report.bank());
+          "the decision lacks the committee change that bank %d cites",
+          report.bank());
     }
     InvalidDataException.require(
-        governance.createClosingRule(provenSeats).isSufficient(ReportPool.collectBanks(decision.reports())),
-        "%d reports and %d proven culprits are not sufficient", decision.reports().size(), provenSeats.size());
+        governance
+            .createClosingRule(provenSeats)
+            .isSufficient(ReportPool.collectBanks(decision.reports())),
+        "%d reports and %d proven culprits are not sufficient",
+        decision.reports().size(),
+        provenSeats.size());
   }
 
-  /** Returns false while reported blocks are being fetched. Throws unless the result follows from the inputs. */
+  /**
+   * Returns false while reported blocks are being fetched. Throws unless the result follows from
+   * the inputs.
+   */
   boolean verifyResult(Decision decision) {
-    if (decision.reports().stream().filter(reports::pollBlocks).toList().size() < decision.reports().size()) {
+    if (decision.reports().stream().filter(reports::pollBlocks).toList().size()
+        < decision.reports().size()) {
       return false;
     }
     BranchSelection selection = reports.selectBranch(decision.reports());
     InvalidDataException.require(
         exceedsFaultBound(findProvenSeats(decision)) || selection.findConflicts().isEmpty(),
         "the reports conflict, but the decision proves too few culprits");
-    Decision derived = deriveDecision(decision.reports(), decision.proofs(), decision.change(), selection);
-    InvalidDataException.require(derived == null || derived.equals(decision), "the decision's result does not follow from its reports");
+    Decision derived =
+        deriveDecision(decision.reports(), decision.proofs(), decision.change(), selection);
+    InvalidDataException.require(
+        derived == null || derived.equals(decision),
+        "the decision's result does not follow from its reports");
     return derived != null;
   }
 
   /** Returns null if a block of the winner is unreadable. */
   private @Nullable Decision deriveDecision(
-      List<Report> selected, List<Proof> selectedProofs, @Nullable CommitteeChange change, BranchSelection selection) {
+      List<Report> selected,
+      List<Proof> selectedProofs,
+      @Nullable CommitteeChange change,
+      BranchSelection selection) {
     Branch winner = selection.getWinningBranch();
-    List<PublicKey> adminKeys = new ArrayList<>(executor.getLedger().getAdminKeys(winner.forkHeight()));
+    List<PublicKey> adminKeys =
+        new ArrayList<>(executor.getLedger().getAdminKeys(winner.forkHeight()));
     for (BlockId id : winner.suffix()) {
       BlockHeader header = context.getStore().getHeader(id);
       if (header == null || header.hasFlag(BlockHeader.ROTATES_ADMIN_KEY)) {
@@ -137,13 +175,21 @@ final class DecisionRules {
         applyKeyRotations(block, adminKeys);
       }
     }
-    return new Decision(selected, selectedProofs, change, selection.getWinner(), selection.findDisplacedSegments(), adminKeys);
+    return new Decision(
+        selected,
+        selectedProofs,
+        change,
+        selection.getWinner(),
+        selection.findDisplacedSegments(),
+        adminKeys);
   }
 
   private static void applyKeyRotations(FullBlock block, List<PublicKey> adminKeys) {
     block.visitResults(
         (batch, index, outcome, _) -> {
-          if (outcome == Outcome.APPLIED && batch.getEntry(index).content().operation() instanceof Operation.RotateAdminKey rotation) {
+          if (outcome == Outcome.APPLIED
+              && batch.getEntry(index).content().operation()
+                  instanceof Operation.RotateAdminKey rotation) {
             adminKeys.set(Ids.getGatewayBank(batch.getGatewayId(index)), rotation.key());
           }
         });

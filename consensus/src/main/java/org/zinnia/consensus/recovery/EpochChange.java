@@ -1,33 +1,33 @@
 package org.zinnia.consensus.recovery;
 
-import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ReplicaParts;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.consensus.engine.InstanceRules;
+import org.zinnia.consensus.evidence.ProofPool;
+import org.zinnia.consensus.evidence.VoteMonitor;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.ClosingRule;
-import org.zinnia.consensus.chain.Committer;
-import org.zinnia.consensus.engine.ConsensusInstance;
-import java.util.function.Consumer;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.protocol.chain.Instance;
-import org.zinnia.consensus.engine.InstanceRules;
-import java.util.List;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.context.Peer;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.consensus.evidence.ProofPool;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.ReplicaParts;
-import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.protocol.epoch.Report;
-import java.util.Set;
-import org.zinnia.consensus.signer.Signer;
-import org.zinnia.protocol.chain.Vote;
-import org.zinnia.consensus.evidence.VoteMonitor;
+import org.zinnia.protocol.evidence.Proof;
 
 /** Closes a frozen epoch: signs this replica's report, collects the others, and decides. */
 public final class EpochChange {
@@ -55,12 +55,20 @@ public final class EpochChange {
     reports = new ReportPool(context, parts.fetcher, governance);
     blocks = new DecisionBlocks(context, signer);
     monitor = new VoteMonitor(proofs);
-    DecisionRules rules = new DecisionRules(context, parts.executor, parts.fetcher, proofs, governance, reports);
-    chain = new DecisionChain(blocks, rules, () -> committer.isReconciled() && !parts.snapshotFetcher.isActive());
+    DecisionRules rules =
+        new DecisionRules(context, parts.executor, parts.fetcher, proofs, governance, reports);
+    chain =
+        new DecisionChain(
+            blocks, rules, () -> committer.isReconciled() && !parts.snapshotFetcher.isActive());
     consensus =
         new ConsensusInstance(
-            context, Instance.EPOCH_CHANGE, chain, signer, InstanceRules.forEpochChange(rule),
-            onForeignCertificate.andThen(certificate -> monitor.observeCertificate(certificate, rule)));
+            context,
+            Instance.EPOCH_CHANGE,
+            chain,
+            signer,
+            InstanceRules.forEpochChange(rule),
+            onForeignCertificate.andThen(
+                certificate -> monitor.observeCertificate(certificate, rule)));
   }
 
   public ConsensusInstance getConsensus() {
@@ -84,8 +92,10 @@ public final class EpochChange {
     BankSet reporters = getReporters().subtract(rule.provenSeats());
     return new ReplicaStatus.Recovery(
         rule.isSufficient(reporters) ? ReplicaStatus.Phase.DECIDING : ReplicaStatus.Phase.REPORTING,
-        reporters, rule.committee().getSupermajority(),
-        InstanceRules.forEpochChange(rule).activeSeats().subtract(reporters), reports.countRemainingBlocks());
+        reporters,
+        rule.committee().getSupermajority(),
+        InstanceRules.forEpochChange(rule).activeSeats().subtract(reporters),
+        reports.countRemainingBlocks());
   }
 
   /** Applies new proofs and governance documents. */
@@ -124,17 +134,24 @@ public final class EpochChange {
     }
     Set<PublicKey> decidedKeys = Proof.collectKeys(decision.proofs());
     List<Proof> countedProofs =
-        proofs.selectCurrentProofs().stream().filter(held -> !decidedKeys.containsAll(Proof.collectKeys(List.of(held)))).toList();
-    return new EpochRecord(decision, proof, countedProofs, governance.getChanges(), governance.getWaiver());
+        proofs.selectCurrentProofs().stream()
+            .filter(held -> !decidedKeys.containsAll(Proof.collectKeys(List.of(held))))
+            .toList();
+    return new EpochRecord(
+        decision, proof, countedProofs, governance.getChanges(), governance.getWaiver());
   }
 
   private void signReport() {
     int epoch = rule.committee().getEpoch();
     Certificate committed = committer.getCertificate();
-    Certificate committedTip = committed != null && committed.statement().epoch() == epoch ? committed : null;
+    Certificate committedTip =
+        committed != null && committed.statement().epoch() == epoch ? committed : null;
     isReportSigned =
         signer.signReport(
-            epoch, proofs.getProvenSeats(), governance.getHighestChange(), committedTip,
+            epoch,
+            proofs.getProvenSeats(),
+            governance.getHighestChange(),
+            committedTip,
             report -> {
               if (epoch == context.getEpoch()) {
                 ownReport = report;

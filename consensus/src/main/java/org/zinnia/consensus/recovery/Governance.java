@@ -1,18 +1,18 @@
 package org.zinnia.consensus.recovery;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.CommitteeChange;
-import java.util.Comparator;
 import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.context.ReplicaContext;
-import java.util.stream.Stream;
 import org.zinnia.protocol.epoch.Waiver;
 
 /** The verified committee changes and waiver of the current epoch. */
@@ -31,7 +31,10 @@ public final class Governance {
     changes =
         Objects.requireNonNullElse(
             context.loadDocument(
-                CHANGES_DOCUMENT, reader -> reader.readList("changes", EpochRecord.MAXIMUM_CHANGE_COUNT, CommitteeChange::read)),
+                CHANGES_DOCUMENT,
+                reader ->
+                    reader.readList(
+                        "changes", EpochRecord.MAXIMUM_CHANGE_COUNT, CommitteeChange::read)),
             List.of());
     waiver = context.loadDocument(WAIVER_DOCUMENT, Waiver::read);
     dropClosedDocuments();
@@ -64,7 +67,10 @@ public final class Governance {
   public boolean isPendingKey(PublicKey replicaKey) {
     return changes.stream()
         .flatMap(change -> change.seats().stream())
-        .anyMatch(seat -> seat.occupant() != null && seat.occupant().identity().replicaKey().equals(replicaKey));
+        .anyMatch(
+            seat ->
+                seat.occupant() != null
+                    && seat.occupant().identity().replicaKey().equals(replicaKey));
   }
 
   /** Verifies, stores and gossips a change, unless it is already held. */
@@ -74,12 +80,20 @@ public final class Governance {
     }
     requireCurrentEpoch("committee change", change.epoch());
     change.verify(context.getHistory());
-    if (changes.stream().anyMatch(held -> held.number() == change.number() && held.seats().equals(change.seats()))) {
+    if (changes.stream()
+        .anyMatch(
+            held -> held.number() == change.number() && held.seats().equals(change.seats()))) {
       return;
     }
     InvalidDataException.require(
-        changes.size() < EpochRecord.MAXIMUM_CHANGE_COUNT, "epoch %d already has %d committee changes", change.epoch(), changes.size());
-    changes = Stream.concat(changes.stream(), Stream.of(change)).sorted(Comparator.comparingInt(CommitteeChange::number)).toList();
+        changes.size() < EpochRecord.MAXIMUM_CHANGE_COUNT,
+        "epoch %d already has %d committee changes",
+        change.epoch(),
+        changes.size());
+    changes =
+        Stream.concat(changes.stream(), Stream.of(change))
+            .sorted(Comparator.comparingInt(CommitteeChange::number))
+            .toList();
     context.saveDocument(CHANGES_DOCUMENT, writer -> writer.writeList(changes));
     context.getPeers().broadcast(new Message.CommitteeChangeMessage(change));
     onDocumentAdded.run();
@@ -90,7 +104,10 @@ public final class Governance {
     requireCurrentEpoch("waiver", newWaiver.epoch());
     if (waiver != null) {
       InvalidDataException.require(
-          waiver.seats().equals(newWaiver.seats()), "epoch %d already has a waiver for seats %s", waiver.epoch(), waiver.seats());
+          waiver.seats().equals(newWaiver.seats()),
+          "epoch %d already has a waiver for seats %s",
+          waiver.epoch(),
+          waiver.seats());
       return;
     }
     newWaiver.verify(context.getHistory());
@@ -102,6 +119,10 @@ public final class Governance {
 
   private void requireCurrentEpoch(String documentName, int epoch) {
     InvalidDataException.require(
-        epoch == context.getEpoch(), "the %s is for epoch %d, but the current epoch is %d", documentName, epoch, context.getEpoch());
+        epoch == context.getEpoch(),
+        "the %s is for epoch %d, but the current epoch is %d",
+        documentName,
+        epoch,
+        context.getEpoch());
   }
 }

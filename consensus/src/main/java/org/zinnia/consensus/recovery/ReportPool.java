@@ -1,19 +1,19 @@
 package org.zinnia.consensus.recovery;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.consensus.sync.BlockFetcher;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.sync.Branch;
-import org.zinnia.protocol.chain.Certificate;
 import java.util.Collection;
-import org.zinnia.protocol.epoch.CommitteeChange;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.protocol.epoch.Report;
 import java.util.TreeMap;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.Report;
 
 /** One verified report for each seat, and the blocks that they cite. */
 final class ReportPool {
@@ -42,7 +42,10 @@ final class ReportPool {
   void addReport(Report report, BankSet provenSeats) {
     Report held = reports.get(report.bank());
     // A fresh seat must be able to replace what the thief of its old key reported.
-    if (held == null || (!held.equals(report) && report.body().change() != null && !isUsable(held, provenSeats))) {
+    if (held == null
+        || (!held.equals(report)
+            && report.body().change() != null
+            && !isUsable(held, provenSeats))) {
       verifyReport(report);
       reports.put(report.bank(), report);
     }
@@ -59,12 +62,18 @@ final class ReportPool {
     }
   }
 
-  /** Returns the reports whose culprits are proven and whose blocks are held, and fetches the others' blocks. */
+  /**
+   * Returns the reports whose culprits are proven and whose blocks are held, and fetches the
+   * others' blocks.
+   */
   List<Report> pollUsableReports(BankSet provenSeats) {
     return reports.values().stream().filter(report -> isUsable(report, provenSeats)).toList();
   }
 
-  /** Returns whether all cited blocks are held and extend the epoch's start, and fetches them if not. */
+  /**
+   * Returns whether all cited blocks are held and extend the epoch's start, and fetches them if
+   * not.
+   */
   boolean pollBlocks(Report report) {
     boolean isHeld = true;
     for (Certificate cited : report.body().getCertificates()) {
@@ -86,10 +95,13 @@ final class ReportPool {
   BranchSelection selectBranch(List<Report> selected) {
     BlockId startId = start.computeId();
     return new BranchSelection(
-        context.getEpoch(), start, selected,
-        id -> id.equals(startId)
-            ? new Branch(fetcher, id.height(), List.of())
-            : Objects.requireNonNull(fetcher.getDownload(id, BankSet.EMPTY).pollHeaders()));
+        context.getEpoch(),
+        start,
+        selected,
+        id ->
+            id.equals(startId)
+                ? new Branch(fetcher, id.height(), List.of())
+                : Objects.requireNonNull(fetcher.getDownload(id, BankSet.EMPTY).pollHeaders()));
   }
 
   private boolean isUsable(Report report, BankSet provenSeats) {

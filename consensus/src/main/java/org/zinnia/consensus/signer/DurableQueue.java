@@ -1,9 +1,9 @@
 package org.zinnia.consensus.signer;
 
 import java.util.ArrayList;
-import org.zinnia.consensus.port.Environment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.Environment;
 
 /** Holds back actions until the store and the signer state are on disk, with one sync for many. */
 final class DurableQueue {

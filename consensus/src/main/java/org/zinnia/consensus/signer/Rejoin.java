@@ -1,21 +1,21 @@
 package org.zinnia.consensus.signer;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.engine.ConsensusInstance;
-import org.zinnia.protocol.chain.Instance;
-import org.zinnia.consensus.context.IntervalTimer;
 import java.util.List;
-import org.zinnia.consensus.message.Message;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
-import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.protocol.committee.SignerRule;
-import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.SignerRule;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
 
 /**
  * Decides when a started replica may sign. It asks its peers for the newest votes that they hold
@@ -59,9 +59,12 @@ public final class Rejoin {
     return answeredSeats;
   }
 
-  /** Returns false while this replica's view says nothing about the views in which it has signed. */
+  /**
+   * Returns false while this replica's view says nothing about the views in which it has signed.
+   */
   public boolean canAnswer() {
-    return signer.getState().epoch() <= context.getEpoch() && (!signer.getState().isRejoining() || provenView >= 0);
+    return signer.getState().epoch() <= context.getEpoch()
+        && (!signer.getState().isRejoining() || provenView >= 0);
   }
 
   /** A replica without signer state starts over in each epoch. */
@@ -82,7 +85,9 @@ public final class Rejoin {
   public void onAnswer(Peer peer, Message.Status answer) {
     if (answer.nonce() == nonce) {
       answer.receiverVotes().forEach(this::observeOwnVote);
-      if (peer.getBank() >= 0 && peer.getBank() != context.getPeers().getOwnBank() && answer.epoch() <= context.getEpoch()) {
+      if (peer.getBank() >= 0
+          && peer.getBank() != context.getPeers().getOwnBank()
+          && answer.epoch() <= context.getEpoch()) {
         answeredSeats = answeredSeats.add(peer.getBank());
       }
     }
@@ -106,10 +111,12 @@ public final class Rejoin {
     long nowMillis = context.getTimeMillis();
     boolean isRejoining = signer.getState().isRejoining();
     int ownBank = context.getPeers().getOwnBank();
-    boolean hasEnoughAnswers = rule.isSufficient(isRejoining || ownBank < 0 ? answeredSeats : answeredSeats.add(ownBank));
+    boolean hasEnoughAnswers =
+        rule.isSufficient(isRejoining || ownBank < 0 ? answeredSeats : answeredSeats.add(ownBank));
     if (!isSynced && hasEnoughAnswers) {
       // A late answer may be the one that shows that the disk is old.
-      graceEndMillis = Math.min(graceEndMillis, nowMillis + context.getConfig().progressTimeoutMillis() / 2);
+      graceEndMillis =
+          Math.min(graceEndMillis, nowMillis + context.getConfig().progressTimeoutMillis() / 2);
       isSynced = isCaughtUp && (nowMillis >= graceEndMillis || listSilentPeers().isEmpty());
     }
     if (isRejoining && main != null && hasEnoughAnswers) {
@@ -122,13 +129,18 @@ public final class Rejoin {
     }
   }
 
-  /** The lost state can have entered at most one view above the highest that a quorum of others proves. */
+  /**
+   * The lost state can have entered at most one view above the highest that a quorum of others
+   * proves.
+   */
   private void adoptLock(ConsensusInstance main) {
     if (provenView < 0) {
       provenView = main.getView();
     }
     Certificate prepared = main.getHighestPrepare();
-    if (prepared != null && prepared.getRank().view() > provenView + 1 && reportedEpoch < context.getEpoch()) {
+    if (prepared != null
+        && prepared.getRank().view() > provenView + 1
+        && reportedEpoch < context.getEpoch()) {
       signer.adoptLock(prepared);
     }
   }
@@ -136,13 +148,20 @@ public final class Rejoin {
   private void observeOwnVote(Vote vote) {
     Statement statement = vote.statement();
     SignerState state = isSynced ? signer.getState() : loadedState;
-    boolean isLostReport = signer.getState().isRejoining() && statement.kind() == StatementKind.REPORT;
+    boolean isLostReport =
+        signer.getState().isRejoining() && statement.kind() == StatementKind.REPORT;
     boolean isBeforeAdoption =
-        statement.epoch() == state.epoch() && statement.instance() == Instance.MAIN
-            && statement.kind().isBlockVote() && statement.getView() < state.adoptedView();
-    boolean isUnknown = !signer.getState().isRejoining() && state.isAboveHighWaterMark(statement) && !isBeforeAdoption;
+        statement.epoch() == state.epoch()
+            && statement.instance() == Instance.MAIN
+            && statement.kind().isBlockVote()
+            && statement.getView() < state.adoptedView();
+    boolean isUnknown =
+        !signer.getState().isRejoining()
+            && state.isAboveHighWaterMark(statement)
+            && !isBeforeAdoption;
     if (!(isLostReport || (isUnknown && !isCloneDetected))
-        || ownKeys.stream().noneMatch(key -> context.getVerifier().isSignedBy(statement, key, vote.signature()))) {
+        || ownKeys.stream()
+            .noneMatch(key -> context.getVerifier().isSignedBy(statement, key, vote.signature()))) {
       return;
     }
     if (statement.kind() == StatementKind.REPORT) {

@@ -1,25 +1,25 @@
 package org.zinnia.consensus.signer;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.Environment;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.epoch.CommitteeChange;
-import java.util.function.Consumer;
-import org.zinnia.protocol.hash.Digest;
-import java.util.EnumMap;
-import org.zinnia.consensus.port.Environment;
 import org.zinnia.protocol.chain.Instance;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.zinnia.protocol.epoch.Report;
-import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * Owns the replica key and enforces the signing rules, which make every proof impossible against
@@ -31,8 +31,9 @@ import org.zinnia.protocol.chain.Vote;
  *   <li>Sign only blocks whose justify rank is at least the lock of all earlier views.
  * </ol>
  *
- * <p>A signature is handed to its {@code release} callback only after the state that records it, and
- * every earlier store write, is durable. Each signing method returns false if a rule forbids it.
+ * <p>A signature is handed to its {@code release} callback only after the state that records it,
+ * and every earlier store write, is durable. Each signing method returns false if a rule forbids
+ * it.
  */
 public final class Signer {
   private final Digest chainId;
@@ -86,7 +87,9 @@ public final class Signer {
     if (!isPermitted(statement, ancestry)) {
       return false;
     }
-    state = state.withVoting(header.instance(), state.getVoting(header.instance()).recordPrepare(statement));
+    state =
+        state.withVoting(
+            header.instance(), state.getVoting(header.instance()).recordPrepare(statement));
     return signStatement(statement, release);
   }
 
@@ -109,7 +112,8 @@ public final class Signer {
 
   /** A timeout changes no state: it never unlocks, and voting continues after it. */
   public boolean signTimeout(int epoch, Instance instance, long view, Consumer<Vote> release) {
-    return canSign(epoch, instance) && signStatement(Statement.forTimeout(epoch, instance, view), release);
+    return canSign(epoch, instance)
+        && signStatement(Statement.forTimeout(epoch, instance, view), release);
   }
 
   /** The caller has committed the attested block. */
@@ -123,7 +127,8 @@ public final class Signer {
   public boolean signConfirmation(Certificate attested, Consumer<Vote> release) {
     Statement statement = attested.statement();
     Certificate previous = state.attested();
-    if (!canSign(statement.epoch(), Instance.MAIN) || (previous != null && !previous.getRank().isBelow(statement.rank()))) {
+    if (!canSign(statement.epoch(), Instance.MAIN)
+        || (previous != null && !previous.getRank().isBelow(statement.rank()))) {
       return false;
     }
     state = state.withAttested(attested);
@@ -132,13 +137,17 @@ public final class Signer {
 
   /** Signs the epoch's one report, or releases the stored one again. */
   public boolean signReport(
-      int epoch, BankSet culprits, @Nullable CommitteeChange change, @Nullable Certificate committedTip,
+      int epoch,
+      BankSet culprits,
+      @Nullable CommitteeChange change,
+      @Nullable Certificate committedTip,
       Consumer<Report> release) {
     if (!canSign(epoch, Instance.EPOCH_CHANGE)) {
       return false;
     }
     Report storedReport = state.report();
-    Report report = storedReport != null ? storedReport : createReport(culprits, change, committedTip);
+    Report report =
+        storedReport != null ? storedReport : createReport(culprits, change, committedTip);
     state = state.withReport(report);
     durableQueue.enqueue(() -> release.accept(report));
     return true;
@@ -146,7 +155,9 @@ public final class Signer {
 
   /** Stops reporting an abandoned block whose entries are all in the log with the same outcomes. */
   public void forgetAbandonedBlock(Certificate prepared) {
-    state = state.withAbandoned(state.abandoned().stream().filter(other -> !other.equals(prepared)).toList());
+    state =
+        state.withAbandoned(
+            state.abandoned().stream().filter(other -> !other.equals(prepared)).toList());
   }
 
   /** Durably stops signing because the state is older than a signature of this key. */
@@ -159,7 +170,9 @@ public final class Signer {
     durableQueue.enqueue(() -> {});
   }
 
-  /** Ends a rejoin. The view of {@code prepared} must be above any that the lost state had entered. */
+  /**
+   * Ends a rejoin. The view of {@code prepared} must be above any that the lost state had entered.
+   */
   public void adoptLock(Certificate prepared) {
     if (state.isRejoining() && prepared.statement().epoch() == state.epoch()) {
       enterView(prepared);
@@ -177,7 +190,8 @@ public final class Signer {
     BlockId tip = voting.viewTip();
     BlockId block = vote.getBlockId();
     boolean isCurrentView = vote.getView() == voting.view();
-    boolean isOneChain = tip == null || ancestry.isAncestor(tip, block) || ancestry.isAncestor(block, tip);
+    boolean isOneChain =
+        tip == null || ancestry.isAncestor(tip, block) || ancestry.isAncestor(block, tip);
     boolean isAboveLock = !vote.justifyRank().isBelow(voting.entryLock());
     return canSign(vote.epoch(), vote.instance()) && isCurrentView && isOneChain && isAboveLock;
   }
@@ -192,13 +206,17 @@ public final class Signer {
     state = state.withAbandoned(abandoned);
   }
 
-  private Report createReport(BankSet culprits, @Nullable CommitteeChange change, @Nullable Certificate committedTip) {
+  private Report createReport(
+      BankSet culprits, @Nullable CommitteeChange change, @Nullable Certificate committedTip) {
     List<Certificate> commitVoted = new ArrayList<>(state.abandoned());
     if (state.main().lock() != null) {
       commitVoted.add(state.main().lock());
     }
-    Report.Body body = new Report.Body(state.epoch(), culprits, change, committedTip, state.attested(), commitVoted);
-    return new Report(body, bank, createVote(body.createStatement(), Instance.EPOCH_CHANGE).signature());
+    Report.Body body =
+        new Report.Body(
+            state.epoch(), culprits, change, committedTip, state.attested(), commitVoted);
+    return new Report(
+        body, bank, createVote(body.createStatement(), Instance.EPOCH_CHANGE).signature());
   }
 
   private boolean signStatement(Statement statement, Consumer<Vote> release) {

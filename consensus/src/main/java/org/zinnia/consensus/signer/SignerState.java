@@ -1,16 +1,16 @@
 package org.zinnia.consensus.signer;
 
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.protocol.chain.Instance;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
-import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.epoch.Report;
 
 /**
  * Everything that must be on disk before a signature leaves the process.
@@ -22,8 +22,15 @@ import org.zinnia.protocol.chain.StatementKind;
  * @param report the one report of this epoch; once it exists, the main chain is never signed again
  */
 public record SignerState(
-    int epoch, boolean isRejoining, long adoptedView, VotingState main, VotingState change,
-    List<Certificate> abandoned, @Nullable Certificate attested, @Nullable Report report) implements Encodable {
+    int epoch,
+    boolean isRejoining,
+    long adoptedView,
+    VotingState main,
+    VotingState change,
+    List<Certificate> abandoned,
+    @Nullable Certificate attested,
+    @Nullable Report report)
+    implements Encodable {
   private static final int FORMAT_VERSION = 1;
 
   /** Returns the state of a key that has never signed. */
@@ -32,21 +39,35 @@ public record SignerState(
   }
 
   static SignerState createEmpty(int epoch, boolean isRejoining) {
-    return new SignerState(epoch, isRejoining, 0, VotingState.INITIAL, VotingState.INITIAL, List.of(), null, null);
+    return new SignerState(
+        epoch, isRejoining, 0, VotingState.INITIAL, VotingState.INITIAL, List.of(), null, null);
   }
 
   public static SignerState read(ByteReader reader) {
     reader.readVersion("signer state", FORMAT_VERSION);
     return new SignerState(
-        reader.readEpoch(), reader.readBoolean(), reader.readCounter("adoptedView"), VotingState.read(reader),
-        VotingState.read(reader), reader.readList("abandoned", Report.Body.MAXIMUM_BRANCH_COUNT, Certificate::read),
-        reader.readOptional(Certificate::read), reader.readOptional(Report::read));
+        reader.readEpoch(),
+        reader.readBoolean(),
+        reader.readCounter("adoptedView"),
+        VotingState.read(reader),
+        VotingState.read(reader),
+        reader.readList("abandoned", Report.Body.MAXIMUM_BRANCH_COUNT, Certificate::read),
+        reader.readOptional(Certificate::read),
+        reader.readOptional(Report::read));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeByte(FORMAT_VERSION).writeInt(epoch).writeBoolean(isRejoining).writeLong(adoptedView).write(main)
-        .write(change).writeList(abandoned).writeOptional(attested).writeOptional(report);
+    writer
+        .writeByte(FORMAT_VERSION)
+        .writeInt(epoch)
+        .writeBoolean(isRejoining)
+        .writeLong(adoptedView)
+        .write(main)
+        .write(change)
+        .writeList(abandoned)
+        .writeOptional(attested)
+        .writeOptional(report);
   }
 
   public VotingState getVoting(Instance instance) {
@@ -63,30 +84,48 @@ public record SignerState(
       return report == null;
     }
     VotingState voting = getVoting(statement.instance());
-    Rank mark = statement.kind() == StatementKind.PREPARE ? voting.highestPrepare() : voting.getLockRank();
+    Rank mark =
+        statement.kind() == StatementKind.PREPARE ? voting.highestPrepare() : voting.getLockRank();
     return mark.isBelow(statement.rank());
   }
 
   SignerState withVoting(Instance instance, VotingState voting) {
     boolean isMain = instance == Instance.MAIN;
     return new SignerState(
-        epoch, isRejoining, adoptedView, isMain ? voting : main, isMain ? change : voting, abandoned, attested, report);
+        epoch,
+        isRejoining,
+        adoptedView,
+        isMain ? voting : main,
+        isMain ? change : voting,
+        abandoned,
+        attested,
+        report);
   }
 
   SignerState withAbandoned(List<Certificate> certificates) {
-    return new SignerState(epoch, isRejoining, adoptedView, main, change, List.copyOf(certificates), attested, report);
+    return new SignerState(
+        epoch, isRejoining, adoptedView, main, change, List.copyOf(certificates), attested, report);
   }
 
   SignerState withAttested(Certificate certificate) {
-    return new SignerState(epoch, isRejoining, adoptedView, main, change, abandoned, certificate, report);
+    return new SignerState(
+        epoch, isRejoining, adoptedView, main, change, abandoned, certificate, report);
   }
 
   SignerState withReport(Report signedReport) {
-    return new SignerState(epoch, isRejoining, adoptedView, main, change, abandoned, attested, signedReport);
+    return new SignerState(
+        epoch, isRejoining, adoptedView, main, change, abandoned, attested, signedReport);
   }
 
   SignerState withAdoptedLock(Certificate prepared) {
     return new SignerState(
-        epoch, false, prepared.getRank().view(), main.adoptLock(prepared), change, abandoned, attested, report);
+        epoch,
+        false,
+        prepared.getRank().view(),
+        main.adoptLock(prepared),
+        change,
+        abandoned,
+        attested,
+        report);
   }
 }

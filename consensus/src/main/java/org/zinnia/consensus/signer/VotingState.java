@@ -1,13 +1,13 @@
 package org.zinnia.consensus.signer;
 
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.codec.Encodable;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
 
 /**
  * What the signing rules remember about one consensus instance.
@@ -19,20 +19,34 @@ import org.zinnia.protocol.chain.Statement;
  * @param highestPrepare the highest rank prepare-voted
  */
 public record VotingState(
-    long view, @Nullable Certificate viewEntry, @Nullable BlockId viewTip, Rank entryLock,
-    @Nullable Certificate lock, Rank highestPrepare) implements Encodable {
+    long view,
+    @Nullable Certificate viewEntry,
+    @Nullable BlockId viewTip,
+    Rank entryLock,
+    @Nullable Certificate lock,
+    Rank highestPrepare)
+    implements Encodable {
   static final VotingState INITIAL = new VotingState(1, null, null, Rank.ZERO, null, Rank.ZERO);
 
   static VotingState read(ByteReader reader) {
     return new VotingState(
-        reader.readCounter("view"), reader.readOptional(Certificate::read), reader.readOptional(BlockId::read),
-        Rank.read(reader), reader.readOptional(Certificate::read), Rank.read(reader));
+        reader.readCounter("view"),
+        reader.readOptional(Certificate::read),
+        reader.readOptional(BlockId::read),
+        Rank.read(reader),
+        reader.readOptional(Certificate::read),
+        Rank.read(reader));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeLong(view).writeOptional(viewEntry).writeOptional(viewTip).write(entryLock)
-        .writeOptional(lock).write(highestPrepare);
+    writer
+        .writeLong(view)
+        .writeOptional(viewEntry)
+        .writeOptional(viewTip)
+        .write(entryLock)
+        .writeOptional(lock)
+        .write(highestPrepare);
   }
 
   public Rank getLockRank() {
@@ -40,15 +54,18 @@ public record VotingState(
   }
 
   VotingState enterView(Certificate entry) {
-    return new VotingState(entry.statement().getProvenView(), entry, null, getLockRank(), lock, highestPrepare);
+    return new VotingState(
+        entry.statement().getProvenView(), entry, null, getLockRank(), lock, highestPrepare);
   }
 
   VotingState recordPrepare(Statement vote) {
-    return new VotingState(view, viewEntry, extendTip(vote), entryLock, lock, Rank.max(highestPrepare, vote.rank()));
+    return new VotingState(
+        view, viewEntry, extendTip(vote), entryLock, lock, Rank.max(highestPrepare, vote.rank()));
   }
 
   VotingState recordCommit(Certificate prepared) {
-    return new VotingState(view, viewEntry, extendTip(prepared.statement()), entryLock, prepared, highestPrepare);
+    return new VotingState(
+        view, viewEntry, extendTip(prepared.statement()), entryLock, prepared, highestPrepare);
   }
 
   /** Takes {@code prepared} as the lock, binding also in its own view. */

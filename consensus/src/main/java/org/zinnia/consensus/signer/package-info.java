@@ -1,4 +1,7 @@
-/** The only code that uses the replica key, and the durable state that keeps it from self-incrimination. */
+/**
+ * The only code that uses the replica key, and the durable state that keeps it from
+ * self-incrimination.
+ */
 @NullMarked
 package org.zinnia.consensus.signer;
 

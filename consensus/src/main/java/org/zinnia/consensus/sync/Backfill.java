@@ -2,19 +2,19 @@ package org.zinnia.consensus.sync;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.context.BoundedMap;
-import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.protocol.chain.FullBlock;
-import java.util.List;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.context.ReplicaContext;
-import java.util.Set;
 
 /**
  * Fills in the history below a fetched checkpoint and the displaced blocks of all epochs, and
@@ -101,7 +101,8 @@ public final class Backfill {
       displacedSegments.addAll(records.get(queuedEpochCount++).decision().displaced());
     }
     while (!displacedSegments.isEmpty()
-        && fetcher.getDownload(displacedSegments.getFirst().tip(), BankSet.EMPTY).pollBlocks() != null) {
+        && fetcher.getDownload(displacedSegments.getFirst().tip(), BankSet.EMPTY).pollBlocks()
+            != null) {
       displacedSegments.removeFirst();
     }
   }

@@ -1,30 +1,30 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.ledger.BlockSource;
-import org.zinnia.consensus.context.BoundedMap;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.ChainStore;
 import java.util.Collection;
-import org.zinnia.protocol.entry.Entry;
-import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.chain.FullBlock;
 import java.util.HashSet;
-import org.zinnia.protocol.chain.Instance;
-import org.zinnia.protocol.codec.InvalidDataException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import java.util.Set;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.ledger.BlockSource;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
  * Fetches the main-chain blocks behind certified hashes: headers backward until they meet the
@@ -76,7 +76,8 @@ public final class BlockFetcher implements BlockSource {
   }
 
   /**
-   * Returns the download of a certified block and its ancestors. It advances only while it is polled.
+   * Returns the download of a certified block and its ancestors. It advances only while it is
+   * polled.
    *
    * @param holders the seats to ask first
    */
@@ -105,13 +106,20 @@ public final class BlockFetcher implements BlockSource {
     changeCount++;
   }
 
-  /** Requests blocks whose hashes are certified; returns how many of {@code ids} are stored or requested. */
+  /**
+   * Requests blocks whose hashes are certified; returns how many of {@code ids} are stored or
+   * requested.
+   */
   public int requestBlocks(List<BlockId> ids, BankSet holders) {
     int index = 0;
     while (index < ids.size() && !blockRequests.isFull()) {
       List<BlockId> group = new ArrayList<>();
       int end = index;
-      for (int entryCount = 0; end < ids.size() && entryCount < ENTRIES_PER_REQUEST && group.size() < Message.MAXIMUM_BLOCK_COUNT; end++) {
+      for (int entryCount = 0;
+          end < ids.size()
+              && entryCount < ENTRIES_PER_REQUEST
+              && group.size() < Message.MAXIMUM_BLOCK_COUNT;
+          end++) {
         BlockId id = ids.get(end);
         if (!requestedBlocks.contains(id) && !store.hasBlock(id)) {
           BlockHeader header = headers.get(id);
@@ -120,7 +128,8 @@ public final class BlockFetcher implements BlockSource {
         }
       }
       if (!group.isEmpty()
-          && !blockRequests.send(group.getFirst(), group, holders, new Message.BlockRequest(Instance.MAIN, group))) {
+          && !blockRequests.send(
+              group.getFirst(), group, holders, new Message.BlockRequest(Instance.MAIN, group))) {
         break;
       }
       requestedBlocks.addAll(group);
@@ -146,7 +155,8 @@ public final class BlockFetcher implements BlockSource {
       }
       if (!header.computeId().equals(id)) {
         selector.recordFailure(peer);
-        throw new InvalidDataException("header at height " + id.height() + " does not match its hash");
+        throw new InvalidDataException(
+            "header at height " + id.height() + " does not match its hash");
       }
       neededHeaders.remove(id);
       if (!store.hasBlock(id)) {
@@ -157,7 +167,8 @@ public final class BlockFetcher implements BlockSource {
   }
 
   public void onBlockResponse(Peer peer, Message.BlockResponse response) {
-    List<BlockId> requestedIds = Objects.requireNonNullElse(blockRequests.complete(response.firstId(), peer), List.of());
+    List<BlockId> requestedIds =
+        Objects.requireNonNullElse(blockRequests.complete(response.firstId(), peer), List.of());
     Map<BlockId, FullBlock> blocks = new LinkedHashMap<>();
     for (FullBlock block : response.blocks()) {
       BlockId id = block.getHeader().computeId();
@@ -173,17 +184,23 @@ public final class BlockFetcher implements BlockSource {
     }
     requestedBlocks.addAll(blocks.keySet());
     EpochHistory history = context.getHistory();
-    context.getEnvironment().runInBackground(
-        () -> findDefect(history, blocks.values()), defect -> storeBlocks(peer, blocks, defect));
+    context
+        .getEnvironment()
+        .runInBackground(
+            () -> findDefect(history, blocks.values()),
+            defect -> storeBlocks(peer, blocks, defect));
   }
 
   /** Throws unless the block's payload, batches and justify certificate are those of its header. */
   static void verifyBlock(EpochHistory history, FullBlock block) {
     block.verifyStructure();
-    // The block hash does not cover the certificate's signatures, and they may be needed as evidence.
+    // The block hash does not cover the certificate's signatures, and they may be needed as
+    // evidence.
     Certificate justify = block.block().justify();
     if (justify != null) {
-      history.getVerifier().verifyCertificate(justify, history.getCommittee(block.getHeader().epoch()));
+      history
+          .getVerifier()
+          .verifyCertificate(justify, history.getCommittee(block.getHeader().epoch()));
     }
   }
 
@@ -201,7 +218,8 @@ public final class BlockFetcher implements BlockSource {
     fetchedBytes += byteCount;
   }
 
-  private static Optional<InvalidDataException> findDefect(EpochHistory history, Collection<FullBlock> blocks) {
+  private static Optional<InvalidDataException> findDefect(
+      EpochHistory history, Collection<FullBlock> blocks) {
     try {
       blocks.forEach(block -> verifyBlock(history, block));
       return Optional.empty();
@@ -210,7 +228,8 @@ public final class BlockFetcher implements BlockSource {
     }
   }
 
-  private void storeBlocks(Peer peer, Map<BlockId, FullBlock> blocks, Optional<InvalidDataException> defect) {
+  private void storeBlocks(
+      Peer peer, Map<BlockId, FullBlock> blocks, Optional<InvalidDataException> defect) {
     blocks.keySet().forEach(requestedBlocks::remove);
     changeCount++;
     if (defect.isPresent()) {

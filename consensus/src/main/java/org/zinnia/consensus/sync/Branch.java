@@ -1,29 +1,37 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.ledger.BlockSource;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.ledger.BlockSource;
-import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.protocol.hash.Digest;
-import java.util.List;
 import org.zinnia.protocol.hash.Merkle;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 
 /**
  * The chain that ends at one block: the committed chain up to {@code forkHeight}, then {@code
  * suffix}. It stays valid while the committed chain only grows.
  */
 public record Branch(BlockSource source, long forkHeight, List<BlockId> suffix) {
-  /** Returns the branch of a block whose header, and those of its uncommitted ancestors, are in {@code source}. */
+  /**
+   * Returns the branch of a block whose header, and those of its uncommitted ancestors, are in
+   * {@code source}.
+   */
   public static @Nullable Branch find(BlockSource source, BlockId tip) {
     List<BlockId> descending = new ArrayList<>();
     BlockId end = walkAncestors(source, tip, descending);
-    return isCommitted(source, end) ? new Branch(source, end.height(), List.copyOf(descending.reversed())) : null;
+    return isCommitted(source, end)
+        ? new Branch(source, end.height(), List.copyOf(descending.reversed()))
+        : null;
   }
 
-  /** Appends {@code start} and its ancestors to {@code descending}; returns the first committed or unknown one. */
+  /**
+   * Appends {@code start} and its ancestors to {@code descending}; returns the first committed or
+   * unknown one.
+   */
   static BlockId walkAncestors(BlockSource source, BlockId start, List<BlockId> descending) {
     BlockId id = start;
     BlockHeader header;
@@ -74,14 +82,21 @@ public record Branch(BlockSource source, long forkHeight, List<BlockId> suffix) 
     return low;
   }
 
-  /** Returns the path of {@code height} in the history of the block at {@code treeSize}, or null if a node is not stored. */
+  /**
+   * Returns the path of {@code height} in the history of the block at {@code treeSize}, or null if
+   * a node is not stored.
+   */
   public @Nullable List<Digest> findHistoryPath(ChainStore store, long height, long treeSize) {
-    List<Digest> path = Merkle.computePath((level, index) -> computeHistoryNode(store, level, index), height, treeSize);
+    List<Digest> path =
+        Merkle.computePath(
+            (level, index) -> computeHistoryNode(store, level, index), height, treeSize);
     BlockId leaf = getId(height);
     BlockHeader header = getHeader(treeSize);
     boolean isComplete =
-        leaf != null && header != null
-            && Merkle.computeRoot(leaf.hashHistoryLeaf(), height, treeSize, path).equals(header.historyRoot());
+        leaf != null
+            && header != null
+            && Merkle.computeRoot(leaf.hashHistoryLeaf(), height, treeSize, path)
+                .equals(header.historyRoot());
     return isComplete ? path : null;
   }
 
@@ -91,6 +106,8 @@ public record Branch(BlockSource source, long forkHeight, List<BlockId> suffix) 
     }
     return level == 0
         ? Objects.requireNonNull(getId(index)).hashHistoryLeaf()
-        : Merkle.hashNode(computeHistoryNode(store, level - 1, 2 * index), computeHistoryNode(store, level - 1, 2 * index + 1));
+        : Merkle.hashNode(
+            computeHistoryNode(store, level - 1, 2 * index),
+            computeHistoryNode(store, level - 1, 2 * index + 1));
   }
 }

@@ -1,13 +1,13 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockId;
 import java.util.List;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.BankSet;
 
 /** The progress of fetching one certified block and its uncommitted ancestors. */
 public final class BranchDownload {
@@ -51,9 +51,11 @@ public final class BranchDownload {
       }
       branch = new Branch(fetcher, lowestId.height(), descending.reversed());
     } else if (lowestId.height() > context.getStore().getLowestHeight() && isRequestDue()) {
-      long distance = lowestId.height() - Objects.requireNonNull(context.getStore().getCommittedTip()).height();
+      long distance =
+          lowestId.height() - Objects.requireNonNull(context.getStore().getCommittedTip()).height();
       long count = Math.max(distance, 4L * descending.size()) + MINIMUM_HEADER_COUNT;
-      fetcher.requestHeaders(lowestId, (int) Math.min(count, Message.MAXIMUM_HEADER_COUNT), holders);
+      fetcher.requestHeaders(
+          lowestId, (int) Math.min(count, Message.MAXIMUM_HEADER_COUNT), holders);
     }
     return branch;
   }
@@ -72,7 +74,9 @@ public final class BranchDownload {
       return linked;
     }
     if (isRequestDue()) {
-      fetcher.requestBlocks(suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT)), holders);
+      fetcher.requestBlocks(
+          suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT)),
+          holders);
     }
     return null;
   }

@@ -1,14 +1,14 @@
 package org.zinnia.consensus.sync;
 
-import org.zinnia.protocol.committee.BankSet;
-import java.util.function.Consumer;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.committee.BankSet;
 
 /** Outstanding requests, each for one key, with a limit for each peer and a timeout. */
 final class RequestTable<K, V> {
@@ -33,11 +33,16 @@ final class RequestTable<K, V> {
 
   /** Sends {@code message} unless a request for {@code key} is outstanding or no peer is free. */
   boolean send(K key, V value, BankSet holders, Message message) {
-    Peer peer = isFull() || requests.containsKey(key) ? null : selector.selectPeer(holders, this::hasCapacity);
+    Peer peer =
+        isFull() || requests.containsKey(key)
+            ? null
+            : selector.selectPeer(holders, this::hasCapacity);
     if (peer == null) {
       return false;
     }
-    requests.put(key, new Request<>(peer, context.getTimeMillis() + selector.getRequestTimeoutMillis(), value));
+    requests.put(
+        key,
+        new Request<>(peer, context.getTimeMillis() + selector.getRequestTimeoutMillis(), value));
     context.getPeers().send(peer, message);
     return true;
   }
@@ -66,6 +71,7 @@ final class RequestTable<K, V> {
   }
 
   private boolean hasCapacity(Peer peer) {
-    return requests.values().stream().filter(request -> request.peer.equals(peer)).count() < REQUESTS_PER_PEER;
+    return requests.values().stream().filter(request -> request.peer.equals(peer)).count()
+        < REQUESTS_PER_PEER;
   }
 }

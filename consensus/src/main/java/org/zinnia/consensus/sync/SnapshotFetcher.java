@@ -1,34 +1,37 @@
 package org.zinnia.consensus.sync;
 
-import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.ledger.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import java.util.function.Consumer;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.ledger.LedgerSnapshot;
-import java.util.List;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.hash.MerkleTree;
-import org.zinnia.consensus.message.Message;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.zinnia.consensus.context.Peer;
-import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.protocol.chain.Statement;
-import org.zinnia.protocol.chain.StatementKind;
-import java.util.TreeMap;
 
 /** Takes the state of a certified checkpoint in verified chunks from several peers. */
 public final class SnapshotFetcher {
   private static final int CHUNKS_PER_REQUEST = 256;
   private static final int MAXIMUM_REQUESTS = 16;
 
-  /** A transfer without any new chunk for this many request timeouts starts again at a newer checkpoint. */
+  /**
+   * A transfer without any new chunk for this many request timeouts starts again at a newer
+   * checkpoint.
+   */
   private static final int STALL_TIMEOUT_COUNT = 3;
 
   /** A complete, verified download. */
@@ -45,7 +48,8 @@ public final class SnapshotFetcher {
   private long minimumHeight = -1;
   private long lastProgressMillis;
 
-  public SnapshotFetcher(ReplicaContext context, BlockFetcher blockFetcher, Consumer<Result> onComplete) {
+  public SnapshotFetcher(
+      ReplicaContext context, BlockFetcher blockFetcher, Consumer<Result> onComplete) {
     this.context = context;
     this.blockFetcher = blockFetcher;
     this.onComplete = onComplete;
@@ -58,7 +62,10 @@ public final class SnapshotFetcher {
     return minimumHeight >= 0;
   }
 
-  /** Starts a download if {@code checkpoint}, a verified certificate, is far above the committed tip. */
+  /**
+   * Starts a download if {@code checkpoint}, a verified certificate, is far above the committed
+   * tip.
+   */
   public void considerCheckpoint(Certificate checkpoint) {
     long ownHeight = Objects.requireNonNull(context.getStore().getCommittedTip()).height();
     long distance = checkpoint.getRank().height() - ownHeight;
@@ -66,7 +73,9 @@ public final class SnapshotFetcher {
     long threshold =
         ownHeight == 0
             ? context.getConfig().snapshotSyncDistance() / 16
-            : Math.max(context.getConfig().snapshotSyncDistance(), Math.min(ownHeight, BlockFetcher.MAXIMUM_HEADER_COUNT / 2));
+            : Math.max(
+                context.getConfig().snapshotSyncDistance(),
+                Math.min(ownHeight, BlockFetcher.MAXIMUM_HEADER_COUNT / 2));
     if (!isActive() && distance > threshold) {
       minimumHeight = ownHeight + distance / 2;
     }
@@ -76,7 +85,8 @@ public final class SnapshotFetcher {
   public void runTimers() {
     manifestRequests.expireRequests(_ -> {});
     chunkRequests.expireRequests(_ -> {});
-    if (context.getTimeMillis() - lastProgressMillis > STALL_TIMEOUT_COUNT * selector.getRequestTimeoutMillis()) {
+    if (context.getTimeMillis() - lastProgressMillis
+        > STALL_TIMEOUT_COUNT * selector.getRequestTimeoutMillis()) {
       manifest = null;
       chunks.clear();
     }
@@ -99,10 +109,16 @@ public final class SnapshotFetcher {
             && header.computeId().equals(statement.getBlockId())
             && response.history().size() == header.height()
             && response.history().computeRoot().equals(header.historyRoot())
-            && MerkleTree.fromLeafHashes(response.chunkHashes()).getRoot().equals(statement.dataDigest()),
-        "manifest does not match its checkpoint certificate at height %d", statement.getHeight());
-    context.getVerifier().verifyCertificate(
-        response.checkpoint(), context.getHistory().getCommittee(statement.epoch()).getCheckpointRule());
+            && MerkleTree.fromLeafHashes(response.chunkHashes())
+                .getRoot()
+                .equals(statement.dataDigest()),
+        "manifest does not match its checkpoint certificate at height %d",
+        statement.getHeight());
+    context
+        .getVerifier()
+        .verifyCertificate(
+            response.checkpoint(),
+            context.getHistory().getCommittee(statement.epoch()).getCheckpointRule());
     BlockFetcher.verifyBlock(context.getHistory(), response.block());
     manifest = response;
     lastProgressMillis = context.getTimeMillis();
@@ -111,7 +127,8 @@ public final class SnapshotFetcher {
 
   public void onChunkResponse(Peer peer, Message.ChunkResponse response) {
     Message.ManifestResponse current = manifest;
-    if (current == null || !response.stateRoot().equals(current.checkpoint().statement().dataDigest())) {
+    if (current == null
+        || !response.stateRoot().equals(current.checkpoint().statement().dataDigest())) {
       return;
     }
     chunkRequests.complete(response.firstIndex() / CHUNKS_PER_REQUEST, peer);
@@ -120,7 +137,8 @@ public final class SnapshotFetcher {
     }
     int index = response.firstIndex();
     for (byte[] chunk : response.chunks()) {
-      if (index >= current.chunkHashes().size() || !Merkle.hashLeaf(chunk).equals(current.chunkHashes().get(index))) {
+      if (index >= current.chunkHashes().size()
+          || !Merkle.hashLeaf(chunk).equals(current.chunkHashes().get(index))) {
         selector.recordFailure(peer);
         throw new InvalidDataException("state chunk " + index + " does not match the manifest");
       }
@@ -140,7 +158,11 @@ public final class SnapshotFetcher {
     chunks.clear();
     manifest = null;
     minimumHeight = -1;
-    onComplete.accept(new Result(new CertifiedSnapshot(complete.checkpoint(), snapshot), complete.block(), complete.history()));
+    onComplete.accept(
+        new Result(
+            new CertifiedSnapshot(complete.checkpoint(), snapshot),
+            complete.block(),
+            complete.history()));
   }
 
   private void sendRequests() {
@@ -153,14 +175,17 @@ public final class SnapshotFetcher {
     }
     int chunkCount = current.chunkHashes().size();
     Digest stateRoot = current.checkpoint().statement().dataDigest();
-    for (int group = 0; group * CHUNKS_PER_REQUEST < chunkCount && !chunkRequests.isFull(); group++) {
+    for (int group = 0;
+        group * CHUNKS_PER_REQUEST < chunkCount && !chunkRequests.isFull();
+        group++) {
       int end = Math.min(chunkCount, (group + 1) * CHUNKS_PER_REQUEST);
       int first = group * CHUNKS_PER_REQUEST;
       while (first < end && chunks.containsKey(first)) {
         first++;
       }
       if (first < end) {
-        chunkRequests.send(group, group, BankSet.EMPTY, new Message.ChunkRequest(stateRoot, first, end - first));
+        chunkRequests.send(
+            group, group, BankSet.EMPTY, new Message.ChunkRequest(stateRoot, first, end - first));
       }
     }
   }

@@ -1,13 +1,13 @@
 package org.zinnia.consensus.sync;
 
-import org.zinnia.protocol.committee.BankSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Peer;
-import java.util.function.Predicate;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.committee.BankSet;
 
 /** Spreads requests over the peers, and avoids for a while those that failed to answer. */
 final class SourceSelector {
@@ -28,8 +28,10 @@ final class SourceSelector {
         context.getPeers().getReachablePeers().stream()
             .filter(peer -> avoidedUntilMillis.getOrDefault(peer, Long.MIN_VALUE) <= nowMillis)
             .toList();
-    List<Peer> preferred = candidates.stream().filter(peer -> holders.contains(peer.getBank())).toList();
-    List<Peer> available = (preferred.isEmpty() ? candidates : preferred).stream().filter(hasCapacity).toList();
+    List<Peer> preferred =
+        candidates.stream().filter(peer -> holders.contains(peer.getBank())).toList();
+    List<Peer> available =
+        (preferred.isEmpty() ? candidates : preferred).stream().filter(hasCapacity).toList();
     return available.isEmpty() ? null : available.get(Math.floorMod(rotation++, available.size()));
   }
 

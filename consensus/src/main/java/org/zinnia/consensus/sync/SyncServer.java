@@ -1,25 +1,24 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.context.BoundedMap;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.FullBlock;
 import java.util.HashMap;
-import org.zinnia.ledger.LedgerSnapshot;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.protocol.hash.MerkleFrontier;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import java.util.function.Supplier;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
 
 /** Answers header, block and state requests from the store, off the consensus thread. */
 public final class SyncServer {
@@ -34,7 +33,8 @@ public final class SyncServer {
   private final ChainStore store;
   private final Backfill backfill;
   private final Map<Peer, Integer> jobCounts = new HashMap<>();
-  private final Map<Digest, RetainedSnapshot> retainedSnapshots = new BoundedMap<>(RETAINED_SNAPSHOT_COUNT);
+  private final Map<Digest, RetainedSnapshot> retainedSnapshots =
+      new BoundedMap<>(RETAINED_SNAPSHOT_COUNT);
 
   public SyncServer(ReplicaContext context, Backfill backfill) {
     this.context = context;
@@ -44,7 +44,9 @@ public final class SyncServer {
 
   /** Call this periodically. */
   public void runTimers() {
-    retainedSnapshots.values().removeIf(retained -> retained.expiryMillis < context.getTimeMillis());
+    retainedSnapshots
+        .values()
+        .removeIf(retained -> retained.expiryMillis < context.getTimeMillis());
   }
 
   public void onHeaderRequest(Peer peer, Message.HeaderRequest request) {
@@ -87,12 +89,19 @@ public final class SyncServer {
     BlockId id = checkpoint.checkpoint().getBlockId();
     respond(
         peer,
-        () -> Optional.ofNullable(store.getBlock(id)).map(
-            block -> new Message.ManifestResponse(
-                checkpoint.checkpoint(), block, MerkleFrontier.load(store::getHistoryNodeOrZero, id.height()), checkpoint.snapshot().getChunkHashes())));
+        () ->
+            Optional.ofNullable(store.getBlock(id))
+                .map(
+                    block ->
+                        new Message.ManifestResponse(
+                            checkpoint.checkpoint(),
+                            block,
+                            MerkleFrontier.load(store::getHistoryNodeOrZero, id.height()),
+                            checkpoint.snapshot().getChunkHashes())));
   }
 
-  public void onChunkRequest(Peer peer, Message.ChunkRequest request, @Nullable CertifiedSnapshot checkpoint) {
+  public void onChunkRequest(
+      Peer peer, Message.ChunkRequest request, @Nullable CertifiedSnapshot checkpoint) {
     LedgerSnapshot snapshot = findSnapshot(request.stateRoot(), checkpoint);
     respond(
         peer,
@@ -106,11 +115,13 @@ public final class SyncServer {
             chunks.add(snapshot.getChunk(request.firstIndex() + chunks.size()));
             length += chunks.getLast().length;
           }
-          return Optional.of(new Message.ChunkResponse(request.stateRoot(), request.firstIndex(), chunks));
+          return Optional.of(
+              new Message.ChunkResponse(request.stateRoot(), request.firstIndex(), chunks));
         });
   }
 
-  private @Nullable LedgerSnapshot findSnapshot(Digest stateRoot, @Nullable CertifiedSnapshot checkpoint) {
+  private @Nullable LedgerSnapshot findSnapshot(
+      Digest stateRoot, @Nullable CertifiedSnapshot checkpoint) {
     if (checkpoint != null && checkpoint.checkpoint().statement().dataDigest().equals(stateRoot)) {
       return retainSnapshot(stateRoot, checkpoint.snapshot());
     }
@@ -121,19 +132,23 @@ public final class SyncServer {
   /** Keeps a snapshot that a peer is downloading beyond the next checkpoints. */
   private LedgerSnapshot retainSnapshot(Digest stateRoot, LedgerSnapshot snapshot) {
     retainedSnapshots.remove(stateRoot);
-    retainedSnapshots.put(stateRoot, new RetainedSnapshot(snapshot, context.getTimeMillis() + SNAPSHOT_RETENTION_MILLIS));
+    retainedSnapshots.put(
+        stateRoot,
+        new RetainedSnapshot(snapshot, context.getTimeMillis() + SNAPSHOT_RETENTION_MILLIS));
     return snapshot;
   }
 
   private void respond(Peer peer, Supplier<Optional<Message>> createResponse) {
     if (jobCounts.getOrDefault(peer, 0) < JOBS_PER_PEER) {
       jobCounts.merge(peer, 1, Integer::sum);
-      context.getEnvironment().runInBackground(
-          createResponse,
-          response -> {
-            jobCounts.merge(peer, -1, Integer::sum);
-            response.ifPresent(message -> context.getPeers().send(peer, message));
-          });
+      context
+          .getEnvironment()
+          .runInBackground(
+              createResponse,
+              response -> {
+                jobCounts.merge(peer, -1, Integer::sum);
+                response.ifPresent(message -> context.getPeers().send(peer, message));
+              });
     }
   }
 }

@@ -1,4 +1,6 @@
-/** Fetching and serving headers, blocks and checkpoint state. Every target comes from a certificate. */
+/**
+ * Fetching and serving headers, blocks and checkpoint state. Every target comes from a certificate.
+ */
 @NullMarked
 package org.zinnia.consensus.sync;
 

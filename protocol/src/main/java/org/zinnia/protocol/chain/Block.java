@@ -1,10 +1,10 @@
 package org.zinnia.protocol.chain;
 
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A header with its payload and the prepare certificate of its justify block. The certificate is
@@ -31,7 +31,8 @@ public record Block(BlockHeader header, Payload payload, @Nullable Certificate j
   public void verifyStructure() {
     InvalidDataException.require(
         payload.computeDigest().equals(header.payloadDigest()),
-        "payload does not match the header at height %d", header.height());
+        "payload does not match the header at height %d",
+        header.height());
     boolean isJustified = header.justifyRank().view() == 0;
     if (justify != null) {
       Statement statement = justify.statement();

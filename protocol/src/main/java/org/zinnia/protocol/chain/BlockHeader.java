@@ -1,12 +1,12 @@
 package org.zinnia.protocol.chain;
 
+import java.util.List;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 
 /**
@@ -20,9 +20,22 @@ import org.zinnia.protocol.hash.Merkle;
  * @param timestampMillis the leader's clock; informational
  */
 public record BlockHeader(
-    Digest chainId, int epoch, Instance instance, long view, long height, Digest parentHash,
-    Rank justifyRank, Digest justifyHash, Digest payloadDigest, Digest resultsRoot, int resultCount,
-    Digest historyRoot, long entryCount, long checkpointHeight, int flags, long timestampMillis)
+    Digest chainId,
+    int epoch,
+    Instance instance,
+    long view,
+    long height,
+    Digest parentHash,
+    Rank justifyRank,
+    Digest justifyHash,
+    Digest payloadDigest,
+    Digest resultsRoot,
+    int resultCount,
+    Digest historyRoot,
+    long entryCount,
+    long checkpointHeight,
+    int flags,
+    long timestampMillis)
     implements Encodable {
   /** The prepare certificate of this block ends its view. */
   public static final int LAST_IN_VIEW = 1;
@@ -36,26 +49,63 @@ public record BlockHeader(
   /** Returns the block at height 0: of the main chain for epoch 0, or of any epoch's change. */
   public static BlockHeader createRoot(Digest chainId, int epoch, Instance instance) {
     return new BlockHeader(
-        chainId, epoch, instance, 0, 0, Digest.ZERO, Rank.ZERO, Digest.ZERO,
-        EntryPayload.EMPTY.computeDigest(), Merkle.EMPTY_ROOT, 0, Merkle.EMPTY_ROOT, 0, 0, 0, 0);
+        chainId,
+        epoch,
+        instance,
+        0,
+        0,
+        Digest.ZERO,
+        Rank.ZERO,
+        Digest.ZERO,
+        EntryPayload.EMPTY.computeDigest(),
+        Merkle.EMPTY_ROOT,
+        0,
+        Merkle.EMPTY_ROOT,
+        0,
+        0,
+        0,
+        0);
   }
 
   public static BlockHeader read(ByteReader reader) {
     return new BlockHeader(
-        Digest.read(reader), reader.readEpoch(), reader.readEnum(Instance.values()),
-        reader.readCounter("view"), reader.readCounter("height"), Digest.read(reader),
-        Rank.read(reader), Digest.read(reader), Digest.read(reader), Digest.read(reader),
-        reader.readInt("resultCount", EntryPayload.MAXIMUM_ENTRY_COUNT), Digest.read(reader),
-        reader.readCounter("entryCount"), reader.readCounter("checkpointHeight"),
-        reader.readByte(), reader.readLong());
+        Digest.read(reader),
+        reader.readEpoch(),
+        reader.readEnum(Instance.values()),
+        reader.readCounter("view"),
+        reader.readCounter("height"),
+        Digest.read(reader),
+        Rank.read(reader),
+        Digest.read(reader),
+        Digest.read(reader),
+        Digest.read(reader),
+        reader.readInt("resultCount", EntryPayload.MAXIMUM_ENTRY_COUNT),
+        Digest.read(reader),
+        reader.readCounter("entryCount"),
+        reader.readCounter("checkpointHeight"),
+        reader.readByte(),
+        reader.readLong());
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.write(chainId).writeInt(epoch).writeByte(instance.ordinal()).writeLong(view)
-        .writeLong(height).write(parentHash).write(justifyRank).write(justifyHash)
-        .write(payloadDigest).write(resultsRoot).writeInt(resultCount).write(historyRoot)
-        .writeLong(entryCount).writeLong(checkpointHeight).writeByte(flags).writeLong(timestampMillis);
+    writer
+        .write(chainId)
+        .writeInt(epoch)
+        .writeByte(instance.ordinal())
+        .writeLong(view)
+        .writeLong(height)
+        .write(parentHash)
+        .write(justifyRank)
+        .write(justifyHash)
+        .write(payloadDigest)
+        .write(resultsRoot)
+        .writeInt(resultCount)
+        .write(historyRoot)
+        .writeLong(entryCount)
+        .writeLong(checkpointHeight)
+        .writeByte(flags)
+        .writeLong(timestampMillis);
   }
 
   public BlockId computeId() {
@@ -89,6 +139,7 @@ public record BlockHeader(
     InvalidDataException.require(
         root.equals(historyRoot),
         "history path of height %d does not match the history root at height %d",
-        ancestor.height(), height);
+        ancestor.height(),
+        height);
   }
 }

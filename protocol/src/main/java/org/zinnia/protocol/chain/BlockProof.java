@@ -1,27 +1,29 @@
 package org.zinnia.protocol.chain;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import org.zinnia.protocol.hash.Merkle;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.SignerRule;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
 
 /**
  * Shows that a block is committed: a commit or checkpoint certificate of the block itself, or of a
  * descendant whose history contains it.
  */
-public record BlockProof(BlockHeader header, @Nullable Descendant descendant, Certificate certificate)
+public record BlockProof(
+    BlockHeader header, @Nullable Descendant descendant, Certificate certificate)
     implements Encodable {
 
   /** The certified header, and the path of the proven block in its history tree. */
   public record Descendant(BlockHeader header, List<Digest> historyPath) implements Encodable {
     public static Descendant read(ByteReader reader) {
       return new Descendant(
-          BlockHeader.read(reader), reader.readList("historyPath", Merkle.MAXIMUM_PATH_LENGTH, Digest::read));
+          BlockHeader.read(reader),
+          reader.readList("historyPath", Merkle.MAXIMUM_PATH_LENGTH, Digest::read));
     }
 
     @Override
@@ -51,12 +53,17 @@ public record BlockProof(BlockHeader header, @Nullable Descendant descendant, Ce
     BlockHeader certifiedHeader = descendant == null ? header : descendant.header;
     InvalidDataException.require(
         statement.kind() == StatementKind.COMMIT || (isFinal() && instance == Instance.MAIN),
-        "a %s certificate does not commit a block", statement.kind());
+        "a %s certificate does not commit a block",
+        statement.kind());
     InvalidDataException.require(
-        statement.instance() == instance, "certificate is of instance %s, expected %s", statement.instance(), instance);
+        statement.instance() == instance,
+        "certificate is of instance %s, expected %s",
+        statement.instance(),
+        instance);
     InvalidDataException.require(
         certifiedHeader.computeId().equals(statement.getBlockId()),
-        "certificate is not for the header at height %d", certifiedHeader.height());
+        "certificate is not for the header at height %d",
+        certifiedHeader.height());
     if (descendant != null) {
       certifiedHeader.verifyAncestor(header.computeId(), descendant.historyPath);
     }

@@ -1,13 +1,13 @@
 package org.zinnia.protocol.chain;
 
 import java.util.Arrays;
-import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
-import java.util.function.IntFunction;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.Signature;
 
 /**
@@ -19,10 +19,13 @@ public record Certificate(Statement statement, BankSet signers, List<Signature> 
   public Certificate {
     InvalidDataException.require(
         signers.size() == signatures.size(),
-        "certificate has %d signers and %d signatures", signers.size(), signatures.size());
+        "certificate has %d signers and %d signatures",
+        signers.size(),
+        signatures.size());
   }
 
-  public static Certificate of(Statement statement, BankSet signers, IntFunction<Signature> signatureOfBank) {
+  public static Certificate of(
+      Statement statement, BankSet signers, IntFunction<Signature> signatureOfBank) {
     return new Certificate(
         statement, signers, Arrays.stream(signers.toArray()).mapToObj(signatureOfBank).toList());
   }
@@ -46,7 +49,9 @@ public record Certificate(Statement statement, BankSet signers, List<Signature> 
   }
 
   public Certificate retainSigners(BankSet banks) {
-    return banks.containsAll(signers) ? this : of(statement, signers.intersect(banks), this::getSignature);
+    return banks.containsAll(signers)
+        ? this
+        : of(statement, signers.intersect(banks), this::getSignature);
   }
 
   public Rank getRank() {

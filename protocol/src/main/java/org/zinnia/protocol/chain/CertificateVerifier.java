@@ -1,13 +1,13 @@
 package org.zinnia.protocol.chain;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.codec.InvalidDataException;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.SignerRule;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SignatureVerifier;
-import org.zinnia.protocol.committee.SignerRule;
+import org.zinnia.protocol.hash.Digest;
 
 /** Checks replica signatures of one chain. Thread-safe. */
 public record CertificateVerifier(Digest chainId, SignatureVerifier signatureVerifier) {
@@ -15,11 +15,15 @@ public record CertificateVerifier(Digest chainId, SignatureVerifier signatureVer
   public void verifyCertificate(Certificate certificate, SignerRule rule) {
     InvalidDataException.require(
         rule.isSufficient(certificate.signers()),
-        "%s certificate has only %d signers", certificate.statement().kind(), certificate.signers().size());
+        "%s certificate has only %d signers",
+        certificate.statement().kind(),
+        certificate.signers().size());
     BankSet invalidSigners = certificate.signers().subtract(findValidSigners(certificate, rule));
     InvalidDataException.require(
         invalidSigners.isEmpty(),
-        "%s certificate has an invalid signature for banks %s", certificate.statement().kind(), invalidSigners);
+        "%s certificate has an invalid signature for banks %s",
+        certificate.statement().kind(),
+        invalidSigners);
   }
 
   /** Returns the signers whose signature verifies under a key that {@code rule} gives them. */

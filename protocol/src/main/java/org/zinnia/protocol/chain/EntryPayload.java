@@ -1,13 +1,13 @@
 package org.zinnia.protocol.chain;
 
 import java.util.Arrays;
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.codec.InvalidDataException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * The batches of a block and one outcome code for each of their entries. The block hash covers the

@@ -1,13 +1,13 @@
 package org.zinnia.protocol.chain;
 
-import org.zinnia.protocol.entry.Batch;
+import java.util.List;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.hash.Digest;
 
 /** A block with its batches: the unit of storage and of catch-up. */
 public record FullBlock(Block block, List<Batch> batches) implements Encodable {
@@ -25,7 +25,8 @@ public record FullBlock(Block block, List<Batch> batches) implements Encodable {
 
   public static FullBlock read(ByteReader reader) {
     return new FullBlock(
-        Block.read(reader), reader.readList("batches", EntryPayload.MAXIMUM_BATCH_COUNT, Batch::read));
+        Block.read(reader),
+        reader.readList("batches", EntryPayload.MAXIMUM_BATCH_COUNT, Batch::read));
   }
 
   @Override
@@ -60,8 +61,12 @@ public record FullBlock(Block block, List<Batch> batches) implements Encodable {
   public void verifyStructure() {
     block.verifyStructure();
     InvalidDataException.require(
-        batches.stream().map(Batch::getDigest).toList().equals(block.getEntryPayload().batchDigests())
+        batches.stream()
+                .map(Batch::getDigest)
+                .toList()
+                .equals(block.getEntryPayload().batchDigests())
             && batches.stream().mapToInt(Batch::getEntryCount).sum() == getOutcomes().length,
-        "batches do not match the payload at height %d", getHeader().height());
+        "batches do not match the payload at height %d",
+        getHeader().height());
   }
 }

@@ -1,11 +1,11 @@
 package org.zinnia.protocol.chain;
 
 import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.hash.Digest;
 
 /** The content of a block: entries on the main chain, or the decision of an epoch change. */
 public interface Payload extends Encodable {

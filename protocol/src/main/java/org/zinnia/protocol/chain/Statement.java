@@ -2,9 +2,9 @@ package org.zinnia.protocol.chain;
 
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * The one layout of everything that a replica key signs. Fields that a kind does not use are zero.
@@ -15,51 +15,95 @@ import org.zinnia.protocol.codec.Encodable;
  * @param dataDigest the state root of a checkpoint, or the digest of a report's body
  */
 public record Statement(
-    StatementKind kind, int epoch, Instance instance, Rank rank, Digest blockHash, Rank justifyRank,
-    boolean isLastInView, Digest dataDigest) implements Encodable {
+    StatementKind kind,
+    int epoch,
+    Instance instance,
+    Rank rank,
+    Digest blockHash,
+    Rank justifyRank,
+    boolean isLastInView,
+    Digest dataDigest)
+    implements Encodable {
 
   public static Statement forBlock(StatementKind kind, BlockHeader header) {
     return new Statement(
-        kind, header.epoch(), header.instance(), header.getRank(header.epoch()),
-        header.computeId().hash(), header.justifyRank(), header.hasFlag(BlockHeader.LAST_IN_VIEW),
+        kind,
+        header.epoch(),
+        header.instance(),
+        header.getRank(header.epoch()),
+        header.computeId().hash(),
+        header.justifyRank(),
+        header.hasFlag(BlockHeader.LAST_IN_VIEW),
         Digest.ZERO);
   }
 
   public static Statement forTimeout(int epoch, Instance instance, long view) {
     return new Statement(
-        StatementKind.TIMEOUT, epoch, instance, new Rank(view, 0), Digest.ZERO, Rank.ZERO, false, Digest.ZERO);
+        StatementKind.TIMEOUT,
+        epoch,
+        instance,
+        new Rank(view, 0),
+        Digest.ZERO,
+        Rank.ZERO,
+        false,
+        Digest.ZERO);
   }
 
   public static Statement forAttestation(int epoch, BlockId block, Digest stateRoot) {
     return new Statement(
-        StatementKind.ATTEST, epoch, Instance.MAIN, new Rank(0, block.height()), block.hash(),
-        Rank.ZERO, false, stateRoot);
+        StatementKind.ATTEST,
+        epoch,
+        Instance.MAIN,
+        new Rank(0, block.height()),
+        block.hash(),
+        Rank.ZERO,
+        false,
+        stateRoot);
   }
 
   public static Statement forReport(int epoch, Rank justifyRank, Digest bodyDigest) {
     return new Statement(
-        StatementKind.REPORT, epoch, Instance.MAIN, Rank.ZERO, Digest.ZERO, justifyRank, false, bodyDigest);
+        StatementKind.REPORT,
+        epoch,
+        Instance.MAIN,
+        Rank.ZERO,
+        Digest.ZERO,
+        justifyRank,
+        false,
+        bodyDigest);
   }
 
   public static Statement read(ByteReader reader) {
     StatementKind kind = reader.readEnum(StatementKind.values());
     return new Statement(
-        kind, reader.readEpoch(), reader.readEnum(Instance.values()), Rank.read(reader),
-        Digest.read(reader), Rank.read(reader), reader.readBoolean(),
+        kind,
+        reader.readEpoch(),
+        reader.readEnum(Instance.values()),
+        Rank.read(reader),
+        Digest.read(reader),
+        Rank.read(reader),
+        reader.readBoolean(),
         hasDataDigest(kind) ? Digest.read(reader) : Digest.ZERO);
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeByte(kind.ordinal()).writeInt(epoch).writeByte(instance.ordinal()).write(rank)
-        .write(blockHash).write(justifyRank).writeBoolean(isLastInView);
+    writer
+        .writeByte(kind.ordinal())
+        .writeInt(epoch)
+        .writeByte(instance.ordinal())
+        .write(rank)
+        .write(blockHash)
+        .write(justifyRank)
+        .writeBoolean(isLastInView);
     if (hasDataDigest(kind)) {
       writer.write(dataDigest);
     }
   }
 
   public Statement withKind(StatementKind otherKind) {
-    return new Statement(otherKind, epoch, instance, rank, blockHash, justifyRank, isLastInView, dataDigest);
+    return new Statement(
+        otherKind, epoch, instance, rank, blockHash, justifyRank, isLastInView, dataDigest);
   }
 
   public long getView() {

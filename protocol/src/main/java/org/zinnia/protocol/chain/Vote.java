@@ -1,13 +1,13 @@
 package org.zinnia.protocol.chain;
 
-import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Encodable;
-import java.util.List;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.hash.Digest;
 
 /** One replica's signature over a statement. */
 public record Vote(Statement statement, int bank, Signature signature) implements Encodable {

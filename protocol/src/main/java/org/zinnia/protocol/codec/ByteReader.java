@@ -1,15 +1,15 @@
 package org.zinnia.protocol.codec;
 
-import java.util.ArrayList;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.function.Function;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
-import java.nio.charset.StandardCharsets;
 
 /**
  * Reads the encoding of {@link ByteWriter}. Malformed input throws {@link InvalidDataException},
@@ -42,7 +42,10 @@ public final class ByteReader {
     int version = readByte();
     InvalidDataException.require(
         version == expectedVersion,
-        "%s has format version %d, expected %d", formatName, version, expectedVersion);
+        "%s has format version %d, expected %d",
+        formatName,
+        version,
+        expectedVersion);
   }
 
   public boolean readBoolean() {

@@ -1,13 +1,13 @@
 package org.zinnia.protocol.codec;
 
-import java.util.Arrays;
-import java.util.function.BiConsumer;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
-import java.nio.charset.StandardCharsets;
 
 /** A growable big-endian output buffer. */
 public final class ByteWriter {

@@ -1,13 +1,13 @@
 package org.zinnia.protocol.committee;
 
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.protocol.entry.Ids;
-import java.util.function.IntPredicate;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.Objects;
+import org.zinnia.protocol.entry.Ids;
 
 /** An immutable set of bank ids from 0 to 127. Iteration is in ascending order. */
 public record BankSet(long low, long high) implements Encodable {
@@ -56,7 +56,9 @@ public record BankSet(long low, long high) implements Encodable {
   }
 
   public boolean contains(int bank) {
-    return bank >= 0 && bank < Ids.MAXIMUM_BANK_COUNT && ((bank < 64 ? low : high) >>> bank & 1) == 1;
+    return bank >= 0
+        && bank < Ids.MAXIMUM_BANK_COUNT
+        && ((bank < 64 ? low : high) >>> bank & 1) == 1;
   }
 
   public boolean containsAll(BankSet other) {

@@ -4,10 +4,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.zinnia.protocol.crypto.PublicKey;
 import java.util.Set;
-import org.zinnia.protocol.chain.StatementKind;
 import java.util.TreeMap;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.crypto.PublicKey;
 
 /**
  * The seats of one epoch. As a signer rule it requires a quorum. The admin keys, one for each bank
@@ -72,7 +72,9 @@ public final class Committee implements SignerRule {
     return signers.intersect(banks).size() >= getQuorum();
   }
 
-  /** Returns the rule for checkpoints: a supermajority of signatures, with no credit for culprits. */
+  /**
+   * Returns the rule for checkpoints: a supermajority of signatures, with no credit for culprits.
+   */
   public SignerRule getCheckpointRule() {
     return new SignerRule() {
       @Override

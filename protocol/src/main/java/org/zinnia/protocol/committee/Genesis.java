@@ -1,15 +1,15 @@
 package org.zinnia.protocol.committee;
 
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.codec.Domain;
-import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.protocol.entry.Ids;
 import java.util.List;
 import java.util.NavigableMap;
-import org.zinnia.protocol.crypto.PublicKey;
 import java.util.TreeMap;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Domain;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
 
 /** The initial members and ledger state. The hash of its encoding is the chain id. */
 public record Genesis(
@@ -35,13 +35,21 @@ public record Genesis(
       implements Encodable {
     static AccountRange read(ByteReader reader) {
       return new AccountRange(
-          reader.readLong(), reader.readInt(), reader.readInt(), reader.readLong(), reader.readLong());
+          reader.readLong(),
+          reader.readInt(),
+          reader.readInt(),
+          reader.readLong(),
+          reader.readLong());
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeLong(firstAccountId).writeInt(count).writeInt(currency)
-          .writeLong(balance).writeLong(creditLimit);
+      writer
+          .writeLong(firstAccountId)
+          .writeInt(count)
+          .writeInt(currency)
+          .writeLong(balance)
+          .writeLong(creditLimit);
     }
   }
 

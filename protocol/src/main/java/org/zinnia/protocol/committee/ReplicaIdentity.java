@@ -24,6 +24,10 @@ public record ReplicaIdentity(
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeKey(replicaKey).writeKey(transportKey).writeString(peerAddress).writeString(gatewayAddress);
+    writer
+        .writeKey(replicaKey)
+        .writeKey(transportKey)
+        .writeString(peerAddress)
+        .writeString(gatewayAddress);
   }
 }

@@ -1,19 +1,19 @@
 package org.zinnia.protocol.entry;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.security.MessageDigest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import java.security.MessageDigest;
-import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.crypto.PublicKey;
-import java.lang.invoke.VarHandle;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * An immutable run of fixed-length entries in one array, read in place. Every byte pattern is a

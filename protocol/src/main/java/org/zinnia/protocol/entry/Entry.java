@@ -2,11 +2,11 @@ package org.zinnia.protocol.entry;
 
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.hash.Digest;
 
 /** A signed log entry. It first executes only in its own {@code epoch}. */
 public record Entry(int epoch, EntryContent content, Signature signature) implements Encodable {

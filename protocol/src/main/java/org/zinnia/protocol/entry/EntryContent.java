@@ -2,8 +2,8 @@ package org.zinnia.protocol.entry;
 
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 
 /**

@@ -48,6 +48,7 @@ public final class Ids {
   /** Returns "bank:index". */
   public static String formatAccountId(long accountId) {
     return Integer.toUnsignedString(getAccountBank(accountId))
-        + ":" + Integer.toUnsignedString(getAccountIndex(accountId));
+        + ":"
+        + Integer.toUnsignedString(getAccountIndex(accountId));
   }
 }

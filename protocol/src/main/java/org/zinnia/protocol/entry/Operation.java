@@ -1,14 +1,13 @@
 package org.zinnia.protocol.entry;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.UUID;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
-import java.util.HexFormat;
 import org.zinnia.protocol.crypto.PublicKey;
-
-import java.util.UUID;
 
 /** What an entry asks for: a kind byte and a 40-byte body, padded with zeros. */
 public sealed interface Operation extends Encodable {
@@ -49,9 +48,12 @@ public sealed interface Operation extends Encodable {
     ByteReader body = new ByteReader(ByteBuffer.wrap(bytes));
     Operation operation =
         switch (body.readByte()) {
-          case TRANSFER -> new Transfer(
-              body.readLong(), body.readLong(), body.readLong(),
-              new UUID(body.readLong(), body.readLong()));
+          case TRANSFER ->
+              new Transfer(
+                  body.readLong(),
+                  body.readLong(),
+                  body.readLong(),
+                  new UUID(body.readLong(), body.readLong()));
           case CANCEL -> new Cancel();
           case REGISTER_GATEWAY -> new RegisterGateway(body.readInt(), body.readKey());
           case REVOKE_GATEWAY -> new RevokeGateway(body.readInt());
@@ -73,11 +75,14 @@ public sealed interface Operation extends Encodable {
   default void write(ByteWriter writer) {
     int end = writer.getLength() + LENGTH;
     switch (this) {
-      case Transfer transfer -> writer.writeByte(TRANSFER)
-          .writeLong(transfer.debitAccount).writeLong(transfer.creditAccount)
-          .writeLong(transfer.amount)
-          .writeLong(transfer.reference.getMostSignificantBits())
-          .writeLong(transfer.reference.getLeastSignificantBits());
+      case Transfer transfer ->
+          writer
+              .writeByte(TRANSFER)
+              .writeLong(transfer.debitAccount)
+              .writeLong(transfer.creditAccount)
+              .writeLong(transfer.amount)
+              .writeLong(transfer.reference.getMostSignificantBits())
+              .writeLong(transfer.reference.getLeastSignificantBits());
       case Cancel _ -> writer.writeByte(CANCEL);
       case RegisterGateway(int gatewayId, PublicKey key) ->
           writer.writeByte(REGISTER_GATEWAY).writeInt(gatewayId).writeKey(key);
@@ -85,9 +90,12 @@ public sealed interface Operation extends Encodable {
       case OpenAccount(long accountId, int currency) ->
           writer.writeByte(OPEN_ACCOUNT).writeLong(accountId).writeInt(currency);
       case RotateAdminKey(PublicKey key) -> writer.writeByte(ROTATE_ADMIN_KEY).writeKey(key);
-      case ApproveFundingAccount(long accountId, int currency, long creditLimit) -> writer
-          .writeByte(APPROVE_FUNDING_ACCOUNT)
-          .writeLong(accountId).writeInt(currency).writeLong(creditLimit);
+      case ApproveFundingAccount(long accountId, int currency, long creditLimit) ->
+          writer
+              .writeByte(APPROVE_FUNDING_ACCOUNT)
+              .writeLong(accountId)
+              .writeInt(currency)
+              .writeLong(creditLimit);
       case Malformed(String hex) -> writer.writeBytes(HexFormat.of().parseHex(hex));
     }
     while (writer.getLength() < end) {

@@ -1,19 +1,22 @@
 package org.zinnia.protocol.epoch;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.committee.Committee;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.SignerRule;
+import org.zinnia.protocol.crypto.PublicKey;
 
 /**
  * The supermajority rule of an epoch change: signers and proven culprits together fill a
  * supermajority of the closing committee's seats. All inputs are already verified.
  */
 public record ClosingRule(
-    Committee committee, BankSet provenSeats, List<CommitteeChange> changes, @Nullable Waiver waiver)
+    Committee committee,
+    BankSet provenSeats,
+    List<CommitteeChange> changes,
+    @Nullable Waiver waiver)
     implements SignerRule {
 
   /** A re-keyed seat signs with its new key, so those come first. */
@@ -43,6 +46,8 @@ public record ClosingRule(
 
   /** Returns the waiver if its seats and the proven culprits number at least a quorum. */
   public @Nullable Waiver getEffectiveWaiver() {
-    return waiver != null && committee.isSufficient(waiver.seats().union(provenSeats)) ? waiver : null;
+    return waiver != null && committee.isSufficient(waiver.seats().union(provenSeats))
+        ? waiver
+        : null;
   }
 }

@@ -1,32 +1,34 @@
 package org.zinnia.protocol.epoch;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.chain.CertificateVerifier;
 import java.util.Collection;
-import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.codec.Domain;
-import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.codec.InvalidDataException;
 import java.util.List;
 import java.util.NavigableMap;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.committee.ReplicaIdentity;
-import org.zinnia.protocol.crypto.SignatureVerifier;
-import org.zinnia.protocol.committee.Thresholds;
 import java.util.TreeMap;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Domain;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
 
 /** A governance document that closes {@code epoch} and changes seats. The highest number wins. */
-public record CommitteeChange(int epoch, int number, List<SeatChange> seats, List<AdminSignature> signatures)
+public record CommitteeChange(
+    int epoch, int number, List<SeatChange> seats, List<AdminSignature> signatures)
     implements Encodable {
 
   public static CommitteeChange read(ByteReader reader) {
     return new CommitteeChange(
         reader.readEpoch(), reader.readInt("number", Integer.MAX_VALUE),
-        reader.readList("seats", Ids.MAXIMUM_BANK_COUNT, SeatChange::read), AdminSignature.readList(reader));
+        reader.readList("seats", Ids.MAXIMUM_BANK_COUNT, SeatChange::read),
+            AdminSignature.readList(reader));
   }
 
   @Override
@@ -35,8 +37,13 @@ public record CommitteeChange(int epoch, int number, List<SeatChange> seats, Lis
   }
 
   public byte[] createSignedBytes(Digest chainId) {
-    return Domain.COMMITTEE_CHANGE.createWriter().write(chainId).writeInt(epoch).writeInt(number)
-        .writeList(seats).toBytes();
+    return Domain.COMMITTEE_CHANGE
+        .createWriter()
+        .write(chainId)
+        .writeInt(epoch)
+        .writeInt(number)
+        .writeList(seats)
+        .toBytes();
   }
 
   /** Returns the seats of {@code committee} after this change. */
@@ -58,12 +65,16 @@ public record CommitteeChange(int epoch, int number, List<SeatChange> seats, Lis
     CertificateVerifier verifier = history.getVerifier();
     BankSet signers =
         AdminSignature.verifyQuorum(
-            signatures, createSignedBytes(verifier.chainId()), committee, verifier.signatureVerifier());
+            signatures,
+            createSignedBytes(verifier.chainId()),
+            committee,
+            verifier.signatureVerifier());
     BankSet changedBanks = BankSet.EMPTY;
     int freshCount = 0;
     for (SeatChange seat : seats) {
       int bank = seat.bank();
-      InvalidDataException.require(signers.contains(bank), "bank %d has not signed the change of its seat", bank);
+      InvalidDataException.require(
+          signers.contains(bank), "bank %d has not signed the change of its seat", bank);
       InvalidDataException.require(!changedBanks.contains(bank), "seat %d is changed twice", bank);
       changedBanks = changedBanks.add(bank);
       if (seat.occupant() != null) {
@@ -72,23 +83,28 @@ public record CommitteeChange(int epoch, int number, List<SeatChange> seats, Lis
       }
     }
     int freshLimit = Thresholds.getMaximumFreshSeats(committee.getSize());
-    InvalidDataException.require(freshCount <= freshLimit, "%d fresh seats, at most %d allowed", freshCount, freshLimit);
+    InvalidDataException.require(
+        freshCount <= freshLimit, "%d fresh seats, at most %d allowed", freshCount, freshLimit);
     Collection<ReplicaIdentity> result = applyTo(committee).values();
     InvalidDataException.require(!result.isEmpty(), "the change leaves no seat");
     InvalidDataException.require(
         result.stream().map(ReplicaIdentity::replicaKey).distinct().count() == result.size()
-            && result.stream().map(ReplicaIdentity::transportKey).distinct().count() == result.size(),
+            && result.stream().map(ReplicaIdentity::transportKey).distinct().count()
+                == result.size(),
         "two seats would share a key");
   }
 
   private void verifyOccupant(EpochHistory history, int bank, SeatChange.Occupant occupant) {
     PublicKey key = occupant.identity().replicaKey();
     SignatureVerifier verifier = history.getVerifier().signatureVerifier();
-    InvalidDataException.require(!history.wasKeyUsed(key, epoch), "the key for seat %d was used before", bank);
+    InvalidDataException.require(
+        !history.wasKeyUsed(key, epoch), "the key for seat %d was used before", bank);
     byte[] readiness =
-        SeatChange.Occupant.createReadinessBytes(history.getChainId(), epoch, bank, occupant.checkpoint());
+        SeatChange.Occupant.createReadinessBytes(
+            history.getChainId(), epoch, bank, occupant.checkpoint());
     InvalidDataException.require(
         verifier.isValidKey(key) && verifier.verify(key, readiness, occupant.readiness()),
-        "the readiness statement for seat %d is invalid", bank);
+        "the readiness statement for seat %d is invalid",
+        bank);
   }
 }

@@ -1,19 +1,19 @@
 package org.zinnia.protocol.epoch;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Payload;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.entry.Ids;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.chain.Payload;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.committee.ReplicaIdentity;
-import java.util.Set;
-import java.util.TreeMap;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.evidence.Proof;
 
 /**
  * The block at height 1 of an epoch change. The last three components are a function of the first
@@ -25,22 +25,34 @@ import java.util.TreeMap;
  * @param adminKeys each bank's admin key after the winner
  */
 public record Decision(
-    List<Report> reports, List<Proof> proofs, @Nullable CommitteeChange change, BlockHeader winner,
-    List<DisplacedSegment> displaced, List<PublicKey> adminKeys) implements Payload {
+    List<Report> reports,
+    List<Proof> proofs,
+    @Nullable CommitteeChange change,
+    BlockHeader winner,
+    List<DisplacedSegment> displaced,
+    List<PublicKey> adminKeys)
+    implements Payload {
   private static final int MAXIMUM_SEGMENT_COUNT =
       Ids.MAXIMUM_BANK_COUNT * (Report.Body.MAXIMUM_BRANCH_COUNT + 2);
 
   public static Decision read(ByteReader reader) {
     return new Decision(
-        reader.readList("reports", Ids.MAXIMUM_BANK_COUNT, Report::read), Proof.readList(reader),
-        reader.readOptional(CommitteeChange::read), BlockHeader.read(reader),
+        reader.readList("reports", Ids.MAXIMUM_BANK_COUNT, Report::read),
+        Proof.readList(reader),
+        reader.readOptional(CommitteeChange::read),
+        BlockHeader.read(reader),
         reader.readList("displaced", MAXIMUM_SEGMENT_COUNT, DisplacedSegment::read),
         reader.readList("adminKeys", Ids.MAXIMUM_BANK_COUNT, ByteReader::readKey));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeList(reports).writeList(proofs).writeOptional(change).write(winner).writeList(displaced)
+    writer
+        .writeList(reports)
+        .writeList(proofs)
+        .writeOptional(change)
+        .write(winner)
+        .writeList(displaced)
         .writeList(adminKeys, ByteWriter::writeKey);
   }
 
@@ -51,7 +63,8 @@ public record Decision(
 
   /** Returns {@code closing} with the committee change applied and the proven keys removed. */
   public Committee createNextCommittee(Committee closing) {
-    Map<Integer, ReplicaIdentity> seats = change == null ? new TreeMap<>(closing.getSeats()) : change.applyTo(closing);
+    Map<Integer, ReplicaIdentity> seats =
+        change == null ? new TreeMap<>(closing.getSeats()) : change.applyTo(closing);
     Set<PublicKey> provenKeys = Proof.collectKeys(proofs);
     seats.values().removeIf(seat -> provenKeys.contains(seat.replicaKey()));
     return new Committee(closing.getEpoch() + 1, seats, adminKeys);

@@ -16,7 +16,10 @@ public record DisplacedSegment(BlockId tip, long parentHeight, long forkHeight, 
     implements Encodable {
   public static DisplacedSegment read(ByteReader reader) {
     return new DisplacedSegment(
-        BlockId.read(reader), reader.readCounter("parentHeight"), reader.readCounter("forkHeight"), reader.readBoolean());
+        BlockId.read(reader),
+        reader.readCounter("parentHeight"),
+        reader.readCounter("forkHeight"),
+        reader.readBoolean());
   }
 
   @Override

@@ -1,22 +1,22 @@
 package org.zinnia.protocol.epoch;
 
-import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.CertificateVerifier;
-import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.chain.Instance;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.crypto.PublicKey;
-import java.util.Set;
-import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.chain.Statement;
-import java.util.stream.Stream;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
 
 /** The verified sequence of committees from the genesis to the newest known epoch. Immutable. */
 public final class EpochHistory {
@@ -26,43 +26,58 @@ public final class EpochHistory {
   private final List<EpochRecord> records;
 
   public EpochHistory(Genesis genesis, SignatureVerifier signatureVerifier) {
-    this(genesis, new CertificateVerifier(genesis.computeChainId(), signatureVerifier),
-        List.of(genesis.createCommittee()), List.of());
+    this(
+        genesis,
+        new CertificateVerifier(genesis.computeChainId(), signatureVerifier),
+        List.of(genesis.createCommittee()),
+        List.of());
   }
 
   private EpochHistory(
-      Genesis genesis, CertificateVerifier verifier, List<Committee> committees, List<EpochRecord> records) {
+      Genesis genesis,
+      CertificateVerifier verifier,
+      List<Committee> committees,
+      List<EpochRecord> records) {
     this.genesis = genesis;
     this.verifier = verifier;
     this.committees = committees;
     this.records = records;
   }
 
-  /** Returns this history with one more epoch, or throws unless {@code record} closes the newest. */
+  /**
+   * Returns this history with one more epoch, or throws unless {@code record} closes the newest.
+   */
   public EpochHistory appendRecord(EpochRecord record) {
     InvalidDataException.require(
         record.getClosedEpoch() == getEpoch(),
-        "epoch record closes epoch %d, expected %d", record.getClosedEpoch(), getEpoch());
+        "epoch record closes epoch %d, expected %d",
+        record.getClosedEpoch(),
+        getEpoch());
     BlockHeader header = record.blockProof().header();
     InvalidDataException.require(
         header.height() == 1 && header.payloadDigest().equals(record.decision().computeDigest()),
         "the decision is not the certified block at height 1");
     record.blockProof().verify(verifier, Instance.EPOCH_CHANGE, verifyClosingRule(record));
     Committee next = record.decision().createNextCommittee(getCommittee());
-    return new EpochHistory(genesis, verifier, appendElement(committees, next), appendElement(records, record));
+    return new EpochHistory(
+        genesis, verifier, appendElement(committees, next), appendElement(records, record));
   }
 
-  /** Verifies the proofs and documents that {@code record} counts, and returns the resulting rule. */
+  /**
+   * Verifies the proofs and documents that {@code record} counts, and returns the resulting rule.
+   */
   public ClosingRule verifyClosingRule(EpochRecord record) {
     int epoch = record.getClosedEpoch();
     record.getAllProofs().forEach(proof -> proof.verify(verifier));
     for (CommitteeChange change : record.countedChanges()) {
-      InvalidDataException.require(change.epoch() == epoch, "record counts a change of epoch %d", change.epoch());
+      InvalidDataException.require(
+          change.epoch() == epoch, "record counts a change of epoch %d", change.epoch());
       change.verify(this);
     }
     Waiver waiver = record.waiver();
     if (waiver != null) {
-      InvalidDataException.require(waiver.epoch() == epoch, "record counts a waiver of epoch %d", waiver.epoch());
+      InvalidDataException.require(
+          waiver.epoch() == epoch, "record counts a waiver of epoch %d", waiver.epoch());
       waiver.verify(this);
     }
     Committee committee = getCommittee(epoch);
@@ -73,7 +88,8 @@ public final class EpochHistory {
   /** Throws unless {@code proof} commits a main-chain block under its own epoch's committee. */
   public void verifyBlockProof(BlockProof proof) {
     Statement statement = proof.certificate().statement();
-    proof.verify(verifier, Instance.MAIN, getCommittee(statement.epoch()).getRule(statement.kind()));
+    proof.verify(
+        verifier, Instance.MAIN, getCommittee(statement.epoch()).getRule(statement.kind()));
   }
 
   public Genesis getGenesis() {
@@ -105,7 +121,10 @@ public final class EpochHistory {
   /** Throws {@link InvalidDataException} if {@code epoch} is not known yet. */
   public Committee getCommittee(int epoch) {
     InvalidDataException.require(
-        epoch >= 0 && epoch <= getEpoch(), "epoch %d is unknown: the epoch records end at epoch %d", epoch, getEpoch());
+        epoch >= 0 && epoch <= getEpoch(),
+        "epoch %d is unknown: the epoch records end at epoch %d",
+        epoch,
+        getEpoch());
     return committees.get(epoch);
   }
 

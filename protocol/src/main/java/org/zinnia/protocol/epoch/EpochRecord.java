@@ -1,33 +1,44 @@
 package org.zinnia.protocol.epoch;
 
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.evidence.Proof;
-import java.util.stream.Stream;
 
 /**
  * A certified decision, with the proofs and governance documents that its certificate counts. Two
  * replicas can hold different certificates of the same decision.
  */
 public record EpochRecord(
-    Decision decision, BlockProof blockProof, List<Proof> countedProofs,
-    List<CommitteeChange> countedChanges, @Nullable Waiver waiver) implements Encodable {
+    Decision decision,
+    BlockProof blockProof,
+    List<Proof> countedProofs,
+    List<CommitteeChange> countedChanges,
+    @Nullable Waiver waiver)
+    implements Encodable {
   public static final int MAXIMUM_CHANGE_COUNT = 16;
 
   public static EpochRecord read(ByteReader reader) {
     return new EpochRecord(
-        Decision.read(reader), BlockProof.read(reader), Proof.readList(reader),
+        Decision.read(reader),
+        BlockProof.read(reader),
+        Proof.readList(reader),
         reader.readList("countedChanges", MAXIMUM_CHANGE_COUNT, CommitteeChange::read),
         reader.readOptional(Waiver::read));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.write(decision).write(blockProof).writeList(countedProofs).writeList(countedChanges).writeOptional(waiver);
+    writer
+        .write(decision)
+        .write(blockProof)
+        .writeList(countedProofs)
+        .writeList(countedChanges)
+        .writeOptional(waiver);
   }
 
   public int getClosedEpoch() {

@@ -1,15 +1,15 @@
 package org.zinnia.protocol.epoch;
 
-import org.zinnia.protocol.committee.BankSet;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
-import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * A new occupant of one bank's seat, or its retirement if {@code occupant} is null. A bank without
@@ -23,17 +23,27 @@ public record SeatChange(int bank, @Nullable Occupant occupant) implements Encod
    *
    * @param isFresh true for a clean machine, false if it continues the seat's signer state
    */
-  public record Occupant(ReplicaIdentity identity, boolean isFresh, BlockId checkpoint, Signature readiness)
+  public record Occupant(
+      ReplicaIdentity identity, boolean isFresh, BlockId checkpoint, Signature readiness)
       implements Encodable {
     static Occupant read(ByteReader reader) {
       return new Occupant(
-          ReplicaIdentity.read(reader), reader.readBoolean(), BlockId.read(reader), reader.readSignature());
+          ReplicaIdentity.read(reader),
+          reader.readBoolean(),
+          BlockId.read(reader),
+          reader.readSignature());
     }
 
     /** Returns the bytes that the new replica key signs. */
-    public static byte[] createReadinessBytes(Digest chainId, int epoch, int bank, BlockId checkpoint) {
-      return Domain.SEAT_READINESS.createWriter().write(chainId).writeInt(epoch).writeByte(bank)
-          .write(checkpoint).toBytes();
+    public static byte[] createReadinessBytes(
+        Digest chainId, int epoch, int bank, BlockId checkpoint) {
+      return Domain.SEAT_READINESS
+          .createWriter()
+          .write(chainId)
+          .writeInt(epoch)
+          .writeByte(bank)
+          .write(checkpoint)
+          .toBytes();
     }
 
     @Override

@@ -1,17 +1,21 @@
 package org.zinnia.protocol.epoch;
 
-import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.hash.Digest;
 
-/** A governance document that lets {@code seats}, if all of them sign, finish a stalled epoch change. */
-public record Waiver(int epoch, BankSet seats, List<AdminSignature> signatures) implements Encodable {
+/**
+ * A governance document that lets {@code seats}, if all of them sign, finish a stalled epoch
+ * change.
+ */
+public record Waiver(int epoch, BankSet seats, List<AdminSignature> signatures)
+    implements Encodable {
   public static Waiver read(ByteReader reader) {
     return new Waiver(reader.readEpoch(), BankSet.read(reader), AdminSignature.readList(reader));
   }
@@ -30,8 +34,12 @@ public record Waiver(int epoch, BankSet seats, List<AdminSignature> signatures) 
     Committee committee = history.getCommittee(epoch);
     InvalidDataException.require(
         !seats.isEmpty() && committee.getBanks().containsAll(seats),
-        "waiver seats %s are not a non-empty part of the committee", seats);
+        "waiver seats %s are not a non-empty part of the committee",
+        seats);
     AdminSignature.verifyQuorum(
-        signatures, createSignedBytes(history.getChainId()), committee, history.getVerifier().signatureVerifier());
+        signatures,
+        createSignedBytes(history.getChainId()),
+        committee,
+        history.getVerifier().signatureVerifier());
   }
 }

@@ -28,7 +28,9 @@ public enum Offense {
         second.kind() == StatementKind.REPORT
             || (second.kind().isBlockVote() && second.getView() > first.getView());
     boolean isViolation =
-        first.kind() == StatementKind.COMMIT && isLater && second.justifyRank().isBelow(first.rank());
+        first.kind() == StatementKind.COMMIT
+            && isLater
+            && second.justifyRank().isBelow(first.rank());
     return isViolation ? LOCK_VIOLATION : null;
   }
 

@@ -1,23 +1,23 @@
 package org.zinnia.protocol.evidence;
 
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.chain.CertificateVerifier;
-import java.util.Collection;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import org.zinnia.protocol.hash.Merkle;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
-import org.zinnia.protocol.chain.Statement;
-import java.util.TreeSet;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
 
 /**
  * Two statements that no replica following the signing rules signs together, and the keys that did.
@@ -48,7 +48,8 @@ public record Proof(
       implements Encodable {
     static Divergence read(ByteReader reader) {
       return new Divergence(
-          BlockHeader.read(reader), Digest.read(reader),
+          BlockHeader.read(reader),
+          Digest.read(reader),
           reader.readList("historyPath", Merkle.MAXIMUM_PATH_LENGTH, Digest::read));
     }
 
@@ -60,7 +61,9 @@ public record Proof(
 
   public static Proof read(ByteReader reader) {
     return new Proof(
-        Statement.read(reader), Statement.read(reader), reader.readOptional(Divergence::read),
+        Statement.read(reader),
+        Statement.read(reader),
+        reader.readOptional(Divergence::read),
         reader.readList("culprits", Ids.MAXIMUM_BANK_COUNT, Culprit::read));
   }
 
@@ -83,7 +86,8 @@ public record Proof(
 
   /** Returns the offense, or throws unless the proof holds against every key that it names. */
   public Offense verify(CertificateVerifier verifier) {
-    Offense offense = divergence == null ? Offense.find(first, second) : verifyDivergence(divergence);
+    Offense offense =
+        divergence == null ? Offense.find(first, second) : verifyDivergence(divergence);
     if (offense == null) {
       throw new InvalidDataException("the two statements do not contradict each other");
     }
@@ -93,10 +97,12 @@ public record Proof(
     for (Culprit culprit : culprits) {
       InvalidDataException.require(
           verifier.isSignedBy(first, culprit.key, culprit.firstSignature),
-          "key %s did not sign the first statement", culprit.key);
+          "key %s did not sign the first statement",
+          culprit.key);
       InvalidDataException.require(
           verifier.isSignedBy(second, culprit.key, culprit.secondSignature),
-          "key %s did not sign the second statement", culprit.key);
+          "key %s did not sign the second statement",
+          culprit.key);
     }
     return offense;
   }

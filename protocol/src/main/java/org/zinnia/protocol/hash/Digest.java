@@ -1,13 +1,13 @@
 package org.zinnia.protocol.hash;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
-import java.util.HexFormat;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /** A SHA-256 digest as four big-endian words, ordered like its bytes. */
 public record Digest(long word0, long word1, long word2, long word3)
@@ -53,7 +53,10 @@ public record Digest(long word0, long word1, long word2, long word3)
 
   public void copyTo(byte[] target, int offset) {
     ByteBuffer.wrap(target, offset, LENGTH)
-        .putLong(word0).putLong(word1).putLong(word2).putLong(word3);
+        .putLong(word0)
+        .putLong(word1)
+        .putLong(word2)
+        .putLong(word3);
   }
 
   public String toHex() {

@@ -1,10 +1,10 @@
 package org.zinnia.protocol.hash;
 
-import java.util.ArrayList;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import org.zinnia.protocol.codec.InvalidDataException;
 
 /** RFC 9162 tree hashing and inclusion paths, independent of where the nodes are stored. */
 public final class Merkle {

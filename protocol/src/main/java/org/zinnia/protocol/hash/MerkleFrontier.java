@@ -1,15 +1,15 @@
 package org.zinnia.protocol.hash;
 
 import java.util.ArrayList;
+import java.util.List;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
 
 /**
- * The roots of the complete subtrees of an append-only tree, largest first: one for each set bit
- * of {@code size}. This is enough to append a leaf and to compute the root.
+ * The roots of the complete subtrees of an append-only tree, largest first: one for each set bit of
+ * {@code size}. This is enough to append a leaf and to compute the root.
  */
 public record MerkleFrontier(long size, List<Digest> peaks) implements Encodable {
   public static final MerkleFrontier EMPTY = new MerkleFrontier(0, List.of());

@@ -1,9 +1,9 @@
 package org.zinnia.protocol.hash;
 
-import java.util.ArrayList;
 import java.security.DigestException;
-import java.util.List;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /** An immutable RFC 9162 tree with all nodes in flat arrays, for many paths into one tree. */

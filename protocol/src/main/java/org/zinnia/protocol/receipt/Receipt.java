@@ -1,34 +1,45 @@
 package org.zinnia.protocol.receipt;
 
+import java.util.List;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
 
 /** Certifies that an entry executed with an outcome. Saved, or final if its block proof is. */
 public record Receipt(
-    EntryContent content, Outcome outcome, int leafIndex, List<Digest> resultsPath, BlockProof blockProof)
+    EntryContent content,
+    Outcome outcome,
+    int leafIndex,
+    List<Digest> resultsPath,
+    BlockProof blockProof)
     implements Encodable {
 
   public static Receipt read(ByteReader reader) {
     return new Receipt(
-        EntryContent.read(reader), Outcome.read(reader),
+        EntryContent.read(reader),
+        Outcome.read(reader),
         reader.readInt("leafIndex", EntryPayload.MAXIMUM_ENTRY_COUNT),
-        reader.readList("resultsPath", Merkle.MAXIMUM_PATH_LENGTH, Digest::read), BlockProof.read(reader));
+        reader.readList("resultsPath", Merkle.MAXIMUM_PATH_LENGTH, Digest::read),
+        BlockProof.read(reader));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.write(content).write(outcome).writeInt(leafIndex).writeList(resultsPath).write(blockProof);
+    writer
+        .write(content)
+        .write(outcome)
+        .writeInt(leafIndex)
+        .writeList(resultsPath)
+        .write(blockProof);
   }
 
   /** Returns the epoch of the certificate, which can be later than that of the block. */
@@ -44,8 +55,12 @@ public record Receipt(
   /** Checks only the path to the block header, for callers that cache verified block proofs. */
   public void verifyInclusion() {
     BlockHeader header = blockProof.header();
-    Digest root = Merkle.computeRoot(content.hashResult(outcome), leafIndex, header.resultCount(), resultsPath);
+    Digest root =
+        Merkle.computeRoot(
+            content.hashResult(outcome), leafIndex, header.resultCount(), resultsPath);
     InvalidDataException.require(
-        root.equals(header.resultsRoot()), "the entry and outcome are not in the block at height %d", header.height());
+        root.equals(header.resultsRoot()),
+        "the entry and outcome are not in the block at height %d",
+        header.height());
   }
 }

@@ -1,22 +1,22 @@
 package org.zinnia.protocol.receipt;
 
-import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import org.zinnia.protocol.hash.Merkle;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
 
 /**
  * Shows that a saved receipt's block is not in the surviving history, and which keys caused that.
@@ -26,14 +26,18 @@ import org.zinnia.protocol.committee.Thresholds;
  * @param current the receipt for the same sequence number in the surviving history, if any
  */
 public record ReversalProof(
-    Receipt displacedReceipt, @Nullable Displacement displacement, List<Proof> proofs, @Nullable Receipt current)
+    Receipt displacedReceipt,
+    @Nullable Displacement displacement,
+    List<Proof> proofs,
+    @Nullable Receipt current)
     implements Encodable {
 
   /** A block hash, with its path in the history tree of the winner. */
   public record Displacement(Digest survivingHash, List<Digest> historyPath) implements Encodable {
     static Displacement read(ByteReader reader) {
       return new Displacement(
-          Digest.read(reader), reader.readList("historyPath", Merkle.MAXIMUM_PATH_LENGTH, Digest::read));
+          Digest.read(reader),
+          reader.readList("historyPath", Merkle.MAXIMUM_PATH_LENGTH, Digest::read));
     }
 
     @Override
@@ -44,24 +48,35 @@ public record ReversalProof(
 
   public static ReversalProof read(ByteReader reader) {
     return new ReversalProof(
-        Receipt.read(reader), reader.readOptional(Displacement::read), Proof.readList(reader),
+        Receipt.read(reader),
+        reader.readOptional(Displacement::read),
+        Proof.readList(reader),
         reader.readOptional(Receipt::read));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.write(displacedReceipt).writeOptional(displacement).writeList(proofs).writeOptional(current);
+    writer
+        .write(displacedReceipt)
+        .writeOptional(displacement)
+        .writeList(proofs)
+        .writeOptional(current);
   }
 
-  /** Returns the disposition, or null while the sequence number is unused in the surviving history. */
+  /**
+   * Returns the disposition, or null while the sequence number is unused in the surviving history.
+   */
   public @Nullable Disposition getDisposition() {
     if (current == null) {
       return null;
     }
-    if (!current.content().equals(displacedReceipt.content()) || current.outcome() != displacedReceipt.outcome()) {
+    if (!current.content().equals(displacedReceipt.content())
+        || current.outcome() != displacedReceipt.outcome()) {
       return Disposition.REVERTED;
     }
-    return current.blockProof().header().epoch() > displacedReceipt.getEpoch() ? Disposition.REPLAYED : Disposition.KEPT;
+    return current.blockProof().header().epoch() > displacedReceipt.getEpoch()
+        ? Disposition.REPLAYED
+        : Disposition.KEPT;
   }
 
   /**
@@ -71,7 +86,8 @@ public record ReversalProof(
   public BankSet verify(EpochHistory history) {
     displacedReceipt.verify(history);
     int epoch = displacedReceipt.getEpoch();
-    InvalidDataException.require(epoch < history.getEpoch(), "no epoch record closes epoch %d", epoch);
+    InvalidDataException.require(
+        epoch < history.getEpoch(), "no epoch record closes epoch %d", epoch);
     verifyDisplacement(history.getStartHeader(epoch + 1));
     if (current != null) {
       verifyCurrentReceipt(history, current, epoch);
@@ -84,7 +100,10 @@ public record ReversalProof(
     }
     int requiredCount = Thresholds.getFaultBound(history.getCommittee(epoch).getSize()) + 1;
     InvalidDataException.require(
-        culprits.size() >= requiredCount, "proofs name %d replicas, %d required", culprits.size(), requiredCount);
+        culprits.size() >= requiredCount,
+        "proofs name %d replicas, %d required",
+        culprits.size(),
+        requiredCount);
     return culprits;
   }
 
@@ -92,22 +111,29 @@ public record ReversalProof(
     BlockId displacedId = displacedReceipt.blockProof().header().computeId();
     Digest survivingHash = winner.computeId().hash();
     if (displacement == null) {
-      InvalidDataException.require(displacedId.height() >= winner.height(), "the surviving block is not shown");
+      InvalidDataException.require(
+          displacedId.height() >= winner.height(), "the surviving block is not shown");
     } else {
       survivingHash = displacement.survivingHash;
-      winner.verifyAncestor(new BlockId(displacedId.height(), survivingHash), displacement.historyPath);
+      winner.verifyAncestor(
+          new BlockId(displacedId.height(), survivingHash), displacement.historyPath);
     }
-    InvalidDataException.require(!survivingHash.equals(displacedId.hash()), "the receipt's block is in the history");
+    InvalidDataException.require(
+        !survivingHash.equals(displacedId.hash()), "the receipt's block is in the history");
   }
 
   private void verifyCurrentReceipt(EpochHistory history, Receipt receipt, int displacedEpoch) {
     receipt.verify(history);
     EntryContent content = displacedReceipt.content();
     InvalidDataException.require(
-        receipt.content().gatewayId() == content.gatewayId() && receipt.content().sequence() == content.sequence(),
+        receipt.content().gatewayId() == content.gatewayId()
+            && receipt.content().sequence() == content.sequence(),
         "the current receipt is for another sequence number");
-    // Only a checkpoint or a certificate of a later epoch shows that the block is on the surviving branch.
+    // Only a checkpoint or a certificate of a later epoch shows that the block is on the surviving
+    // branch.
     InvalidDataException.require(
-        receipt.getEpoch() > displacedEpoch || receipt.blockProof().isFinal(), "the current receipt is not certified after epoch %d", displacedEpoch);
+        receipt.getEpoch() > displacedEpoch || receipt.blockProof().isFinal(),
+        "the current receipt is not certified after epoch %d",
+        displacedEpoch);
   }
 }
