@@ -82,7 +82,7 @@ public final class BranchDownload {
   }
 
   public long getRemainingCount() {
-    return descending.size() - storedCount;
+    return (long) descending.size() - storedCount;
   }
 
   boolean isIdle() {
