@@ -1,0 +1,50 @@
+# Why recovery differs from the published work
+
+**Problem.** With 14 of 31 malicious, two branches each gather 21 signatures. The log must name the
+culprits, choose one history and keep the other branch's transfers, on links of 20 to 300 ms, without
+ever blaming a slow bank.
+
+Only the abstracts of the first two papers below, and the first one's prototype, were available.
+
+| Work | What it offers | Why it was not followed as published |
+|---|---|---|
+| Gong, Camilo, Nayak, Lewis-Pye, Kate, "Recover from Excessive Faults in Partially-Synchronous BFT SMR" | Repairs chained HotStuff by exclusion and keeping one branch. | The prototype picks the branch with the smaller digest, which a leader can grind and a late hidden branch can overturn. It builds no proofs and drops the other branch's transactions. Its quorum of `2f + 1` is 13 at n = 20, where 14 is needed. |
+| Lewis-Pye, Roughgarden, "Beyond Optimal Fault Tolerance" | One recovery below 5/9 faulty, with bounded rollback. | It assumes a delay bound around the attack. Here checkpoints of 25 signatures bound the rollback instead. |
+| Ranchal-Pedrosa, Gramoli, "ZLB" | Exclusion consensus in a shrinking committee; merges branches. | Double spends are paid from deposits, which the banks do not post. One fixed threshold (signers plus proven culprits reach 25) replaces the shrinking set, so replicas need not agree on the culprits first. |
+| Sheng, Wang, Nayak, Kannan, Viswanath, "BFT Protocol Forensics" | Votes must sign the rank of their justification. | Adopted. |
+| Jolteon, DiemBFT v4 | A timeout certificate unlocks a replica. | An honest replica then signs a lock violation. The lock here never falls; the price is a grace period after a failed view. |
+
+## Choices made while building it
+
+**The payload carries the outcomes.** The first sketch had only the results root in the header. A
+replica on the winning side then could not learn a displaced entry's original outcome without executing
+the other branch, and a catching-up replica could not know which entries were skipped for a bad signature
+without checking all of them. One byte for each entry under the block hash solves both, and makes undo a
+function of the log.
+
+**Replay blocks carry their entries, but nobody sends them.** Referring to displaced blocks would have
+made every later reader of the log need the archive. Sending the entries again would have put the whole
+displaced branch through the leader's links. Each voter derives the batches from its own queue and
+compares digests.
+
+**No checkpoint during a replay.** A snapshot taken then would have to contain the queue, and a replica
+starting from it would need the displaced blocks first. Replay blocks hold 32,768 entries, so even a
+ten-minute fork at peak is a few hundred blocks.
+
+**The decision states its result.** The winner is a function of block ancestry, which a client does not
+have. Voters recompute it, so the certificate vouches for it and a client needs only the record.
+
+**Admin keys for governance change at epoch boundaries.** A rotation is a log entry, and replicas on two
+branches can disagree about it exactly when a governance document is needed. A chain of rotation signatures in each document
+was rejected, because a stolen old key could present a shorter chain. The decision lists the keys instead.
+
+**One commit certificate is kept, not one for each block.** The newest certificate and a history path
+prove any earlier block, and extraction needs only the justify certificates.
+
+**Acknowledgements only for late batches.** Acknowledging every batch would be 31 x 30 x 100 more
+messages a second at each replica's batch rate, or a piggybacked sequence number that a lying origin can equivocate on. A batch that is
+ordered within a second needs none.
+
+**A bounded report.** A report cites at most 64 branches so that a malicious one is cheap to refuse. An
+honest replica that abandons more than 63 commit-voted blocks in one epoch, each with a changed outcome,
+forgets the oldest. A receipt for that block is then handled like any late receipt.
