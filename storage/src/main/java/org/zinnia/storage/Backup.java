@@ -19,7 +19,7 @@ import org.zinnia.protocol.hash.Digest;
  * These files are immutable, except the open segment, so a copy links them where it can.
  */
 public final class Backup {
-  private static final String MANIFEST_NAME = "MANIFEST";
+
   private static final int MAXIMUM_ATTEMPT_COUNT = 10;
 
   /** The number and total length of a backup's files. */
@@ -36,7 +36,8 @@ public final class Backup {
     List<String> manifest = createManifest(new DataDirectory(backupDirectory));
     byte[] content = (String.join("\n", manifest) + "\n").getBytes(StandardCharsets.UTF_8);
     new Disk(FaultInjector.NONE)
-        .replaceFile(backupDirectory.resolve(MANIFEST_NAME), output -> output.write(content));
+        .replaceFile(
+            new DataDirectory(backupDirectory).getManifestFile(), output -> output.write(content));
     return summarizeFiles(new DataDirectory(backupDirectory));
   }
 
@@ -94,9 +95,9 @@ public final class Backup {
     NavigableSet<Integer> segments = sourceFiles.listSegments();
     int openSegment = segments.isEmpty() ? 0 : segments.last();
     for (int segment = 0; segment < openSegment; segment++) {
-      // The second attempt finds a segment that was archived meanwhile.
+      // The archive comes second, because the running replica may move the segment there.
       Path link = targetFiles.getLocalPath(segment);
-      if (!linkFile(sourceFiles.findPath(segment), link, disk)
+      if (!linkFile(sourceFiles.getLocalPath(segment), link, disk)
           && !linkFile(sourceFiles.findPath(segment), link, disk)) {
         throw new IOException(
             "segment "
@@ -156,10 +157,9 @@ public final class Backup {
   }
 
   private static void verifyManifest(DataDirectory backup) throws IOException {
-    Path path = backup.root().resolve(MANIFEST_NAME);
+    Path path = backup.getManifestFile();
     if (!Files.exists(path)) {
-      throw new IOException(
-          backup.root() + " is not a complete backup: it has no " + MANIFEST_NAME + " file");
+      throw new IOException(backup.root() + " is not a complete backup: it has no MANIFEST file");
     }
     List<String> expectedLines = Files.readAllLines(path, StandardCharsets.ISO_8859_1);
     List<String> actualLines = createManifest(backup);

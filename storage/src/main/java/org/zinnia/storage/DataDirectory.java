@@ -29,6 +29,11 @@ record DataDirectory(Path root) {
     return root.resolve("snapshots");
   }
 
+  /** Exists only in a backup. */
+  Path getManifestFile() {
+    return root.resolve("MANIFEST");
+  }
+
   Path getReserveFile() {
     return root.resolve("reserve");
   }
@@ -39,6 +44,9 @@ record DataDirectory(Path root) {
 
   /** Creates what is missing, and refuses a directory of another chain or format version. */
   void prepareLayout(Disk disk, Digest chainId) throws IOException {
+    if (Files.exists(getManifestFile())) {
+      throw new IOException(root + " is a backup; restore it to a data directory first");
+    }
     if (!Files.exists(getFormatFile())) {
       if (!Disk.listFiles(getLogDirectory(), ".*").isEmpty()) {
         throw new IOException("data directory " + root + " has a log but no FORMAT file");

@@ -106,7 +106,7 @@ public final class FileChainStore implements ChainStore, Closeable {
       resources.add(DirectoryLock.acquireLock(directory.root()));
       directory.prepareLayout(disk, chainId);
       directory.prepareReserve(disk, options);
-      segments.createFirstSegment();
+      segments.prepareLog();
     }
     TableFiles tableFiles = new TableFiles(directory.getIndexDirectory(), disk);
     List<IndexTable> tables = tableFiles.openTables(segments);

@@ -27,7 +27,7 @@ final class SegmentAppender implements Closeable {
     this.files = files;
     segment = LogRecord.getSegment(endPosition);
     byte[] partialPage = new byte[LogRecord.getOffset(endPosition) % Disk.PAGE_BYTES];
-    bufferOffset = LogRecord.getOffset(endPosition) - partialPage.length;
+    bufferOffset = (long) LogRecord.getOffset(endPosition) - partialPage.length;
     try (RandomAccessFile input = new RandomAccessFile(files.getLocalPath(segment).toFile(), "r")) {
       input.seek(bufferOffset);
       input.readFully(partialPage);

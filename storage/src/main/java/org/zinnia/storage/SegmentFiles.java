@@ -40,9 +40,22 @@ record SegmentFiles(Path logDirectory, @Nullable Path archiveDirectory) {
     return segments;
   }
 
-  void createFirstSegment() throws IOException {
-    if (listSegments().isEmpty()) {
+  /**
+   * Creates the first segment of a new log. Refuses a log whose oldest segments are absent, as they
+   * are when the archive is not mounted.
+   */
+  void prepareLog() throws IOException {
+    NavigableSet<Integer> segments = listSegments();
+    if (segments.isEmpty()) {
       Files.createFile(getLocalPath(0));
+    } else if (segments.first() > 0) {
+      throw new IOException(
+          "the segments before "
+              + createName(segments.first())
+              + " are in neither "
+              + logDirectory
+              + " nor archiveDirectory="
+              + archiveDirectory);
     }
   }
 
