@@ -1,25 +1,156 @@
 package org.zinnia.node;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.node.operator.NodeMetrics;
+import org.zinnia.node.operator.OperatorRoutes;
+import org.zinnia.node.operator.OperatorServer;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.epoch.EpochHistory;
 
 /** One running replica with its peer transport, gateway API and operator API. */
 public final class Node implements AutoCloseable {
-  private final ReplicaHost host;
+  private static final long DISK_CHECK_INTERVAL_SECONDS = 1;
+  private static final long KEY_REGISTRATION_INTERVAL_SECONDS = 5;
+  private static final long ARCHIVE_INTERVAL_SECONDS = 60;
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-  private Node(ReplicaHost host) {
-    this.host = host;
+  private final NodeThreads threads;
+  private final ReplicaRunner runner;
+  private final List<AutoCloseable> servers = new ArrayList<>();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  private Node(NodeThreads threads, ReplicaRunner runner) {
+    this.threads = threads;
+    this.runner = runner;
   }
 
   /** Returns when the replica is loaded and every listener is bound. Never creates state. */
   public static Node start(NodeConfig config, NodeHooks hooks) throws IOException {
-    throw new UnsupportedOperationException("the consensus core is not available");
+    SignatureVerifier verifier = LibraryVerifier.INSTANCE;
+    EpochHistory genesisHistory =
+        new EpochHistory(Documents.readGenesis(config.genesisFile()), verifier);
+    NodeKeys keys = NodeKeys.read(config);
+    NodeThreads threads = NodeThreads.create(config.workerThreads());
+    Node node = new Node(threads, new ReplicaRunner(config, hooks, keys, genesisHistory, threads));
+    try {
+      node.loadReplica(hooks);
+      node.startMaintenance(verifier);
+      node.startServers(config);
+    } catch (IOException | RuntimeException exception) {
+      node.close();
+      throw exception;
+    }
+    return node;
   }
 
   public ReplicaHost getHost() {
-    return host;
+    return runner;
   }
 
-  /** Stops every thread and releases the directories and ports. */
+  /** Stops every thread and releases the directories and ports. Must not run on an event loop. */
   @Override
-  public void close() {}
+  public void close() {
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    for (AutoCloseable server : servers.reversed()) {
+      try {
+        server.close();
+      } catch (Exception exception) {
+        LOG.warn("cannot stop a server", exception);
+      }
+    }
+    threads.coreLoop().submit(runner::stopReplica).awaitUninterruptibly();
+    threads.shutDown();
+  }
+
+  private void loadReplica(NodeHooks hooks) throws IOException {
+    Throwable failure =
+        threads
+            .coreLoop()
+            .submit(
+                () -> {
+                  runner.startReplica();
+                  hooks.interceptor().onStart(runner.link);
+                  return true;
+                })
+            .awaitUninterruptibly()
+            .cause();
+    switch (failure) {
+      case null -> {}
+      case IOException exception -> throw exception;
+      case RuntimeException exception -> throw exception;
+      default -> throw new IllegalStateException("cannot load the replica: " + failure, failure);
+    }
+  }
+
+  private void startMaintenance(SignatureVerifier verifier) {
+    runner.diskMonitor.checkFreeSpace();
+    threads
+        .maintenanceExecutor()
+        .scheduleWithFixedDelay(
+            runner.diskMonitor::checkFreeSpace,
+            DISK_CHECK_INTERVAL_SECONDS,
+            DISK_CHECK_INTERVAL_SECONDS,
+            TimeUnit.SECONDS);
+    threads
+        .maintenanceExecutor()
+        .scheduleWithFixedDelay(
+            () -> registerKeys(verifier), 0, KEY_REGISTRATION_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    if (runner.getConfig().archiveDirectory() != null) {
+      threads
+          .maintenanceExecutor()
+          .scheduleWithFixedDelay(
+              this::archiveSegments, 0, ARCHIVE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private void archiveSegments() {
+    try {
+      runner.getStore().archiveSegments(runner.getConfig().retainedSegmentCount());
+    } catch (IOException | RuntimeException exception) {
+      LOG.atWarn()
+          .addKeyValue("reason", exception)
+          .log("cannot move segments to archive_directory");
+    }
+  }
+
+  private void registerKeys(SignatureVerifier verifier) {
+    runner
+        .getHead()
+        .history()
+        .getCommittee()
+        .getSeats()
+        .values()
+        .forEach(seat -> verifier.registerKey(seat.replicaKey()));
+    runner.getGatewayKeys().listKeys().stream()
+        .takeWhile(_ -> !isClosed.get())
+        .forEach(verifier::registerKey);
+  }
+
+  private void startServers(NodeConfig config) throws IOException {
+    servers.add(
+        OperatorServer.start(
+            config.operatorListenAddress(),
+            OperatorRoutes.createRoutes(
+                runner,
+                new NodeMetrics(
+                    runner, runner.link.counters, () -> runner.getStore().getMetrics()))));
+    runner.link.transport.bindListener(config.peerListenAddress());
+    LOG.atInfo()
+        .addKeyValue("chain_id", runner.getHead().history().getChainId().toHex())
+        .addKeyValue("peer_address", config.peerListenAddress())
+        .addKeyValue("gateway_address", config.gatewayListenAddress())
+        .addKeyValue("operator_address", config.operatorListenAddress())
+        .addKeyValue("worker_threads", config.workerThreads())
+        .log("node started");
+  }
 }

@@ -28,10 +28,14 @@ public record NodeConfig(
     String peerListenAddress,
     String gatewayListenAddress,
     String operatorListenAddress,
+    String congestionControl,
     int workerThreads,
     long batchIntervalMillis,
     long peerTimeoutMillis,
     long minimumFreeBytes,
+    long reserveBytes,
+    @Nullable Path archiveDirectory,
+    int retainedSegmentCount,
     ReplicaConfig replica) {
   public static final String DEFAULT_OPERATOR_ADDRESS = "127.0.0.1:7402";
 
@@ -39,6 +43,10 @@ public record NodeConfig(
   private static final long MAXIMUM_MILLIS = 3_600_000;
 
   public NodeConfig {
+    InvalidDataException.require(
+        congestionControl.matches("[a-z0-9_]{0,15}"),
+        "congestion_control = \"%s\" is not the name of a TCP algorithm",
+        congestionControl);
     InvalidDataException.require(
         !signerDirectory.startsWith(dataDirectory) && !dataDirectory.startsWith(signerDirectory),
         "signer_directory %s and data_directory %s must not contain each other",
@@ -79,10 +87,14 @@ public record NodeConfig(
             options.readAddress("peer_listen_address", "127.0.0.1:7400"),
             options.readAddress("gateway_listen_address", "127.0.0.1:7401"),
             options.readAddress("operator_listen_address", DEFAULT_OPERATOR_ADDRESS),
+            options.readString("congestion_control", "bbr"),
             (int) options.readInteger("worker_threads", getDefaultWorkerCount(), 0, 256),
             options.readInteger("batch_interval_ms", 10, 1, MAXIMUM_MILLIS),
             options.readInteger("peer_timeout_ms", 5_000, 500, MAXIMUM_MILLIS),
             options.readInteger("minimum_free_bytes", 1L << 30, 0, Long.MAX_VALUE),
+            options.readInteger("reserve_bytes", 0, 0, 1L << 40),
+            options.readOptionalPath("archive_directory"),
+            (int) options.readInteger("retained_segment_count", 1024, 1, Integer.MAX_VALUE),
             readReplicaConfig(options));
     options.requireAllKeysRead();
     return config;

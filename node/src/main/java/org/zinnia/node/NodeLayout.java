@@ -88,9 +88,9 @@ public final class NodeLayout {
   /**
    * Prepares a node that has lost its data or signer state, or whose disk is old. Deletes nothing.
    *
-   * @param keepsSignerState false to rename the signer directory, so that the replica signs only
-   *     after it has adopted a lock from its peers
-   * @return the new name of the signer directory, or null if it was not renamed
+   * @param keepsSignerState false to discard the signer state, so that the replica signs only after
+   *     it has adopted a lock from its peers
+   * @return the directory that holds the discarded signer state, or null if none was discarded
    */
   public static @Nullable Path prepareRejoin(NodeConfig config, boolean keepsSignerState)
       throws IOException {

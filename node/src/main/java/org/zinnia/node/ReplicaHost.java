@@ -2,8 +2,12 @@ package org.zinnia.node;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.consensus.port.ReplicaListener;
@@ -18,6 +22,14 @@ import org.zinnia.protocol.crypto.SigningKey;
  * SYNCING} with the failure as its reason.
  */
 public interface ReplicaHost {
+  /**
+   * Runs {@code task} on the core thread, never inside this call, and then the replica's own tasks.
+   * The future completes on the core thread. It fails with {@link ReplicaUnavailableException} if
+   * no replica is loaded, and with any exception of {@code task}. An exception other than {@link
+   * InvalidDataException} also discards the replica.
+   */
+  <T extends @Nullable Object> CompletableFuture<T> callReplica(Function<Replica, T> task);
+
   /**
    * Adds a listener, which outlives a discarded replica. A discard is announced by {@code
    * onStatusChanged}, and a load by {@code onHeadChanged} and {@code onStatusChanged}. A loaded
@@ -37,6 +49,8 @@ public interface ReplicaHost {
 
   /** Returns whether free space is below {@code minimum_free_bytes}; writes are then refused. */
   boolean isDiskLow();
+
+  long getDiskFreeBytes();
 
   NodeConfig getConfig();
 

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.zinnia.client.SequenceConflictException;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import picocli.CommandLine;
@@ -83,7 +85,7 @@ public final class CommandRunner {
         Objects.requireNonNullElse(exception.getMessage(), exception.getClass().getSimpleName());
     return switch (exception) {
       case CommandException error -> error;
-      case InvalidDataException _, IllegalArgumentException _ ->
+      case InvalidDataException _, IllegalArgumentException _, SequenceConflictException _ ->
           new CommandException(ExitCodes.INVALID, message);
       case NoSuchFileException _ ->
           new CommandException(ExitCodes.USAGE, message + ": no such file or directory");
@@ -91,7 +93,8 @@ public final class CommandRunner {
           new CommandException(ExitCodes.INVALID, message + ": already exists");
       case AccessDeniedException _ ->
           new CommandException(ExitCodes.UNAVAILABLE, message + ": permission denied");
-      case IOException _ -> new CommandException(ExitCodes.UNAVAILABLE, message);
+      case IOException _, UnavailableException _ ->
+          new CommandException(ExitCodes.UNAVAILABLE, message);
       default ->
           new CommandException(
               ExitCodes.UNAVAILABLE, "internal error: " + describeOrigin(exception));

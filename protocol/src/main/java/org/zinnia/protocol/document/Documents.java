@@ -11,6 +11,7 @@ import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -150,6 +151,17 @@ public final class Documents {
       result = result.appendRecord(record);
     }
     return result;
+  }
+
+  /** Returns the proofs of an evidence or reversal document, and throws for any other type. */
+  public static List<Proof> extractProofs(Document document) {
+    return switch (document) {
+      case EvidenceDocument evidence -> evidence.proofs();
+      case ReversalDocument reversal -> reversal.reversal().proofs();
+      default ->
+          throw new InvalidDataException(
+              "a " + getTypeName(document.getClass()) + " file is not evidence");
+    };
   }
 
   public static String getTypeName(Class<? extends Document> type) {

@@ -27,6 +27,10 @@ public final class Findings {
             receipt.blockProof().header().height());
   }
 
+  public static String describeCulprit(Culprit culprit) {
+    return "bank %d (%s), key %s".formatted(culprit.bank(), culprit.name(), culprit.key());
+  }
+
   static String describeCertificate(Receipt receipt, EpochHistory history) {
     BankSet signers = receipt.blockProof().certificate().signers();
     return "%d of the %d replicas of epoch %d certified it: banks %s."
@@ -59,8 +63,7 @@ public final class Findings {
                   describeStatement(proof.first()),
                   describeStatement(proof.second())));
       for (Culprit culprit : Culprit.listAll(List.of(proof), history)) {
-        findings.add(
-            "  bank %d (%s), key %s".formatted(culprit.bank(), culprit.name(), culprit.key()));
+        findings.add("  " + describeCulprit(culprit));
       }
     }
     return findings;

@@ -1,0 +1,163 @@
+package org.zinnia.cli;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.entry.Operation;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "transfer",
+    description = "Submit, look up and cancel transfers.",
+    subcommands = {
+      TransferCommand.Submit.class,
+      TransferCommand.Get.class,
+      TransferCommand.Cancel.class
+    },
+    footer = "  zinnia transfer get 0 --genesis genesis.json --gateway 0:1 --key gateway.key")
+final class TransferCommand extends BaseCommand {
+  @Command(
+      name = "submit",
+      description = {
+        "Submit one transfer and wait for its verified receipt.",
+        "Exit code 0: applied. 1: rejected or cancelled. 3: the outcome is unknown."
+      },
+      footer = {
+        "  zinnia transfer submit --from 0:7 --to 2:4 --amount 1250 --idempotency-key invoice-17 \\",
+        "    --genesis genesis.json --gateway 0:1 --key gateway.key --receipt receipt.json"
+      })
+  static final class Submit extends SubmissionCommand {
+    @Option(
+        names = "--from",
+        required = true,
+        paramLabel = "BANK:INDEX",
+        description = "The account to debit.")
+    private String debitAccount;
+
+    @Option(
+        names = "--to",
+        required = true,
+        paramLabel = "BANK:INDEX",
+        description = "The account to credit.")
+    private String creditAccount;
+
+    @Option(
+        names = "--amount",
+        required = true,
+        paramLabel = "N",
+        description = "The amount in minor units, such as cents.")
+    private Long amount;
+
+    @Option(
+        names = "--idempotency-key",
+        paramLabel = "TEXT",
+        description = "Repeating a key never repeats the transfer. Default: a random one.")
+    private @Nullable String idempotencyKey;
+
+    @Option(
+        names = "--reference",
+        paramLabel = "UUID",
+        description = "Such as a UETR. Default: derived from the idempotency key.")
+    private @Nullable UUID reference;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      InvalidDataException.require(amount > 0, "--amount %d is not positive", amount);
+      String key = idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey;
+      Operation transfer =
+          new Operation.Transfer(
+              IdParser.parseAccountId(debitAccount),
+              IdParser.parseAccountId(creditAccount),
+              amount,
+              reference == null
+                  ? UUID.nameUUIDFromBytes(
+                      (caller.getGatewayId() + ":" + key).getBytes(StandardCharsets.UTF_8))
+                  : reference);
+      if (idempotencyKey == null) {
+        printProgress("To retry safely, add --idempotency-key " + key);
+      }
+      try (ClientRuntime runtime = caller.createRuntime();
+          GatewayClient client =
+              caller.openGatewayClient(
+                  runtime, journalDirectory, caller.findNextSequence(runtime))) {
+        return awaitResult(
+            runtime, client, client.submit(key, transfer), SubmissionResult.Kind.APPLIED);
+      }
+    }
+  }
+
+  @Command(
+      name = "get",
+      description = {
+        "Show the verified outcome of one of the gateway's sequence numbers.",
+        "Exit code 0: applied. 1: rejected or cancelled. 3: the outcome is unknown."
+      },
+      footer = "  zinnia transfer get 0 --genesis genesis.json --gateway 0:1 --key gateway.key")
+  static final class Get extends ResultCommand {
+    @Parameters(paramLabel = "SEQUENCE", description = "The sequence number that 'submit' printed.")
+    private Long sequence;
+
+    @Override
+    public Integer call() throws IOException {
+      InvalidDataException.require(sequence >= 0, "sequence number %d is negative", sequence);
+      try (ClientRuntime runtime = caller.createRuntime()) {
+        QueryClient.TransferReading reading =
+            caller.createQueryClient(runtime).getTransfer(caller.getGatewayId(), sequence);
+        Wire.GetTransferResponse response =
+            reading == null ? Wire.GetTransferResponse.getDefaultInstance() : reading.response();
+        EntryFields entry =
+            response.getDisposition() == Wire.Disposition.DISPOSITION_UNSPECIFIED
+                ? new EntryFields(sequence, null, null, null)
+                : new EntryFields(
+                    sequence,
+                    null,
+                    response.getDisposition().name().replace("DISPOSITION_", ""),
+                    response.getPreviousOutcome().name().replace("OUTCOME_", ""));
+        return reportResult(
+            runtime,
+            entry,
+            reading == null ? null : reading.receipt(),
+            SubmissionResult.Kind.APPLIED);
+      }
+    }
+  }
+
+  @Command(
+      name = "cancel",
+      description = {
+        "Consume a sequence number, which turns an unknown outcome into a known one.",
+        "Exit code 0: cancelled. 1: the transfer executed first. 3: the outcome is still unknown."
+      },
+      footer = "  zinnia transfer cancel 3 --genesis genesis.json --gateway 0:1 --key gateway.key")
+  static final class Cancel extends SubmissionCommand {
+    @Parameters(paramLabel = "SEQUENCE", description = "The sequence number that 'submit' printed.")
+    private Long sequence;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      try (ClientRuntime runtime = caller.createRuntime()) {
+        // The first unused number can be pending from a client with another journal.
+        long nextSequence = caller.findNextSequence(runtime);
+        try (GatewayClient client =
+            caller.openGatewayClient(
+                runtime,
+                journalDirectory,
+                sequence == nextSequence ? nextSequence + 1 : nextSequence)) {
+          return awaitResult(
+              runtime, client, client.cancel(sequence), SubmissionResult.Kind.CANCELLED);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package org.zinnia.cli;
+
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandRunner;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "zinnia",
+    description = "Runs and uses a Byzantine fault-tolerant settlement log.",
+    versionProvider = ZinniaCommand.Version.class,
+    subcommands = {
+      KeyCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+      AccountCommand.class,
+      TransferCommand.class,
+      VerifyCommand.class,
+      EvidenceCommand.class
+    },
+    footer = {
+      "  zinnia verify evidence.json --genesis genesis.json",
+      "",
+      "Exit codes: 0 success, 1 invalid or rejected, 2 usage, 3 unavailable or outcome unknown."
+    })
+public final class ZinniaCommand extends BaseCommand {
+  @SuppressWarnings("UnusedVariable")
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  private boolean isVersionRequested;
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"zinnia " + ZinniaCommand.class.getPackage().getImplementationVersion()};
+    }
+  }
+
+  public static void main(String[] arguments) {
+    CommandRunner.runAndExit(new ZinniaCommand(), arguments);
+  }
+}

@@ -1,0 +1,68 @@
+package org.zinnia.node;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.zinnia.client.grpc.NettyTransport;
+
+/**
+ * The threads of one node; journal/threading.md gives the reasons.
+ *
+ * @param coreLoop runs the replica
+ * @param ioGroup runs sockets, TLS, decoding and the signature checks of batches
+ * @param syncExecutor runs fsync, and closes the storage after the last one
+ * @param backgroundExecutor runs state hashing and disk reads
+ * @param maintenanceExecutor builds verifier tables, watches the free disk space and archives
+ */
+record NodeThreads(
+    EventLoop coreLoop,
+    EventLoopGroup ioGroup,
+    ExecutorService syncExecutor,
+    ExecutorService backgroundExecutor,
+    ScheduledExecutorService maintenanceExecutor) {
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+  static NodeThreads create(int workerCount) {
+    EventLoopGroup coreGroup = NettyTransport.createEventLoops("zinnia-core", 1);
+    return new NodeThreads(
+        coreGroup.next(),
+        workerCount == 0
+            ? coreGroup
+            : NettyTransport.createEventLoops("zinnia-worker", workerCount),
+        Executors.newSingleThreadExecutor(new DefaultThreadFactory("zinnia-sync", true)),
+        Executors.newFixedThreadPool(
+            2 + workerCount / 4, new DefaultThreadFactory("zinnia-background", true)),
+        Executors.newScheduledThreadPool(3, new DefaultThreadFactory("zinnia-maintenance", true)));
+  }
+
+  /** Returns false if the node has stopped. */
+  boolean runOnCore(Runnable task) {
+    try {
+      coreLoop.execute(task);
+      return true;
+    } catch (RejectedExecutionException exception) {
+      return false;
+    }
+  }
+
+  /**
+   * Waits for queued work. No thread is interrupted, because that closes the files that it uses.
+   */
+  void shutDown() {
+    ioGroup
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly();
+    coreLoop
+        .parent()
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly();
+    maintenanceExecutor.close();
+    backgroundExecutor.close();
+    syncExecutor.close();
+  }
+}

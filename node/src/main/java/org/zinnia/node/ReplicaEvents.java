@@ -1,0 +1,106 @@
+package org.zinnia.node;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.hash.MerkleTree;
+
+/** Keeps the latest head and status for other threads, and passes each event to every listener. */
+final class ReplicaEvents implements ReplicaListener {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaEvents.class);
+
+  private final List<ReplicaListener> listeners = new CopyOnWriteArrayList<>();
+  private volatile @Nullable ChainHead latestHead;
+  private volatile @Nullable ReplicaStatus latestStatus;
+
+  void addListener(ReplicaListener listener) {
+    listeners.add(listener);
+  }
+
+  ChainHead getHead() {
+    return Objects.requireNonNull(latestHead);
+  }
+
+  ReplicaStatus getStatus() {
+    return Objects.requireNonNull(latestStatus);
+  }
+
+  /** Records a status whose state has not changed, without an event. */
+  void refreshStatus(ReplicaStatus status) {
+    latestStatus = status;
+  }
+
+  /** Announces that no replica is loaded. */
+  void publishOutage(String reason, String nextAction) {
+    ReplicaStatus last = getStatus();
+    onStatusChanged(
+        new ReplicaStatus(
+            ReplicaState.SYNCING,
+            System.currentTimeMillis(),
+            reason,
+            nextAction,
+            true,
+            false,
+            last.epoch(),
+            last.view(),
+            -1,
+            last.committedTip(),
+            last.entryCount(),
+            last.checkpointHeight(),
+            last.checkpointMillis(),
+            last.committee(),
+            last.committee().getBanks().subtract(last.provenFaulty()),
+            last.provenFaulty(),
+            null,
+            last.lowestHeight(),
+            last.fetchedBytes()));
+  }
+
+  @Override
+  public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
+    notifyListeners(listener -> listener.onBlockCommitted(block, results));
+  }
+
+  @Override
+  public void onRolledBack(long height) {
+    notifyListeners(listener -> listener.onRolledBack(height));
+  }
+
+  @Override
+  public void onHeadChanged(ChainHead head) {
+    latestHead = head;
+    notifyListeners(listener -> listener.onHeadChanged(head));
+  }
+
+  @Override
+  public void onStatusChanged(ReplicaStatus status) {
+    latestStatus = status;
+    notifyListeners(listener -> listener.onStatusChanged(status));
+  }
+
+  @Override
+  public void onMessageRejected(PublicKey peer, String messageType, String reason) {
+    notifyListeners(listener -> listener.onMessageRejected(peer, messageType, reason));
+  }
+
+  /** An exception must not unwind the replica in the middle of a state change. */
+  private void notifyListeners(Consumer<ReplicaListener> event) {
+    for (ReplicaListener listener : listeners) {
+      try {
+        event.accept(listener);
+      } catch (RuntimeException exception) {
+        LOG.error("a replica listener failed", exception);
+      }
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package org.zinnia.node.operator;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.node.transport.TransportCounters;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.storage.StorageMetrics;
+
+/** The Prometheus metrics. Values are read at each scrape, so the core thread only counts. */
+public final class NodeMetrics implements ReplicaListener {
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final ReplicaHost host;
+  private final LongAdder committedBlocks = new LongAdder();
+  private final LongAdder committedEntries = new LongAdder();
+  private final LongAdder rollbacks = new LongAdder();
+  private final LongAdder rejectedMessages = new LongAdder();
+
+  public NodeMetrics(
+      ReplicaHost host, TransportCounters counters, Supplier<StorageMetrics> storage) {
+    this.host = host;
+    addStatusMetrics();
+    addTransportMetrics(counters);
+    addStorageMetrics(storage);
+    addCounter("committed_blocks", "Blocks committed.", committedBlocks::sum);
+    addCounter(
+        "committed_entries", "Entries committed, without skipped ones.", committedEntries::sum);
+    addCounter("rollbacks", "Rollbacks of committed blocks by a recovery.", rollbacks::sum);
+    addCounter(
+        "rejected_messages", "Peer messages that failed verification.", rejectedMessages::sum);
+    addCounter(
+        "process_cpu_seconds",
+        "CPU time of this process.",
+        () ->
+            ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
+                / 1000.0);
+    addGauge(
+        "heap_used_bytes",
+        "Java heap in use.",
+        _ -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
+    host.addListener(this);
+  }
+
+  Response scrapeMetrics() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(output, registry.scrape());
+    return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
+  }
+
+  @Override
+  public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
+    committedBlocks.increment();
+    committedEntries.add(block.getHeader().resultCount());
+  }
+
+  @Override
+  public void onRolledBack(long height) {
+    rollbacks.increment();
+  }
+
+  @Override
+  public void onMessageRejected(PublicKey peer, String messageType, String reason) {
+    rejectedMessages.increment();
+  }
+
+  private void addStatusMetrics() {
+    GaugeWithCallback.builder()
+        .name("zinnia_state")
+        .help("1 for the current state, 0 for the others.")
+        .labelNames("state")
+        .callback(
+            gauge -> {
+              ReplicaState current = host.getStatus().state();
+              Stream.of(ReplicaState.values())
+                  .forEach(state -> gauge.call(state == current ? 1 : 0, state.name()));
+            })
+        .register(registry);
+    addGauge(
+        "writable",
+        "1 if this replica accepts entries.",
+        status -> StatusJson.isWritable(host, status) ? 1 : 0);
+    addGauge("signing", "1 if this replica signs.", status -> status.isSigning() ? 1 : 0);
+    addGauge("epoch", "The current epoch.", ReplicaStatus::epoch);
+    addGauge("view", "The current view.", ReplicaStatus::view);
+    addGauge(
+        "height", "The height of the committed tip.", status -> status.committedTip().height());
+    addGauge(
+        "lowest_height",
+        "The lowest stored height; above 0 during a backfill.",
+        ReplicaStatus::lowestHeight);
+    addGauge(
+        "checkpoint_height",
+        "The height of the last certified checkpoint.",
+        ReplicaStatus::checkpointHeight);
+    addGauge(
+        "checkpoint_age_seconds",
+        "The time since the last certified checkpoint.",
+        status ->
+            Objects.requireNonNullElse(StatusJson.getCheckpointAgeSeconds(status), Double.NaN));
+    addGauge(
+        "committee_size",
+        "The seats of the current epoch.",
+        status -> status.committee().getSize());
+    addGauge(
+        "committee_quorum",
+        "The votes that a certificate needs.",
+        status -> status.committee().getQuorum());
+    addGauge(
+        "unreachable_replicas",
+        "Seats that this replica cannot reach.",
+        status -> status.unreachable().size());
+    addGauge(
+        "proven_faulty_replicas",
+        "Banks whose replica key is proven faulty.",
+        status -> status.provenFaulty().size());
+    addGauge("disk_free_bytes", "Free space for the data directory.", _ -> host.getDiskFreeBytes());
+    addCounter(
+        "fetched_bytes",
+        "Blocks and state fetched from peers.",
+        () -> host.getStatus().fetchedBytes());
+  }
+
+  private void addTransportMetrics(TransportCounters counters) {
+    addCounter("peer_sent_frames", "Messages sent to peers.", counters.sentFrames::sum);
+    addCounter("peer_sent_bytes", "Bytes sent to peers, before TLS.", counters.sentBytes::sum);
+    addCounter("peer_socket_writes", "Writes to peer sockets.", counters.socketWrites::sum);
+    addCounter(
+        "peer_dropped_frames", "Messages dropped at a send limit.", counters.droppedFrames::sum);
+    addCounter(
+        "peer_received_frames", "Messages received from peers.", counters.receivedFrames::sum);
+    addCounter(
+        "peer_received_bytes",
+        "Bytes received from peers, after TLS.",
+        counters.receivedBytes::sum);
+    addCounter(
+        "peer_receive_rounds",
+        "Groups of messages passed to the core thread.",
+        counters.receiveRounds::sum);
+    addCounter(
+        "peer_malformed_frames",
+        "Frames that could not be decoded.",
+        counters.malformedFrames::sum);
+    addCounter(
+        "peer_failed_handshakes",
+        "Connections that failed TLS or admission.",
+        counters.failedHandshakes::sum);
+    addCounter("peer_disconnections", "Losses of a connected peer.", counters.disconnections::sum);
+    addCounter(
+        "peer_refused_observers",
+        "Observer connections over the limit of their bank.",
+        counters.refusedObservers::sum);
+  }
+
+  private void addStorageMetrics(Supplier<StorageMetrics> storage) {
+    addCounter(
+        "storage_log_bytes", "Bytes appended to the log.", () -> storage.get().getLogBytes());
+    addCounter(
+        "storage_evidence_bytes",
+        "Log bytes that are headers, certificates and proofs.",
+        () -> storage.get().getEvidenceBytes());
+    addCounter(
+        "storage_file_bytes",
+        "Bytes written to the data directory.",
+        () -> storage.get().getFileBytes());
+    addCounter("storage_syncs", "Syncs of the log.", () -> storage.get().getSyncCount());
+    addCounter(
+        "storage_sync_seconds",
+        "Time spent in those syncs.",
+        () -> storage.get().getSyncNanos() / 1e9);
+    addCounter(
+        "storage_corruptions",
+        "Corrupt records, indexes and snapshots found.",
+        () -> storage.get().getCorruptionCount());
+  }
+
+  private void addGauge(String name, String help, ToDoubleFunction<ReplicaStatus> value) {
+    GaugeWithCallback.builder()
+        .name("zinnia_" + name)
+        .help(help)
+        .callback(gauge -> gauge.call(value.applyAsDouble(host.getStatus())))
+        .register(registry);
+  }
+
+  private void addCounter(String name, String help, DoubleSupplier value) {
+    CounterWithCallback.builder()
+        .name("zinnia_" + name + "_total")
+        .help(help)
+        .callback(counter -> counter.call(value.getAsDouble()))
+        .register(registry);
+  }
+}

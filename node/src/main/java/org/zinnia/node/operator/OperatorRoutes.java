@@ -1,0 +1,76 @@
+package org.zinnia.node.operator;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.protocol.document.Document;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.EvidenceDocument;
+import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.evidence.Proof;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** The endpoints of the operator API. */
+public final class OperatorRoutes {
+  private static final long CALL_TIMEOUT_SECONDS = 30;
+
+  private OperatorRoutes() {}
+
+  public static List<Route> createRoutes(ReplicaHost host, NodeMetrics metrics) {
+    return List.of(
+        new Route("GET", "/livez", (_, _) -> Response.ofText(200, "ok")),
+        new Route("GET", "/readyz", (_, _) -> checkReadiness(host)),
+        new Route("GET", "/metrics", (_, _) -> metrics.scrapeMetrics()),
+        new Route(
+            "GET", "/v1/status", (_, _) -> Response.ofJson(200, StatusJson.describeStatus(host))),
+        new Route(
+            "GET", "/v1/members", (_, _) -> Response.ofJson(200, StatusJson.describeMembers(host))),
+        new Route("GET", "/v1/evidence", (_, _) -> getEvidence(host)),
+        new Route("POST", "/v1/evidence", (_, body) -> submitEvidence(host, body)));
+  }
+
+  private static Response checkReadiness(ReplicaHost host) {
+    ReplicaStatus status = host.getStatus();
+    if (!status.isWritable()) {
+      return Response.ofText(503, status.state() + ": " + status.reason());
+    }
+    return host.isDiskLow()
+        ? Response.ofText(503, StatusJson.LOW_DISK_REASON)
+        : Response.ofText(200, "ok");
+  }
+
+  private static Response getEvidence(ReplicaHost host) {
+    ChainHead head = host.getHead();
+    return Response.ofJson(
+        200, Documents.toJson(EvidenceDocument.of(head.proofs(), head.history())));
+  }
+
+  /** Takes evidence, a receipt or a reversal proof. */
+  private static Response submitEvidence(ReplicaHost host, byte[] body) throws Exception {
+    Document document = Documents.parse(body, Document.class);
+    // The whole file is checked on this thread, so an invalid one changes nothing.
+    Documents.verify(document, host.getHead().history().getGenesis());
+    if (document instanceof ReceiptDocument receipt) {
+      callReplica(
+          host, replica -> replica.submitCertificate(receipt.receipt().blockProof().certificate()));
+    } else {
+      for (Proof proof : Documents.extractProofs(document)) {
+        callReplica(host, replica -> replica.submitProof(proof));
+      }
+    }
+    return Response.ofJson(200, JsonNodeFactory.instance.objectNode().put("accepted", true));
+  }
+
+  private static void callReplica(ReplicaHost host, Consumer<Replica> task) throws Exception {
+    host.callReplica(
+            replica -> {
+              task.accept(replica);
+              return true;
+            })
+        .get(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+}

@@ -1,0 +1,133 @@
+package org.zinnia.node.operator;
+
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.document.RecordMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The bodies of /v1/status and /v1/members. Their field names are a public contract. */
+final class StatusJson {
+  static final String LOW_DISK_REASON = "free disk space is below minimum_free_bytes";
+
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  private StatusJson() {}
+
+  static ObjectNode describeStatus(ReplicaHost host) {
+    ReplicaStatus status = host.getStatus();
+    boolean isDiskTheCause = status.isWritable() && host.isDiskLow();
+    Integer bank = findLocalSeat(host, status);
+    ObjectNode json =
+        NODES
+            .objectNode()
+            .put("state", status.state().name())
+            .put("since", Instant.ofEpochMilli(status.sinceMillis()).toString())
+            .put("reason", isDiskTheCause ? LOW_DISK_REASON : status.reason())
+            .put(
+                "next_action",
+                isDiskTheCause
+                    ? "Free or add disk space. Writes resume by themselves."
+                    : status.nextAction())
+            .put("writable", isWritable(host, status))
+            .put("stale", status.isStale())
+            .put("signing", status.isSigning())
+            .put("epoch", status.epoch())
+            .put("view", status.view())
+            .put("leader", status.leader() < 0 ? null : Integer.valueOf(status.leader()))
+            .put("height", status.committedTip().height())
+            .put("block_hash", status.committedTip().hash().toHex());
+    json.putObject("checkpoint")
+        .put("height", status.checkpointHeight())
+        .put("age", getCheckpointAgeSeconds(status));
+    json.putObject("committee")
+        .put("size", status.committee().getSize())
+        .put("quorum", status.committee().getQuorum())
+        .set("unreachable", listBanks(status.unreachable()))
+        .set("proven_faulty", listBanks(status.provenFaulty()));
+    json.set(
+        "recovery",
+        status.recovery() == null ? NODES.nullNode() : describeRecovery(status.recovery()));
+    return json.put("disk_free_bytes", host.getDiskFreeBytes())
+        .put("chain_id", host.getHead().history().getChainId().toHex())
+        .put("bank", bank)
+        .put("entry_count", status.entryCount())
+        .put("lowest_height", status.lowestHeight())
+        .put("fetched_bytes", status.fetchedBytes());
+  }
+
+  static ObjectNode describeMembers(ReplicaHost host) {
+    ReplicaStatus status = host.getStatus();
+    ObjectNode json = NODES.objectNode().put("epoch", status.epoch());
+    ArrayNode members = json.putArray("members");
+    for (Member member : host.getHead().history().getGenesis().members()) {
+      int bank = members.size();
+      ReplicaIdentity seat = status.committee().getSeats().get(bank);
+      members
+          .addObject()
+          .put("bank", bank)
+          .put("name", member.name())
+          .put("bic", member.bic())
+          .put("status", describeSeat(status, bank))
+          .put("admin_key", status.committee().getAdminKeys().get(bank).toHex())
+          .set("replica", seat == null ? NODES.nullNode() : RecordMapper.toJson(seat));
+    }
+    return json;
+  }
+
+  /** A replica without a seat has no share of the batch pool. */
+  static boolean isWritable(ReplicaHost host, ReplicaStatus status) {
+    return status.isWritable() && !host.isDiskLow() && findLocalSeat(host, status) != null;
+  }
+
+  /** Returns null before the first checkpoint. */
+  static @Nullable Double getCheckpointAgeSeconds(ReplicaStatus status) {
+    return status.checkpointMillis() == 0
+        ? null
+        : Math.max(0, System.currentTimeMillis() - status.checkpointMillis()) / 1000.0;
+  }
+
+  private static @Nullable Integer findLocalSeat(ReplicaHost host, ReplicaStatus status) {
+    PublicKey localKey = host.getTransportKey().getPublicKey();
+    return status.committee().getSeats().entrySet().stream()
+        .filter(seat -> seat.getValue().transportKey().equals(localKey))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static String describeSeat(ReplicaStatus status, int bank) {
+    if (status.provenFaulty().contains(bank)) {
+      return "PROVEN_FAULTY";
+    }
+    if (!status.committee().getBanks().contains(bank)) {
+      return "NO_SEAT";
+    }
+    return status.unreachable().contains(bank) ? "UNREACHABLE" : "REACHABLE";
+  }
+
+  private static ObjectNode describeRecovery(ReplicaStatus.Recovery recovery) {
+    return NODES
+        .objectNode()
+        .put("phase", recovery.phase().name())
+        .set("signers", listBanks(recovery.signers()))
+        .put("required", recovery.required())
+        .set("waiting_for", listBanks(recovery.waitingFor()))
+        .put("blocks_remaining", recovery.blocksRemaining());
+  }
+
+  private static ArrayNode listBanks(BankSet banks) {
+    ArrayNode array = NODES.arrayNode();
+    Arrays.stream(banks.toArray()).forEach(array::add);
+    return array;
+  }
+}

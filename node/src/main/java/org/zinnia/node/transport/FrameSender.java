@@ -1,0 +1,91 @@
+package org.zinnia.node.transport;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * The outbound frames of the connections of one loop. The core thread stages frames and hands them
+ * over once for each iteration, so each connection gets at most one write for each iteration.
+ */
+final class FrameSender {
+  static final long NO_DELAY = Long.MIN_VALUE;
+
+  /** {@code bytes} is shared by all receivers of a broadcast. */
+  record Frame(Connection connection, byte[] bytes, long releaseMillis) {}
+
+  private final EventLoop loop;
+  private final DeadlineTimer releaseTimer;
+  private final List<Connection> unflushedConnections = new ArrayList<>();
+  private final PriorityQueue<Connection> delayedConnections =
+      new PriorityQueue<>(Comparator.comparingLong(FrameSender::getReleaseMillis));
+
+  /** Confined to the core thread; every other field is confined to {@link #loop}. */
+  private List<Frame> stagedFrames = new ArrayList<>();
+
+  FrameSender(EventLoop loop) {
+    this.loop = loop;
+    releaseTimer = new DeadlineTimer(loop, () -> writeFrames(List.of()));
+  }
+
+  void stageFrame(Frame frame) {
+    stagedFrames.add(frame);
+  }
+
+  void submitStagedFrames() {
+    if (stagedFrames.isEmpty()) {
+      return;
+    }
+    List<Frame> frames = stagedFrames;
+    stagedFrames = new ArrayList<>();
+    if (loop.inEventLoop()) {
+      writeFrames(frames);
+    } else {
+      loop.execute(() -> writeFrames(frames));
+    }
+  }
+
+  private void writeFrames(List<Frame> frames) {
+    for (Frame frame : frames) {
+      ArrayDeque<Frame> delayedFrames = frame.connection.delayedFrames;
+      if (frame.releaseMillis == NO_DELAY && delayedFrames.isEmpty()) {
+        appendFrame(frame);
+      } else {
+        delayedFrames.add(frame);
+        if (delayedFrames.size() == 1) {
+          delayedConnections.add(frame.connection);
+        }
+      }
+    }
+    releaseDelayedFrames();
+    unflushedConnections.forEach(Connection::flushFrames);
+    unflushedConnections.clear();
+  }
+
+  private void releaseDelayedFrames() {
+    long now = MonotonicClock.getMillis();
+    while (!delayedConnections.isEmpty() && getReleaseMillis(delayedConnections.element()) <= now) {
+      Connection connection = delayedConnections.remove();
+      appendFrame(connection.delayedFrames.remove());
+      if (!connection.delayedFrames.isEmpty()) {
+        delayedConnections.add(connection);
+      }
+    }
+    if (!delayedConnections.isEmpty()) {
+      releaseTimer.requestRun(getReleaseMillis(delayedConnections.element()));
+    }
+  }
+
+  private void appendFrame(Frame frame) {
+    if (frame.connection.appendFrame(frame.bytes)) {
+      unflushedConnections.add(frame.connection);
+    }
+  }
+
+  private static long getReleaseMillis(Connection connection) {
+    return connection.delayedFrames.element().releaseMillis;
+  }
+}

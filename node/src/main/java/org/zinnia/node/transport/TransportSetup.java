@@ -1,0 +1,28 @@
+package org.zinnia.node.transport;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.node.hook.LinkShaper;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * Everything from which a transport is constructed.
+ *
+ * @param memberStatement shown to peers that do not know {@code transportKey}, or null
+ * @param congestionControl the name of a Linux TCP algorithm, or empty for the host's default
+ * @param timeoutMillis how long a connection may be silent before it is closed
+ */
+public record TransportSetup(
+    Digest chainId,
+    SigningKey transportKey,
+    @Nullable MemberDocument memberStatement,
+    String congestionControl,
+    long timeoutMillis,
+    LinkShaper linkShaper,
+    EventLoop coreLoop,
+    EventLoopGroup ioGroup,
+    TransportListener listener,
+    TransportCounters counters) {}

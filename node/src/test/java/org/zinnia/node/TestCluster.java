@@ -1,0 +1,168 @@
+package org.zinnia.node;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import tools.jackson.databind.JsonNode;
+
+/** In-process nodes on loopback. Node {@code i} has {@code i % 2} worker threads. */
+public final class TestCluster implements AutoCloseable {
+  public final TestNetwork network;
+
+  private final Path directory;
+  private final List<Path> configFiles = new ArrayList<>();
+  private final Map<Integer, Node> nodes = new TreeMap<>();
+  private final HttpClient httpClient =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** Initializes the nodes without starting them. */
+  public TestCluster(Path directory, int bankCount) throws IOException {
+    this.directory = directory;
+    network = TestNetwork.generate(bankCount);
+    Documents.writeGenesis(directory.resolve("genesis.json"), network.genesis());
+    for (TestNetwork.Bank bank : network.banks()) {
+      initializeNode(bank.transportKey(), bank.replicaKey(), Map.of());
+    }
+  }
+
+  /** Returns the index of a new observer of bank 0. */
+  public int addObserver() throws IOException {
+    var observer = TestNetwork.Bank.generate();
+    Path memberFile = directory.resolve("observer.json");
+    Documents.write(memberFile, network.signObserver(0, observer));
+    initializeNode(observer.transportKey(), null, Map.of("member_file", memberFile.toString()));
+    return configFiles.size() - 1;
+  }
+
+  public NodeConfig readConfig(int index) throws IOException {
+    return NodeConfig.read(configFiles.get(index));
+  }
+
+  public void startAllNodes() throws IOException {
+    for (int index = 0; index < configFiles.size(); index++) {
+      startNode(index, Map.of(), NodeHooks.NONE);
+    }
+    nodes.keySet().forEach(this::waitUntilActive);
+  }
+
+  public void startNode(int index, Map<String, ?> overrides, NodeHooks hooks) throws IOException {
+    nodes.put(index, Node.start(NodeConfig.read(configFiles.get(index), overrides), hooks));
+  }
+
+  public void stopNode(int index) {
+    nodes.remove(index).close();
+  }
+
+  public ReplicaHost getHost(int index) {
+    return nodes.get(index).getHost();
+  }
+
+  public void waitUntilActive(int index) {
+    TestNetwork.waitUntil(
+        "node " + index + " to be active", () -> getHost(index).getStatus().isWritable());
+  }
+
+  /**
+   * Pays 1 unit from account 0 of {@code bank} to its account 1, and waits for the commit there.
+   */
+  public void commitTransfer(int bank, long sequence) {
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(bank, 0), Ids.createAccountId(bank, 1), 1, new UUID(0, sequence));
+    var content = new EntryContent(Ids.createGatewayId(bank, 1), sequence, transfer);
+    ReplicaHost host = getHost(bank);
+    int epoch = host.getStatus().epoch();
+    var entry =
+        Entry.sign(
+            network.genesis().computeChainId(),
+            epoch,
+            content,
+            network.banks().get(bank).gatewayKey());
+    var batch = Batch.of(epoch, bank, List.of(entry));
+    TestNetwork.waitUntil(
+        "the batch to be accepted",
+        () -> host.callReplica(replica -> replica.submitBatch(batch)).join());
+    waitForBalance(bank, Ids.createAccountId(bank, 1), TestNetwork.OPENING_BALANCE + sequence + 1);
+  }
+
+  public void waitForBalance(int index, long accountId, long expectedBalance) {
+    TestNetwork.waitUntil(
+        "balance " + expectedBalance + " on node " + index,
+        () ->
+            getHost(index)
+                    .callReplica(replica -> replica.readAccount(accountId).account().balance())
+                    .join()
+                == expectedBalance);
+  }
+
+  /** Sends a POST request, or a GET request if {@code body} is null. */
+  public HttpResponse<String> sendRequest(int index, String path, byte[] body) {
+    var request =
+        HttpRequest.newBuilder(
+            URI.create("http://" + getHost(index).getConfig().operatorListenAddress() + path));
+    if (body != null) {
+      request
+          .header("Content-Type", "application/json")
+          .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    }
+    return httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  public JsonNode getJson(int index, String path) {
+    return Documents.parseJson(
+        sendRequest(index, path, null).body().getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Override
+  public void close() {
+    nodes.values().forEach(Node::close);
+    httpClient.close();
+  }
+
+  private void initializeNode(
+      SoftwareSigningKey transportKey, SoftwareSigningKey replicaKey, Map<String, ?> extraOptions)
+      throws IOException {
+    int index = configFiles.size();
+    Map<String, Object> options = new HashMap<>(extraOptions);
+    options.putAll(
+        Map.of(
+            "operator_listen_address",
+            TestNetwork.findFreeAddress(),
+            "worker_threads",
+            index % 2,
+            "minimum_free_bytes",
+            0,
+            "idle_block_interval_ms",
+            50,
+            "view_duration_ms",
+            500,
+            "checkpoint_interval_ms",
+            500,
+            "gossip_interval_ms",
+            100));
+    configFiles.add(
+        NodeLayout.initialize(
+            directory.resolve("node" + index),
+            directory.resolve("genesis.json"),
+            transportKey,
+            replicaKey,
+            options));
+  }
+}

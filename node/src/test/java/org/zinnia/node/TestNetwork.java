@@ -1,0 +1,112 @@
+package org.zinnia.node;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Ids;
+
+/**
+ * The keys, loopback addresses and genesis of a few banks, each with one gateway and two accounts.
+ */
+public record TestNetwork(List<Bank> banks, Genesis genesis) {
+  public static final long OPENING_BALANCE = 1_000_000;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  /** Below the range from which Linux assigns the ports of outgoing connections. */
+  private static int nextPort = 10_000 + new Random().nextInt(20_000);
+
+  public record Bank(
+      SoftwareSigningKey adminKey,
+      SoftwareSigningKey replicaKey,
+      SoftwareSigningKey transportKey,
+      SoftwareSigningKey gatewayKey,
+      String peerAddress,
+      String gatewayAddress) {
+    public static Bank generate() {
+      return new Bank(
+          SoftwareSigningKey.generate(),
+          SoftwareSigningKey.generate(),
+          SoftwareSigningKey.generate(),
+          SoftwareSigningKey.generate(),
+          findFreeAddress(),
+          findFreeAddress());
+    }
+
+    public Member createMember(PublicKey admin) {
+      return new Member(
+          "Bank",
+          "TESTUS00",
+          admin,
+          new ReplicaIdentity(
+              replicaKey.getPublicKey(), transportKey.getPublicKey(), peerAddress, gatewayAddress));
+    }
+  }
+
+  public static TestNetwork generate(int bankCount) {
+    List<Bank> banks = Stream.generate(Bank::generate).limit(bankCount).toList();
+    return new TestNetwork(
+        banks,
+        new Genesis(
+            "test",
+            banks.stream().map(bank -> bank.createMember(bank.adminKey.getPublicKey())).toList(),
+            IntStream.range(0, bankCount)
+                .mapToObj(
+                    bank ->
+                        new Genesis.Gateway(
+                            Ids.createGatewayId(bank, 1),
+                            banks.get(bank).gatewayKey.getPublicKey()))
+                .toList(),
+            IntStream.range(0, bankCount)
+                .mapToObj(
+                    bank ->
+                        new Genesis.AccountRange(
+                            Ids.createAccountId(bank, 0),
+                            2,
+                            Currency.parseCode("EUR"),
+                            OPENING_BALANCE,
+                            0))
+                .toList()));
+  }
+
+  /** Returns the statement by which {@code bank} vouches for {@code observer}. */
+  public MemberDocument signObserver(int bank, Bank observer) {
+    SoftwareSigningKey adminKey = banks.get(bank).adminKey;
+    return MemberDocument.sign(observer.createMember(adminKey.getPublicKey()), adminKey);
+  }
+
+  public static synchronized String findFreeAddress() {
+    for (int attempt = 0; attempt < 1000; attempt++) {
+      try (var socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+        return "127.0.0.1:" + socket.getLocalPort();
+      } catch (IOException exception) {
+        // The port is in use; the next one is tried.
+      }
+    }
+    throw new IllegalStateException("no free port below " + nextPort);
+  }
+
+  public static void waitUntil(String description, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new AssertionError("timeout while waiting for " + description);
+      }
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package org.zinnia.node.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.protocol.document.Documents;
+
+class OperatorServerTest {
+  private static final List<Route> ROUTES =
+      List.of(
+          new Route("GET", "/files/*", (uri, _) -> Response.ofText(200, uri.getPath())),
+          new Route("POST", "/json", (_, body) -> Response.ofJson(200, Documents.parseJson(body))));
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET /files/a, localhost:1, text/plain, 0, 200",
+    "HEAD /files/a, [::1]:1, text/plain, 0, 200",
+    "GET /files/a, rebound.example, text/plain, 0, 403",
+    "GET /other, 127.0.0.1, text/plain, 0, 404",
+    "GET /json, 127.0.0.1, text/plain, 0, 405",
+    "POST /json, 127.0.0.1, application/json, 1, 200",
+    "POST /json, 127.0.0.1, application/json, 2, 400",
+    "POST /json, 127.0.0.1, text/plain, 1, 415",
+    "POST /json, 127.0.0.1, application/json, 16777217, 413"
+  })
+  void answersWithTheExpectedStatus(
+      String requestLine, String host, String contentType, int bodyLength, int expectedStatus)
+      throws IOException {
+    try (var server = OperatorServer.start("127.0.0.1:0", ROUTES);
+        var socket = new Socket(server.getAddress().getAddress(), server.getAddress().getPort())) {
+      // "0" is valid JSON, and "00" is not.
+      String request =
+          "%s HTTP/1.1\r\nHost: %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s"
+              .formatted(requestLine, host, contentType, bodyLength, "0".repeat(bodyLength));
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+
+      String statusLine =
+          new BufferedReader(
+                  new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
+              .readLine();
+      assertThat(statusLine).startsWith("HTTP/1.1 " + expectedStatus);
+    }
+  }
+}
