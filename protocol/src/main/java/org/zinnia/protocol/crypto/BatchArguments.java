@@ -24,9 +24,17 @@ final class BatchArguments {
   }
 
   /** Verifies only the signature at {@code index}. */
-  static boolean verifyElement(SignatureVerifier verifier, int index, PublicKey[] keys, byte[] messages, int messageLength, byte[] signatures) {
-    byte[] message = Arrays.copyOfRange(messages, index * messageLength, (index + 1) * messageLength);
-    byte[] signature = Arrays.copyOfRange(signatures, index * Signature.LENGTH, (index + 1) * Signature.LENGTH);
+  static boolean verifyElement(
+      SignatureVerifier verifier,
+      int index,
+      PublicKey[] keys,
+      byte[] messages,
+      int messageLength,
+      byte[] signatures) {
+    byte[] message =
+        Arrays.copyOfRange(messages, index * messageLength, (index + 1) * messageLength);
+    byte[] signature =
+        Arrays.copyOfRange(signatures, index * Signature.LENGTH, (index + 1) * Signature.LENGTH);
     return verifier.verify(keys[index], message, Signature.of(signature));
   }
 

@@ -16,7 +16,7 @@ import org.zinnia.protocol.crypto.fixedkey.TableStore;
  * nothing. Each calling thread keeps its own working memory, so call it from long-lived threads.
  */
 public final class FixedKeyVerifier implements SignatureVerifier {
-  /** Covers a consortium of 4,000 gateways with its replicas and some rotated keys. */
+  /** Twice a consortium of 4,000 gateways, so that every key can be rotated once. */
   public static final int DEFAULT_KEY_CAPACITY = 8192;
 
   /** Longer messages go to the library. This bounds the hash input buffer of each thread. */

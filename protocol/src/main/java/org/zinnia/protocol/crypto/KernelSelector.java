@@ -90,6 +90,7 @@ final class KernelSelector {
     HotSpotDiagnosticMXBean options =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     return options != null
+        && VectorKernel.hasSufficientVectorSize()
         && options.getVMOption("UseFMA").getValue().equals("true")
         && options.getVMOption("UseCompiler").getValue().equals("true")
         && options.getVMOption("TieredStopAtLevel").getValue().equals("4");

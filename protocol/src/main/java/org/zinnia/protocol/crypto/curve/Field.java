@@ -76,57 +76,64 @@ public final class Field {
 
   /** Schoolbook multiplication. A product that passes 2^255 wraps with the factor w = 19 * g. */
   public static void multiply(long[] out, long[] f, long[] g) {
-long f4 = f[4] << F_SHIFT;
-long f3 = f[3] << F_SHIFT;
-long f2 = f[2] << F_SHIFT;
-long f1 = f[1] << F_SHIFT;
-long f0 = f[0] << F_SHIFT;
-long g4 = g[4] << G_SHIFT;
-long g3 = g[3] << G_SHIFT;
-long g2 = g[2] << G_SHIFT;
-long g1 = g[1] << G_SHIFT;
-long g0 = g[0] << G_SHIFT;
-long w1 = 19 * g1;
-long w2 = 19 * g2;
-long w3 = 19 * g3;
-long w4 = 19 * g4;
-long low0 = mulLow(f0, g0) + mulLow(f1, w4) + mulLow(f2, w3) + mulLow(f3, w2) + mulLow(f4, w1);
-long high0 = mulHigh(f0, g0) + mulHigh(f1, w4) + mulHigh(f2, w3) + mulHigh(f3, w2) + mulHigh(f4, w1);
-long low1 = mulLow(f0, g1) + mulLow(f1, g0) + mulLow(f2, w4) + mulLow(f3, w3) + mulLow(f4, w2);
-long high1 = mulHigh(f0, g1) + mulHigh(f1, g0) + mulHigh(f2, w4) + mulHigh(f3, w3) + mulHigh(f4, w2);
-long low2 = mulLow(f0, g2) + mulLow(f1, g1) + mulLow(f2, g0) + mulLow(f3, w4) + mulLow(f4, w3);
-long high2 = mulHigh(f0, g2) + mulHigh(f1, g1) + mulHigh(f2, g0) + mulHigh(f3, w4) + mulHigh(f4, w3);
-long low3 = mulLow(f0, g3) + mulLow(f1, g2) + mulLow(f2, g1) + mulLow(f3, g0) + mulLow(f4, w4);
-long high3 = mulHigh(f0, g3) + mulHigh(f1, g2) + mulHigh(f2, g1) + mulHigh(f3, g0) + mulHigh(f4, w4);
-long low4 = mulLow(f0, g4) + mulLow(f1, g3) + mulLow(f2, g2) + mulLow(f3, g1) + mulLow(f4, g0);
-long high4 = mulHigh(f0, g4) + mulHigh(f1, g3) + mulHigh(f2, g2) + mulHigh(f3, g1) + mulHigh(f4, g0);
-propagateCarries(out, low0 + 19 * high4, low1 + high0, low2 + high1, low3 + high2, low4 + high3);
+    long f4 = f[4] << F_SHIFT;
+    long f3 = f[3] << F_SHIFT;
+    long f2 = f[2] << F_SHIFT;
+    long f1 = f[1] << F_SHIFT;
+    long f0 = f[0] << F_SHIFT;
+    long g4 = g[4] << G_SHIFT;
+    long g3 = g[3] << G_SHIFT;
+    long g2 = g[2] << G_SHIFT;
+    long g1 = g[1] << G_SHIFT;
+    long g0 = g[0] << G_SHIFT;
+    long w1 = 19 * g1;
+    long w2 = 19 * g2;
+    long w3 = 19 * g3;
+    long w4 = 19 * g4;
+    long low0 = mulLow(f0, g0) + mulLow(f1, w4) + mulLow(f2, w3) + mulLow(f3, w2) + mulLow(f4, w1);
+    long high0 =
+        mulHigh(f0, g0) + mulHigh(f1, w4) + mulHigh(f2, w3) + mulHigh(f3, w2) + mulHigh(f4, w1);
+    long low1 = mulLow(f0, g1) + mulLow(f1, g0) + mulLow(f2, w4) + mulLow(f3, w3) + mulLow(f4, w2);
+    long high1 =
+        mulHigh(f0, g1) + mulHigh(f1, g0) + mulHigh(f2, w4) + mulHigh(f3, w3) + mulHigh(f4, w2);
+    long low2 = mulLow(f0, g2) + mulLow(f1, g1) + mulLow(f2, g0) + mulLow(f3, w4) + mulLow(f4, w3);
+    long high2 =
+        mulHigh(f0, g2) + mulHigh(f1, g1) + mulHigh(f2, g0) + mulHigh(f3, w4) + mulHigh(f4, w3);
+    long low3 = mulLow(f0, g3) + mulLow(f1, g2) + mulLow(f2, g1) + mulLow(f3, g0) + mulLow(f4, w4);
+    long high3 =
+        mulHigh(f0, g3) + mulHigh(f1, g2) + mulHigh(f2, g1) + mulHigh(f3, g0) + mulHigh(f4, w4);
+    long low4 = mulLow(f0, g4) + mulLow(f1, g3) + mulLow(f2, g2) + mulLow(f3, g1) + mulLow(f4, g0);
+    long high4 =
+        mulHigh(f0, g4) + mulHigh(f1, g3) + mulHigh(f2, g2) + mulHigh(f3, g1) + mulHigh(f4, g0);
+    propagateCarries(
+        out, low0 + 19 * high4, low1 + high0, low2 + high1, low3 + high2, low4 + high3);
   }
 
   public static void square(long[] out, long[] f) {
-long f4 = f[4] << F_SHIFT;
-long f3 = f[3] << F_SHIFT;
-long f2 = f[2] << F_SHIFT;
-long f1 = f[1] << F_SHIFT;
-long f0 = f[0] << F_SHIFT;
-long g4 = f[4] << G_SHIFT;
-long g3 = f[3] << G_SHIFT;
-long g2 = f[2] << G_SHIFT;
-long g1 = f[1] << G_SHIFT;
-long g0 = f[0] << G_SHIFT;
-long w3 = 19 * g3;
-long w4 = 19 * g4;
-long low0 = mulLow(f0, g0) + mulLow(f1, 2 * w4) + mulLow(f2, 2 * w3);
-long high0 = mulHigh(f0, g0) + mulHigh(f1, 2 * w4) + mulHigh(f2, 2 * w3);
-long low1 = mulLow(f0, 2 * g1) + mulLow(f2, 2 * w4) + mulLow(f3, w3);
-long high1 = mulHigh(f0, 2 * g1) + mulHigh(f2, 2 * w4) + mulHigh(f3, w3);
-long low2 = mulLow(f0, 2 * g2) + mulLow(f1, g1) + mulLow(f3, 2 * w4);
-long high2 = mulHigh(f0, 2 * g2) + mulHigh(f1, g1) + mulHigh(f3, 2 * w4);
-long low3 = mulLow(f0, 2 * g3) + mulLow(f1, 2 * g2) + mulLow(f4, w4);
-long high3 = mulHigh(f0, 2 * g3) + mulHigh(f1, 2 * g2) + mulHigh(f4, w4);
-long low4 = mulLow(f0, 2 * g4) + mulLow(f1, 2 * g3) + mulLow(f2, g2);
-long high4 = mulHigh(f0, 2 * g4) + mulHigh(f1, 2 * g3) + mulHigh(f2, g2);
-propagateCarries(out, low0 + 19 * high4, low1 + high0, low2 + high1, low3 + high2, low4 + high3);
+    long f4 = f[4] << F_SHIFT;
+    long f3 = f[3] << F_SHIFT;
+    long f2 = f[2] << F_SHIFT;
+    long f1 = f[1] << F_SHIFT;
+    long f0 = f[0] << F_SHIFT;
+    long g4 = f[4] << G_SHIFT;
+    long g3 = f[3] << G_SHIFT;
+    long g2 = f[2] << G_SHIFT;
+    long g1 = f[1] << G_SHIFT;
+    long g0 = f[0] << G_SHIFT;
+    long w3 = 19 * g3;
+    long w4 = 19 * g4;
+    long low0 = mulLow(f0, g0) + mulLow(f1, 2 * w4) + mulLow(f2, 2 * w3);
+    long high0 = mulHigh(f0, g0) + mulHigh(f1, 2 * w4) + mulHigh(f2, 2 * w3);
+    long low1 = mulLow(f0, 2 * g1) + mulLow(f2, 2 * w4) + mulLow(f3, w3);
+    long high1 = mulHigh(f0, 2 * g1) + mulHigh(f2, 2 * w4) + mulHigh(f3, w3);
+    long low2 = mulLow(f0, 2 * g2) + mulLow(f1, g1) + mulLow(f3, 2 * w4);
+    long high2 = mulHigh(f0, 2 * g2) + mulHigh(f1, g1) + mulHigh(f3, 2 * w4);
+    long low3 = mulLow(f0, 2 * g3) + mulLow(f1, 2 * g2) + mulLow(f4, w4);
+    long high3 = mulHigh(f0, 2 * g3) + mulHigh(f1, 2 * g2) + mulHigh(f4, w4);
+    long low4 = mulLow(f0, 2 * g4) + mulLow(f1, 2 * g3) + mulLow(f2, g2);
+    long high4 = mulHigh(f0, 2 * g4) + mulHigh(f1, 2 * g3) + mulHigh(f2, g2);
+    propagateCarries(
+        out, low0 + 19 * high4, low1 + high0, low2 + high1, low3 + high2, low4 + high3);
   }
 
   private static long mulLow(long shiftedF, long shiftedG) {
@@ -149,7 +156,7 @@ propagateCarries(out, low0 + 19 * high4, low1 + high0, low2 + high1, low3 + high
    * Adds {@code value * 2^bitOffset} to {@code out}, for converting from another radix. The caller
    * keeps the sum within the limb bounds.
    */
-  public static void addShifted(long[] out, long value, int bitOffset) {
+  static void addShifted(long[] out, long value, int bitOffset) {
     int index = bitOffset / LIMB_BITS;
     int shift = bitOffset % LIMB_BITS;
     long high = value >> (LIMB_BITS - shift);

@@ -39,7 +39,8 @@ public final class Batch {
   public Batch(Kernel kernel) {
     this.kernel = kernel;
     this.digests = new long[kernel.getGroupSize() * Scalars.DIGEST_WORD_COUNT];
-    this.references = new int[kernel.getGroupSize() * TableStore.MAX_BLOCK_COUNT * Comb.COLUMN_COUNT];
+    this.references =
+        new int[kernel.getGroupSize() * TableStore.MAX_BLOCK_COUNT * Comb.COLUMN_COUNT];
     Arrays.setAll(denominators, i -> sums[i].z);
   }
 

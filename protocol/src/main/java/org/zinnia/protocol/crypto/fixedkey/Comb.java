@@ -14,7 +14,8 @@ import org.zinnia.protocol.crypto.curve.Scalars;
  * positive; the other sums are their negations. A multiplication then takes one addition for each
  * block and column, and one doubling between columns.
  *
- * <p>A <i>reference</i> is the {@link TableStore} address of an entry, which is even, plus 1 if the entry is to be subtracted.
+ * <p>A <i>reference</i> is the {@link TableStore} address of an entry, which is even, plus 1 if the
+ * entry is to be subtracted.
  */
 public final class Comb {
   static final int COLUMN_COUNT = 8;

@@ -49,7 +49,10 @@ public final class ScalarKernel implements Kernel {
         for (int block = 0; block < blockCount; block++) {
           int reference = references[(i * blockCount + block) * Comb.COLUMN_COUNT + column];
           sum.addEntry(
-              tables.getSlab(reference), TableStore.getWordOffset(reference), reference & 1, scratch);
+              tables.getSlab(reference),
+              TableStore.getWordOffset(reference),
+              reference & 1,
+              scratch);
         }
         if (column > 0) {
           sum.doubleInPlace(scratch);

@@ -6,7 +6,8 @@ import org.zinnia.protocol.crypto.curve.Point;
 import org.zinnia.protocol.crypto.curve.PointDecoder;
 
 /**
- * The tables of the base point and of a bounded number of keys. The <i>address</i> of an entry combines the index of its slab with its word offset in that slab.
+ * The tables of the base point and of a bounded number of keys. The <i>address</i> of an entry
+ * combines the index of its slab with its word offset in that slab.
  *
  * <p>Tables are packed into slabs of 6 MiB, which are allocated on demand. A garbage collector does
  * not scan primitive arrays, and G1 and ZGC do not copy arrays of this size.
@@ -21,6 +22,8 @@ public final class TableStore {
   public static final int MAX_KEY_CAPACITY = 1 << 17;
 
   static final Comb BASE_COMB = new Comb(16, 16);
+
+  /** The limit of {@link #getBlockCount}, which sizes the buffers of batches and kernels. */
   static final int MAX_BLOCK_COUNT = 8;
 
   private static final int OFFSET_BITS = 20;
@@ -36,7 +39,9 @@ public final class TableStore {
 
   static final int BASE_ADDRESS = PADDING_WORDS;
 
+  /** A builder has 50 KiB of working memory, which is too much garbage for each key. */
   private static final BlockingQueue<TableBuilder> IDLE_BUILDERS = new ArrayBlockingQueue<>(8);
+
   private static final long[] BASE_SLAB = createBaseSlab();
 
   private final Comb keyComb;
@@ -49,6 +54,9 @@ public final class TableStore {
     if (keyCapacity < 0 || keyCapacity > MAX_KEY_CAPACITY) {
       throw new IllegalArgumentException(
           "keyCapacity=%d is outside [0, %d]".formatted(keyCapacity, MAX_KEY_CAPACITY));
+    }
+    if (keyComb.getBlockCount() + BASE_COMB.getBlockCount() > MAX_BLOCK_COUNT) {
+      throw new IllegalArgumentException("keyComb has too many blocks: " + keyComb.getBlockCount());
     }
     this.keyComb = keyComb;
     this.keyCapacity = keyCapacity;
@@ -64,8 +72,8 @@ public final class TableStore {
   }
 
   /**
-   * Builds the table of the negated key and returns its address. Returns {@link
-   * #NO_TABLE} if the store is full or {@code key} does not encode a point of prime order.
+   * Builds the table of the negated key and returns its address. Returns {@link #NO_TABLE} if the
+   * store is full or {@code key} does not encode a point of prime order.
    */
   public int addKey(byte[] key) {
     Point point = isFull() ? null : PointDecoder.decodePrimeOrder(key);

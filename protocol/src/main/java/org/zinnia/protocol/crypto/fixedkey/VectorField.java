@@ -1,7 +1,13 @@
 package org.zinnia.protocol.crypto.fixedkey;
 
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.L2D;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+import static org.zinnia.protocol.crypto.curve.Field.LIMB_BITS;
+import static org.zinnia.protocol.crypto.curve.Field.LIMB_COUNT;
+import static org.zinnia.protocol.crypto.curve.Field.LIMB_MASK;
 
 import java.util.stream.LongStream;
 import jdk.incubator.vector.DoubleVector;
@@ -10,248 +16,209 @@ import jdk.incubator.vector.VectorSpecies;
 import org.zinnia.protocol.crypto.curve.Field;
 
 /**
- * Exact arithmetic modulo 2^255 - 19 in double precision, on one element in each vector lane.
- * Operands are offsets into an array {@code r}, and an output may alias an input.
+ * Exact arithmetic modulo 2^255 - 19 on one {@link Field} element in each vector lane. Each limb is
+ * one vector. Operands are offsets into an array {@code r}, and an output may alias an input.
  *
- * <p>An element is the sum of six limbs, each stored as one vector. Limb k is a signed multiple of
- * 2^o(k), where o = 0, 43, 85, 128, 170, 213, 255. An element has <i>magnitude</i> m if limb k is
- * at most m * (1 + 2^-26) * 2^(o(k+1) - 1) in absolute value. Products have magnitude 1, unpacked
- * elements have magnitude 2, and magnitudes add in sums and differences.
+ * <p>The Vector API has no multiplication that returns the high half of a product. {@link
+ * #multiply} therefore computes each 111-bit column sum twice: modulo 2^64 with integers, and
+ * approximately with doubles. The error of the estimate is below 2^63, so together they give the
+ * exact sum.
  *
- * <p><b>Bounds.</b> {@link #multiply} is exact if the product m of the operands' magnitudes is at
- * most {@link #MAX_MAGNITUDE_PRODUCT}. At 16 it returns wrong results without an error.
+ * <p><b>Bounds.</b> An element has <i>magnitude</i> m if no limb exceeds m * (2^51 + 2^17) in
+ * absolute value. Products and unpacked elements have limbs in (-2^17, 2^51 + 2^17), so they and
+ * their differences have magnitude 1, and their sums magnitude 2. {@link #multiply} accepts
+ * magnitudes 3 and 2, in either order. <b>Larger operands give wrong results without an error.</b>
+ * The figures below are rounded up.
  *
  * <ol>
- *   <li>Every product in column k is a multiple of 2^o(k), because o(i) + o(j) >= o(i + j). The
- *       wrapped factors w = 19 * 2^-255 * g are exact, with at most 51 significant bits.
- *   <li>In units of m * 2^(o(k+1) + 40), the absolute values of the products in columns 0 to 5 sum
- *       to at most 135, 156, 81, 84, 27 and 12, apart from the factor (1 + 2^-26)^2. As 156 * 13 is
- *       below 2^11, an accumulator that starts at 1.5 * 2^(o(k+1) + 52) keeps its exponent, and
- *       each FMA rounds its product to a multiple of 2^o(k+1).
- *   <li>The difference of consecutive accumulator values is exact. A second FMA subtracts it from
- *       the product, and leaves a multiple of 2^o(k) of at most 2^(o(k+1) - 1), which is exact too.
- *   <li>Six such low parts and the high part of the preceding column sum to less than 2^(o(k) +
- *       52), also with the factor 19 in column 0, so the sum is exact.
- *   <li>One parallel carry rounds each sum to at most 2^(o(k+1) - 1), and adds less than 2^(o(k) +
- *       15), which gives magnitude 1.
+ *   <li>A column sum S has the weight of at most 1 + 4 * 19 = 77 limb products, so |S| is below 463
+ *       * 2^102. This is less than 2^111 - 2^63, so an accumulator that starts at 1.5 * 2^112 keeps
+ *       its exponent. Its fraction bits then hold an integer H with H * 2^60 close to S.
+ *   <li>In units of 2^60, the five FMA roundings add an error of at most 2.5. Limbs are converted
+ *       with an error of at most 3, which adds 77 * 3 * (3 + 2) * 2^-9 = 2.26. Rounding 19 * b adds
+ *       0.23. Thus L = S - H * 2^60 is below 5 units and can be computed modulo 2^64.
+ *   <li>H * 2^9 moves to the next column. It is below 0.91 units. From the top column, which has
+ *       weight 5, it is multiplied by 19 and is below 1.12 units. The sums stay below 8 units.
+ *   <li>Each carry is below 2^12, and the top carry times 19 is below 2^17.
  * </ol>
  *
  * <p><b>Compilation.</b> A vector that crosses a call which C2 does not inline is allocated on the
- * heap, and C2 stops inlining helpers in methods of this size. Each operation is therefore one
- * method without helper calls. Two multiplications in one method gain nothing, and four exceed the
- * size that HotSpot compiles.
+ * heap, at 100 times the cost. Keep one operation in each method, and check the allocation figure
+ * of the benchmark after any change.
  */
 final class VectorField {
-  private static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Long> WORD_SPECIES = SPECIES.withLanes(long.class);
+  static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Double> DOUBLE_SPECIES = SPECIES.withLanes(double.class);
 
   static final int LANES = SPECIES.length();
-  static final int LIMB_COUNT = 6;
   static final int ELEMENT_SIZE = LIMB_COUNT * LANES;
-  static final int MAX_MAGNITUDE_PRODUCT = 13;
 
-  private static final long MASK_42 = (1L << 42) - 1;
-  private static final long MASK_43 = (1L << 43) - 1;
+  private static final double BIAS = 0x1.8p112;
+  private static final long BIAS_BITS = Double.doubleToRawLongBits(BIAS);
+
+  /** Of the x86 instruction sets, only AVX-512 converts vectors of longs to doubles. */
+  private static final boolean HAS_CONVERSION = SPECIES.vectorBitSize() >= 512;
+
+  /** Consecutive doubles near this value differ by 4. */
+  private static final double ORIGIN = 0x1.8p54;
+
+  private static final long ORIGIN_BITS = Double.doubleToRawLongBits(ORIGIN);
 
   /** The even positions of two concatenated vectors, followed by the odd positions. */
-  private static final long[] UNZIP_INDEXES = LongStream.range(0, 2L * LANES).map(i -> 2 * (i % LANES) + i / LANES).toArray();
+  private static final long[] UNZIP_INDEXES =
+      LongStream.range(0, 2L * LANES).map(i -> 2 * (i % LANES) + i / LANES).toArray();
 
   private VectorField() {}
 
-  /** Returns o(limb). */
-  static int getBitOffset(int limb) {
-    return (85 * limb + 1) / 2;
+  /** The doubles a, b and c approximate the limbs f, g and w = 19 * g. */
+  static void multiply(long[] r, int out, int f, int g) {
+    LongVector f0 = LongVector.fromArray(SPECIES, r, f);
+    LongVector f1 = LongVector.fromArray(SPECIES, r, f + LANES);
+    LongVector f2 = LongVector.fromArray(SPECIES, r, f + 2 * LANES);
+    LongVector f3 = LongVector.fromArray(SPECIES, r, f + 3 * LANES);
+    LongVector f4 = LongVector.fromArray(SPECIES, r, f + 4 * LANES);
+    LongVector g0 = LongVector.fromArray(SPECIES, r, g);
+    LongVector g1 = LongVector.fromArray(SPECIES, r, g + LANES);
+    LongVector g2 = LongVector.fromArray(SPECIES, r, g + 2 * LANES);
+    LongVector g3 = LongVector.fromArray(SPECIES, r, g + 3 * LANES);
+    LongVector g4 = LongVector.fromArray(SPECIES, r, g + 4 * LANES);
+
+    DoubleVector a0, a1, a2, a3, a4, b0, b1, b2, b3, b4;
+    if (HAS_CONVERSION) {
+      a0 = (DoubleVector) f0.convert(L2D, 0);
+      a1 = (DoubleVector) f1.convert(L2D, 0);
+      a2 = (DoubleVector) f2.convert(L2D, 0);
+      a3 = (DoubleVector) f3.convert(L2D, 0);
+      a4 = (DoubleVector) f4.convert(L2D, 0);
+      b0 = (DoubleVector) g0.convert(L2D, 0);
+      b1 = (DoubleVector) g1.convert(L2D, 0);
+      b2 = (DoubleVector) g2.convert(L2D, 0);
+      b3 = (DoubleVector) g3.convert(L2D, 0);
+      b4 = (DoubleVector) g4.convert(L2D, 0);
+    } else {
+      // The limb without its two lowest bits is added to the fraction of ORIGIN.
+      a0 = f0.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+      a1 = f1.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+      a2 = f2.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+      a3 = f3.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+      a4 = f4.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+      b0 = g0.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+      b1 = g1.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+      b2 = g2.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+      b3 = g3.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+      b4 = g4.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+    }
+    DoubleVector c1 = b1.mul(19);
+    DoubleVector c2 = b2.mul(19);
+    DoubleVector c3 = b3.mul(19);
+    DoubleVector c4 = b4.mul(19);
+    DoubleVector bias = DoubleVector.broadcast(DOUBLE_SPECIES, BIAS);
+    DoubleVector estimate0 = a4.fma(c1, a3.fma(c2, a2.fma(c3, a1.fma(c4, a0.fma(b0, bias)))));
+    DoubleVector estimate1 = a4.fma(c2, a3.fma(c3, a2.fma(c4, a1.fma(b0, a0.fma(b1, bias)))));
+    DoubleVector estimate2 = a4.fma(c3, a3.fma(c4, a2.fma(b0, a1.fma(b1, a0.fma(b2, bias)))));
+    DoubleVector estimate3 = a4.fma(c4, a3.fma(b0, a2.fma(b1, a1.fma(b2, a0.fma(b3, bias)))));
+    DoubleVector estimate4 = a4.fma(b0, a3.fma(b1, a2.fma(b2, a1.fma(b3, a0.fma(b4, bias)))));
+    LongVector high0 = estimate0.reinterpretAsLongs().sub(BIAS_BITS);
+    LongVector high1 = estimate1.reinterpretAsLongs().sub(BIAS_BITS);
+    LongVector high2 = estimate2.reinterpretAsLongs().sub(BIAS_BITS);
+    LongVector high3 = estimate3.reinterpretAsLongs().sub(BIAS_BITS);
+    LongVector high4 = estimate4.reinterpretAsLongs().sub(BIAS_BITS);
+
+    LongVector w1 = g1.mul(19);
+    LongVector w2 = g2.mul(19);
+    LongVector w3 = g3.mul(19);
+    LongVector w4 = g4.mul(19);
+    LongVector low0 = f0.mul(g0).add(f1.mul(w4)).add(f2.mul(w3)).add(f3.mul(w2)).add(f4.mul(w1));
+    LongVector low1 = f0.mul(g1).add(f1.mul(g0)).add(f2.mul(w4)).add(f3.mul(w3)).add(f4.mul(w2));
+    LongVector low2 = f0.mul(g2).add(f1.mul(g1)).add(f2.mul(g0)).add(f3.mul(w4)).add(f4.mul(w3));
+    LongVector low3 = f0.mul(g3).add(f1.mul(g2)).add(f2.mul(g1)).add(f3.mul(g0)).add(f4.mul(w4));
+    LongVector low4 = f0.mul(g4).add(f1.mul(g3)).add(f2.mul(g2)).add(f3.mul(g1)).add(f4.mul(g0));
+
+    LongVector sum0 = low0.sub(high0.lanewise(LSHL, 60)).add(high4.mul(19 << 9));
+    LongVector sum1 = low1.sub(high1.lanewise(LSHL, 60)).add(high0.lanewise(LSHL, 9));
+    LongVector sum2 = low2.sub(high2.lanewise(LSHL, 60)).add(high1.lanewise(LSHL, 9));
+    LongVector sum3 = low3.sub(high3.lanewise(LSHL, 60)).add(high2.lanewise(LSHL, 9));
+    LongVector sum4 = low4.sub(high4.lanewise(LSHL, 60)).add(high3.lanewise(LSHL, 9));
+    sum0.and(LIMB_MASK).add(sum4.lanewise(ASHR, LIMB_BITS).mul(19)).intoArray(r, out);
+    sum1.and(LIMB_MASK).add(sum0.lanewise(ASHR, LIMB_BITS)).intoArray(r, out + LANES);
+    sum2.and(LIMB_MASK).add(sum1.lanewise(ASHR, LIMB_BITS)).intoArray(r, out + 2 * LANES);
+    sum3.and(LIMB_MASK).add(sum2.lanewise(ASHR, LIMB_BITS)).intoArray(r, out + 3 * LANES);
+    sum4.and(LIMB_MASK).add(sum3.lanewise(ASHR, LIMB_BITS)).intoArray(r, out + 4 * LANES);
   }
 
-  static void multiply(double[] r, int out, int f, int g) {
-DoubleVector f0 = DoubleVector.fromArray(SPECIES, r, f);
-DoubleVector f1 = DoubleVector.fromArray(SPECIES, r, f + LANES);
-DoubleVector f2 = DoubleVector.fromArray(SPECIES, r, f + 2 * LANES);
-DoubleVector f3 = DoubleVector.fromArray(SPECIES, r, f + 3 * LANES);
-DoubleVector f4 = DoubleVector.fromArray(SPECIES, r, f + 4 * LANES);
-DoubleVector f5 = DoubleVector.fromArray(SPECIES, r, f + 5 * LANES);
-DoubleVector g0 = DoubleVector.fromArray(SPECIES, r, g);
-DoubleVector g1 = DoubleVector.fromArray(SPECIES, r, g + LANES);
-DoubleVector g2 = DoubleVector.fromArray(SPECIES, r, g + 2 * LANES);
-DoubleVector g3 = DoubleVector.fromArray(SPECIES, r, g + 3 * LANES);
-DoubleVector g4 = DoubleVector.fromArray(SPECIES, r, g + 4 * LANES);
-DoubleVector g5 = DoubleVector.fromArray(SPECIES, r, g + 5 * LANES);
-DoubleVector wrap = DoubleVector.broadcast(SPECIES, 19 * 0x1p-255);
-DoubleVector w1 = g1.mul(wrap);
-DoubleVector w2 = g2.mul(wrap);
-DoubleVector w3 = g3.mul(wrap);
-DoubleVector w4 = g4.mul(wrap);
-DoubleVector w5 = g5.mul(wrap);
-
-DoubleVector bias0 = DoubleVector.broadcast(SPECIES, 0x1.8p95);
-DoubleVector a0 = f0.fma(g0, bias0);
-DoubleVector a1 = f1.fma(w5, a0);
-DoubleVector a2 = f2.fma(w4, a1);
-DoubleVector a3 = f3.fma(w3, a2);
-DoubleVector a4 = f4.fma(w2, a3);
-DoubleVector a5 = f5.fma(w1, a4);
-DoubleVector low0 = f0.fma(g0, bias0.sub(a0)).add(f1.fma(w5, a0.sub(a1)));
-low0 = low0.add(f2.fma(w4, a1.sub(a2))).add(f3.fma(w3, a2.sub(a3)));
-low0 = low0.add(f4.fma(w2, a3.sub(a4))).add(f5.fma(w1, a4.sub(a5)));
-DoubleVector high0 = a5.sub(bias0);
-
-DoubleVector bias1 = DoubleVector.broadcast(SPECIES, 0x1.8p137);
-a0 = f0.fma(g1, bias1);
-a1 = f1.fma(g0, a0);
-a2 = f2.fma(w5, a1);
-a3 = f3.fma(w4, a2);
-a4 = f4.fma(w3, a3);
-a5 = f5.fma(w2, a4);
-DoubleVector low1 = f0.fma(g1, bias1.sub(a0)).add(f1.fma(g0, a0.sub(a1)));
-low1 = low1.add(f2.fma(w5, a1.sub(a2))).add(f3.fma(w4, a2.sub(a3)));
-low1 = low1.add(f4.fma(w3, a3.sub(a4))).add(f5.fma(w2, a4.sub(a5)));
-DoubleVector high1 = a5.sub(bias1);
-
-DoubleVector bias2 = DoubleVector.broadcast(SPECIES, 0x1.8p180);
-a0 = f0.fma(g2, bias2);
-a1 = f1.fma(g1, a0);
-a2 = f2.fma(g0, a1);
-a3 = f3.fma(w5, a2);
-a4 = f4.fma(w4, a3);
-a5 = f5.fma(w3, a4);
-DoubleVector low2 = f0.fma(g2, bias2.sub(a0)).add(f1.fma(g1, a0.sub(a1)));
-low2 = low2.add(f2.fma(g0, a1.sub(a2))).add(f3.fma(w5, a2.sub(a3)));
-low2 = low2.add(f4.fma(w4, a3.sub(a4))).add(f5.fma(w3, a4.sub(a5)));
-DoubleVector high2 = a5.sub(bias2);
-
-DoubleVector bias3 = DoubleVector.broadcast(SPECIES, 0x1.8p222);
-a0 = f0.fma(g3, bias3);
-a1 = f1.fma(g2, a0);
-a2 = f2.fma(g1, a1);
-a3 = f3.fma(g0, a2);
-a4 = f4.fma(w5, a3);
-a5 = f5.fma(w4, a4);
-DoubleVector low3 = f0.fma(g3, bias3.sub(a0)).add(f1.fma(g2, a0.sub(a1)));
-low3 = low3.add(f2.fma(g1, a1.sub(a2))).add(f3.fma(g0, a2.sub(a3)));
-low3 = low3.add(f4.fma(w5, a3.sub(a4))).add(f5.fma(w4, a4.sub(a5)));
-DoubleVector high3 = a5.sub(bias3);
-
-DoubleVector bias4 = DoubleVector.broadcast(SPECIES, 0x1.8p265);
-a0 = f0.fma(g4, bias4);
-a1 = f1.fma(g3, a0);
-a2 = f2.fma(g2, a1);
-a3 = f3.fma(g1, a2);
-a4 = f4.fma(g0, a3);
-a5 = f5.fma(w5, a4);
-DoubleVector low4 = f0.fma(g4, bias4.sub(a0)).add(f1.fma(g3, a0.sub(a1)));
-low4 = low4.add(f2.fma(g2, a1.sub(a2))).add(f3.fma(g1, a2.sub(a3)));
-low4 = low4.add(f4.fma(g0, a3.sub(a4))).add(f5.fma(w5, a4.sub(a5)));
-DoubleVector high4 = a5.sub(bias4);
-
-DoubleVector bias5 = DoubleVector.broadcast(SPECIES, 0x1.8p307);
-a0 = f0.fma(g5, bias5);
-a1 = f1.fma(g4, a0);
-a2 = f2.fma(g3, a1);
-a3 = f3.fma(g2, a2);
-a4 = f4.fma(g1, a3);
-a5 = f5.fma(g0, a4);
-DoubleVector low5 = f0.fma(g5, bias5.sub(a0)).add(f1.fma(g4, a0.sub(a1)));
-low5 = low5.add(f2.fma(g3, a1.sub(a2))).add(f3.fma(g2, a2.sub(a3)));
-low5 = low5.add(f4.fma(g1, a3.sub(a4))).add(f5.fma(g0, a4.sub(a5)));
-DoubleVector high5 = a5.sub(bias5);
-
-DoubleVector sum0 = high5.fma(wrap, low0);
-DoubleVector sum1 = low1.add(high0);
-DoubleVector sum2 = low2.add(high1);
-DoubleVector sum3 = low3.add(high2);
-DoubleVector sum4 = low4.add(high3);
-DoubleVector sum5 = low5.add(high4);
-DoubleVector carry0 = sum0.add(bias0).sub(bias0);
-DoubleVector carry1 = sum1.add(bias1).sub(bias1);
-DoubleVector carry2 = sum2.add(bias2).sub(bias2);
-DoubleVector carry3 = sum3.add(bias3).sub(bias3);
-DoubleVector carry4 = sum4.add(bias4).sub(bias4);
-DoubleVector carry5 = sum5.add(bias5).sub(bias5);
-carry5.fma(wrap, sum0.sub(carry0)).intoArray(r, out);
-sum1.sub(carry1).add(carry0).intoArray(r, out + LANES);
-sum2.sub(carry2).add(carry1).intoArray(r, out + 2 * LANES);
-sum3.sub(carry3).add(carry2).intoArray(r, out + 3 * LANES);
-sum4.sub(carry4).add(carry3).intoArray(r, out + 4 * LANES);
-sum5.sub(carry5).add(carry4).intoArray(r, out + 5 * LANES);
+  static void addAndSubtract(long[] r, int sum, int difference, int f, int g) {
+    LongVector f0 = LongVector.fromArray(SPECIES, r, f);
+    LongVector f1 = LongVector.fromArray(SPECIES, r, f + LANES);
+    LongVector f2 = LongVector.fromArray(SPECIES, r, f + 2 * LANES);
+    LongVector f3 = LongVector.fromArray(SPECIES, r, f + 3 * LANES);
+    LongVector f4 = LongVector.fromArray(SPECIES, r, f + 4 * LANES);
+    LongVector g0 = LongVector.fromArray(SPECIES, r, g);
+    LongVector g1 = LongVector.fromArray(SPECIES, r, g + LANES);
+    LongVector g2 = LongVector.fromArray(SPECIES, r, g + 2 * LANES);
+    LongVector g3 = LongVector.fromArray(SPECIES, r, g + 3 * LANES);
+    LongVector g4 = LongVector.fromArray(SPECIES, r, g + 4 * LANES);
+    f0.add(g0).intoArray(r, sum);
+    f1.add(g1).intoArray(r, sum + LANES);
+    f2.add(g2).intoArray(r, sum + 2 * LANES);
+    f3.add(g3).intoArray(r, sum + 3 * LANES);
+    f4.add(g4).intoArray(r, sum + 4 * LANES);
+    f0.sub(g0).intoArray(r, difference);
+    f1.sub(g1).intoArray(r, difference + LANES);
+    f2.sub(g2).intoArray(r, difference + 2 * LANES);
+    f3.sub(g3).intoArray(r, difference + 3 * LANES);
+    f4.sub(g4).intoArray(r, difference + 4 * LANES);
   }
 
-  /** Computes f + s * g and f - s * g, where s is the vector of small integers at {@code scale}. */
-  static void addAndSubtract(double[] r, int sum, int difference, int f, int g, int scale) {
-    DoubleVector factor = DoubleVector.fromArray(SPECIES, r, scale);
-    DoubleVector negatedFactor = factor.neg();
-DoubleVector f0 = DoubleVector.fromArray(SPECIES, r, f);
-DoubleVector f1 = DoubleVector.fromArray(SPECIES, r, f + LANES);
-DoubleVector f2 = DoubleVector.fromArray(SPECIES, r, f + 2 * LANES);
-DoubleVector f3 = DoubleVector.fromArray(SPECIES, r, f + 3 * LANES);
-DoubleVector f4 = DoubleVector.fromArray(SPECIES, r, f + 4 * LANES);
-DoubleVector f5 = DoubleVector.fromArray(SPECIES, r, f + 5 * LANES);
-DoubleVector g0 = DoubleVector.fromArray(SPECIES, r, g);
-DoubleVector g1 = DoubleVector.fromArray(SPECIES, r, g + LANES);
-DoubleVector g2 = DoubleVector.fromArray(SPECIES, r, g + 2 * LANES);
-DoubleVector g3 = DoubleVector.fromArray(SPECIES, r, g + 3 * LANES);
-DoubleVector g4 = DoubleVector.fromArray(SPECIES, r, g + 4 * LANES);
-DoubleVector g5 = DoubleVector.fromArray(SPECIES, r, g + 5 * LANES);
-g0.fma(factor, f0).intoArray(r, sum);
-g1.fma(factor, f1).intoArray(r, sum + LANES);
-g2.fma(factor, f2).intoArray(r, sum + 2 * LANES);
-g3.fma(factor, f3).intoArray(r, sum + 3 * LANES);
-g4.fma(factor, f4).intoArray(r, sum + 4 * LANES);
-g5.fma(factor, f5).intoArray(r, sum + 5 * LANES);
-g0.fma(negatedFactor, f0).intoArray(r, difference);
-g1.fma(negatedFactor, f1).intoArray(r, difference + LANES);
-g2.fma(negatedFactor, f2).intoArray(r, difference + 2 * LANES);
-g3.fma(negatedFactor, f3).intoArray(r, difference + 3 * LANES);
-g4.fma(negatedFactor, f4).intoArray(r, difference + 4 * LANES);
-g5.fma(negatedFactor, f5).intoArray(r, difference + 5 * LANES);
+  /** Negates f in the lanes where the vector at {@code maskOffset} is -1 and not 0. */
+  static void negateLanes(long[] r, int f, int maskOffset) {
+    LongVector mask = LongVector.fromArray(SPECIES, r, maskOffset);
+    LongVector.fromArray(SPECIES, r, f).lanewise(XOR, mask).sub(mask).intoArray(r, f);
+    LongVector.fromArray(SPECIES, r, f + LANES)
+        .lanewise(XOR, mask)
+        .sub(mask)
+        .intoArray(r, f + LANES);
+    LongVector.fromArray(SPECIES, r, f + 2 * LANES)
+        .lanewise(XOR, mask)
+        .sub(mask)
+        .intoArray(r, f + 2 * LANES);
+    LongVector.fromArray(SPECIES, r, f + 3 * LANES)
+        .lanewise(XOR, mask)
+        .sub(mask)
+        .intoArray(r, f + 3 * LANES);
+    LongVector.fromArray(SPECIES, r, f + 4 * LANES)
+        .lanewise(XOR, mask)
+        .sub(mask)
+        .intoArray(r, f + 4 * LANES);
   }
 
-  /**
-   * Converts consecutive elements, one for each lane, packed by {@link Field#pack}. The bits of limb k become the
-   * fraction of the double 2^(o(k) + 52), which is then subtracted.
-   */
-  static void unpack(double[] r, int out, long[] words, int offset) {
-LongVector even = LongVector.fromArray(WORD_SPECIES, UNZIP_INDEXES, 0);
-LongVector odd = LongVector.fromArray(WORD_SPECIES, UNZIP_INDEXES, LANES);
-LongVector v0 = LongVector.fromArray(WORD_SPECIES, words, offset);
-LongVector v1 = LongVector.fromArray(WORD_SPECIES, words, offset + LANES);
-LongVector v2 = LongVector.fromArray(WORD_SPECIES, words, offset + 2 * LANES);
-LongVector v3 = LongVector.fromArray(WORD_SPECIES, words, offset + 3 * LANES);
-// Separating even from odd positions twice puts word i of every element in vector wi.
-LongVector lowEven = even.selectFrom(v0, v1);
-LongVector lowOdd = odd.selectFrom(v0, v1);
-LongVector highEven = even.selectFrom(v2, v3);
-LongVector highOdd = odd.selectFrom(v2, v3);
-LongVector w0 = even.selectFrom(lowEven, highEven);
-LongVector w1 = even.selectFrom(lowOdd, highOdd);
-LongVector w2 = odd.selectFrom(lowEven, highEven);
-LongVector w3 = odd.selectFrom(lowOdd, highOdd);
-LongVector bits0 = w0.and(MASK_43).or(1075L << 52);
-LongVector bits1 = w0.lanewise(LSHR, 43).or(w1.lanewise(LSHL, 21)).and(MASK_42).or(1118L << 52);
-LongVector bits2 = w1.lanewise(LSHR, 21).and(MASK_43).or(1160L << 52);
-LongVector bits3 = w2.and(MASK_42).or(1203L << 52);
-LongVector bits4 = w2.lanewise(LSHR, 42).or(w3.lanewise(LSHL, 22)).and(MASK_43).or(1245L << 52);
-LongVector bits5 = w3.lanewise(LSHR, 21).or(1288L << 52);
-bits0.reinterpretAsDoubles().sub(0x1p52).intoArray(r, out);
-bits1.reinterpretAsDoubles().sub(0x1p95).intoArray(r, out + LANES);
-bits2.reinterpretAsDoubles().sub(0x1p137).intoArray(r, out + 2 * LANES);
-bits3.reinterpretAsDoubles().sub(0x1p180).intoArray(r, out + 3 * LANES);
-bits4.reinterpretAsDoubles().sub(0x1p222).intoArray(r, out + 4 * LANES);
-bits5.reinterpretAsDoubles().sub(0x1p265).intoArray(r, out + 5 * LANES);
+  /** Converts consecutive elements, one for each lane, packed by {@link Field#pack}. */
+  static void unpack(long[] r, int out, int offset) {
+    LongVector even = LongVector.fromArray(SPECIES, UNZIP_INDEXES, 0);
+    LongVector odd = LongVector.fromArray(SPECIES, UNZIP_INDEXES, LANES);
+    LongVector v0 = LongVector.fromArray(SPECIES, r, offset);
+    LongVector v1 = LongVector.fromArray(SPECIES, r, offset + LANES);
+    LongVector v2 = LongVector.fromArray(SPECIES, r, offset + 2 * LANES);
+    LongVector v3 = LongVector.fromArray(SPECIES, r, offset + 3 * LANES);
+    // Separating even from odd positions twice puts word i of every element in vector wi.
+    LongVector lowEven = even.selectFrom(v0, v1);
+    LongVector lowOdd = odd.selectFrom(v0, v1);
+    LongVector highEven = even.selectFrom(v2, v3);
+    LongVector highOdd = odd.selectFrom(v2, v3);
+    LongVector w0 = even.selectFrom(lowEven, highEven);
+    LongVector w1 = even.selectFrom(lowOdd, highOdd);
+    LongVector w2 = odd.selectFrom(lowEven, highEven);
+    LongVector w3 = odd.selectFrom(lowOdd, highOdd);
+    w0.and(LIMB_MASK).intoArray(r, out);
+    w0.lanewise(LSHR, 51).or(w1.lanewise(LSHL, 13)).and(LIMB_MASK).intoArray(r, out + LANES);
+    w1.lanewise(LSHR, 38).or(w2.lanewise(LSHL, 26)).and(LIMB_MASK).intoArray(r, out + 2 * LANES);
+    w2.lanewise(LSHR, 25).or(w3.lanewise(LSHL, 39)).and(LIMB_MASK).intoArray(r, out + 3 * LANES);
+    w3.lanewise(LSHR, 12).intoArray(r, out + 4 * LANES);
   }
 
-  /** Converts the lane at {@code offset}, of magnitude 1, to a reduced {@link Field} element. */
-  static void extractLane(long[] out, double[] r, int offset) {
-long limb0 = (long) r[offset];
-long limb1 = (long) (r[offset + LANES] * 0x1p-43);
-long limb2 = (long) (r[offset + 2 * LANES] * 0x1p-85);
-long limb3 = (long) (r[offset + 3 * LANES] * 0x1p-128);
-long limb4 = (long) (r[offset + 4 * LANES] * 0x1p-170);
-long limb5 = (long) (r[offset + 5 * LANES] * 0x1p-213);
-// Limb k starts at bit o(k) - 51 * (k - 1) of output limb k - 1.
-out[4] = (limb5 << 9) + (limb4 >> 34);
-out[3] = ((limb4 << 17) & Field.LIMB_MASK) + (limb3 >> 25);
-out[2] = ((limb3 << 26) & Field.LIMB_MASK) + (limb2 >> 17);
-out[1] = ((limb2 << 34) & Field.LIMB_MASK) + (limb1 >> 8);
-out[0] = ((limb1 << 43) & Field.LIMB_MASK) + limb0;
+  /** Copies the element in the lane at {@code offset}. */
+  static void extractLane(long[] out, long[] r, int offset) {
+    for (int limb = 0; limb < LIMB_COUNT; limb++) {
+      out[limb] = r[offset + limb * LANES];
+    }
   }
 }

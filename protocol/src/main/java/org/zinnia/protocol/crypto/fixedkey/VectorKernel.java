@@ -15,7 +15,7 @@ import org.zinnia.protocol.crypto.curve.Point;
  * compiled it.
  *
  * <p>The point formulas are those of {@link Point}. Comments give the magnitudes of the factors, as
- * {@link VectorField} defines them; the largest product is 8.
+ * {@link VectorField} defines them.
  */
 public final class VectorKernel implements Kernel {
   // Offsets of elements in the registers.
@@ -30,30 +30,25 @@ public final class VectorKernel implements Kernel {
   private static final int F = E + ELEMENT_SIZE;
   private static final int G = F + ELEMENT_SIZE;
   private static final int H = G + ELEMENT_SIZE;
-  private static final int ZERO = H + ELEMENT_SIZE;
-  private static final int DISCARDED = ZERO + ELEMENT_SIZE;
+  private static final int DISCARDED = H + ELEMENT_SIZE;
 
-  // Offsets of vectors with one factor for each lane.
-  private static final int ONES = DISCARDED + ELEMENT_SIZE;
-  private static final int TWOS = ONES + LANES;
-  private static final int SIGNS = TWOS + LANES;
-
-  private static final VectorSpecies<Long> PACKED_SPECIES = LongVector.SPECIES_256;
+  // A step adds one entry in every lane. Its input is three packed elements and a sign mask.
+  private static final int FIRST_STEP = DISCARDED + ELEMENT_SIZE;
   private static final int PACKED_SIZE = Field.WORD_COUNT * LANES;
-
-  // A step is the addition of one entry in every lane.
-  private static final int STEP_SIZE = Point.ENTRY_WORD_COUNT * LANES;
+  private static final int SIGN_MASK = 3 * PACKED_SIZE;
+  private static final int STEP_SIZE = SIGN_MASK + LANES;
   private static final int MAX_STEP_COUNT = TableStore.MAX_BLOCK_COUNT * Comb.COLUMN_COUNT;
 
-  private final double[] registers = new double[SIGNS + MAX_STEP_COUNT * LANES];
-  private final long[] stagedWords = new long[MAX_STEP_COUNT * STEP_SIZE];
+  private static final VectorSpecies<Long> PACKED_SPECIES = LongVector.SPECIES_256;
+
+  private final long[] registers = new long[FIRST_STEP + MAX_STEP_COUNT * STEP_SIZE];
   private final VectorSha512 sha512 = new VectorSha512();
   private final Point partialSum = new Point();
   private final Point.Scratch scratch = new Point.Scratch();
 
-  public VectorKernel() {
-    Arrays.fill(registers, ONES, ONES + LANES, 1);
-    Arrays.fill(registers, TWOS, TWOS + LANES, 2);
+  /** Returns whether this processor's vectors hold a packed element. */
+  public static boolean hasSufficientVectorSize() {
+    return LANES >= Field.WORD_COUNT;
   }
 
   @Override
@@ -101,7 +96,7 @@ public final class VectorKernel implements Kernel {
     for (int column = Comb.COLUMN_COUNT - 1; column >= 0; column--) {
       for (int block = 0; block < blocksPerLane; block++) {
         boolean precedesDoubling = block == blocksPerLane - 1 && column > 0;
-        startAddition(block * Comb.COLUMN_COUNT + column);
+        startAddition(getStepOffset(block, column));
         multiplyOutputs(!precedesDoubling);
       }
       if (column > 0) {
@@ -111,59 +106,65 @@ public final class VectorKernel implements Kernel {
     }
   }
 
-  /** Copies the entries of one block to {@code stagedWords}, and their signs to SIGNS. */
+  private static int getStepOffset(int block, int column) {
+    return FIRST_STEP + (block * Comb.COLUMN_COUNT + column) * STEP_SIZE;
+  }
+
+  /** Copies the entries of one block into one lane of the steps' inputs. */
   private void stageBlock(long[] slab, int[] references, int first, int block, int lane) {
-    long[] words = stagedWords;
-    int firstStep = block * Comb.COLUMN_COUNT;
+    long[] r = registers;
     for (int column = 0; column < Comb.COLUMN_COUNT; column++) {
       int reference = references[first + column];
       int source = TableStore.getWordOffset(reference);
-      int target = (firstStep + column) * STEP_SIZE + lane * Field.WORD_COUNT;
+      int target = getStepOffset(block, column) + lane * Field.WORD_COUNT;
       // Negation swaps y + x with y - x.
       int swap = (reference & 1) * Field.WORD_COUNT;
-      LongVector.fromArray(PACKED_SPECIES, slab, source + swap).intoArray(words, target);
-      LongVector.fromArray(PACKED_SPECIES, slab, source + Field.WORD_COUNT - swap).intoArray(words, target + PACKED_SIZE);
-      LongVector.fromArray(PACKED_SPECIES, slab, source + 2 * Field.WORD_COUNT).intoArray(words, target + 2 * PACKED_SIZE);
+      LongVector.fromArray(PACKED_SPECIES, slab, source + swap).intoArray(r, target);
+      LongVector.fromArray(PACKED_SPECIES, slab, source + Field.WORD_COUNT - swap)
+          .intoArray(r, target + PACKED_SIZE);
+      LongVector.fromArray(PACKED_SPECIES, slab, source + 2 * Field.WORD_COUNT)
+          .intoArray(r, target + 2 * PACKED_SIZE);
     }
     for (int column = 0; column < Comb.COLUMN_COUNT; column++) {
-      registers[SIGNS + (firstStep + column) * LANES + lane] = 1 - 2 * (references[first + column] & 1);
+      r[getStepOffset(block, column) + SIGN_MASK + lane] = -(references[first + column] & 1);
     }
   }
 
   private void startAddition(int step) {
-    double[] r = registers;
-    VectorField.unpack(r, C, stagedWords, step * STEP_SIZE + 2 * PACKED_SIZE);
-    VectorField.unpack(r, A, stagedWords, step * STEP_SIZE + PACKED_SIZE);
-    VectorField.unpack(r, B, stagedWords, step * STEP_SIZE);
-    VectorField.addAndSubtract(r, H, E, Y, X, ONES);
-    VectorField.multiply(r, A, E, A); // 2 * 2
-    VectorField.multiply(r, B, H, B); // 2 * 2
-    VectorField.multiply(r, C, T, C); // 1 * 2
-    VectorField.addAndSubtract(r, H, E, B, A, ONES);
-    VectorField.addAndSubtract(r, G, F, Z, C, SIGNS + step * LANES);
+    long[] r = registers;
+    VectorField.unpack(r, B, step);
+    VectorField.unpack(r, A, step + PACKED_SIZE);
+    VectorField.unpack(r, C, step + 2 * PACKED_SIZE);
+    VectorField.addAndSubtract(r, H, E, Y, X);
+    VectorField.negateLanes(r, C, step + SIGN_MASK);
+    VectorField.multiply(r, A, E, A); // 1 * 1
+    VectorField.multiply(r, B, H, B); // 2 * 1
+    VectorField.multiply(r, C, T, C); // 1 * 1
+    VectorField.addAndSubtract(r, H, E, B, A);
+    VectorField.addAndSubtract(r, G, F, Z, C);
   }
 
-  /** Computes the negations of E and G, which negates all four outputs and so keeps the point. */
   private void startDoubling() {
-    double[] r = registers;
+    long[] r = registers;
     VectorField.multiply(r, A, X, X); // 1 * 1
     VectorField.multiply(r, B, Y, Y); // 1 * 1
     VectorField.multiply(r, E, X, Y); // 1 * 1
     VectorField.multiply(r, C, Z, Z); // 1 * 1
-    VectorField.addAndSubtract(r, H, G, A, B, ONES);
-    VectorField.addAndSubtract(r, DISCARDED, E, ZERO, E, TWOS);
-    VectorField.addAndSubtract(r, F, DISCARDED, G, C, TWOS);
+    VectorField.addAndSubtract(r, H, G, B, A);
+    VectorField.addAndSubtract(r, E, DISCARDED, E, E);
+    VectorField.addAndSubtract(r, C, DISCARDED, C, C);
+    VectorField.addAndSubtract(r, DISCARDED, F, C, G);
   }
 
-  /** F has magnitude 4 in a doubling and 2 in an addition. A doubling does not read T. */
+  /** E, F, G and H have magnitudes 1, 1, 2, 2 in an addition and 2, 3, 1, 2 in a doubling. */
   private void multiplyOutputs(boolean computesT) {
-    double[] r = registers;
-    VectorField.multiply(r, Y, G, H); // 2 * 2
-    VectorField.multiply(r, X, E, F); // 2 * 4
+    long[] r = registers;
+    VectorField.multiply(r, Y, G, H);
+    VectorField.multiply(r, X, E, F);
     if (computesT) {
-      VectorField.multiply(r, T, E, H); // 2 * 2
+      VectorField.multiply(r, T, E, H);
     }
-    VectorField.multiply(r, Z, F, G); // 4 * 2
+    VectorField.multiply(r, Z, F, G);
   }
 
   private void extractPoint(Point out, int lane) {

@@ -4,16 +4,15 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.ROR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.zinnia.protocol.crypto.fixedkey.VectorField.LANES;
+import static org.zinnia.protocol.crypto.fixedkey.VectorField.SPECIES;
 
 import java.math.BigInteger;
 import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorSpecies;
 import org.zinnia.protocol.crypto.curve.Words;
 
 /** SHA-512 (FIPS 180-4) of inputs of equal length, one in each vector lane. Not thread-safe. */
 final class VectorSha512 {
-  private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
   private static final int BLOCK_WORDS = 16;
   private static final int STATE_WORDS = 8;
   private static final int ROUND_COUNT = 80;
