@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.node.operator.NodeMetrics;
+import org.zinnia.node.gateway.GatewayServer;
 import org.zinnia.node.operator.OperatorRoutes;
 import org.zinnia.node.operator.OperatorServer;
 import org.zinnia.protocol.crypto.LibraryVerifier;
@@ -137,6 +138,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void startServers(NodeConfig config) throws IOException {
+    servers.add(GatewayServer.start(runner));
     servers.add(
         OperatorServer.start(
             config.operatorListenAddress(),

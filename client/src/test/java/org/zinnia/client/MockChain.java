@@ -1,0 +1,279 @@
+package org.zinnia.client;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.protocol.receipt.Receipt;
+
+/** A chain of four replicas with real signatures, in which each entry gets its own block. */
+final class MockChain {
+  static final int SIZE = 4;
+  static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
+
+  /** A transfer of more than this is rejected. */
+  static final long BALANCE = 1_000;
+
+  record Execution(BlockHeader header, Entry entry, Outcome outcome) {}
+
+  private final List<Execution> executions = new ArrayList<>();
+  private EpochHistory history;
+  private int checkpointHeight;
+
+  MockChain(Genesis genesis) {
+    history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
+  }
+
+  static SoftwareSigningKey createKey(String name) {
+    return SoftwareSigningKey.fromSeed(
+        Digest.compute(name.getBytes(StandardCharsets.UTF_8)).encode());
+  }
+
+  static Credentials createCredentials() {
+    return new Credentials(GATEWAY_ID, createKey("gateway"));
+  }
+
+  static Genesis createGenesis(List<Integer> ports) {
+    List<Member> members =
+        IntStream.range(0, SIZE)
+            .mapToObj(
+                bank ->
+                    new Member(
+                        "Bank " + bank,
+                        "BANKDEFF",
+                        createKey("admin" + bank).getPublicKey(),
+                        new ReplicaIdentity(
+                            createKey("replica" + bank).getPublicKey(),
+                            createKey("transport" + bank).getPublicKey(),
+                            "127.0.0.1:0",
+                            "127.0.0.1:" + ports.get(bank))))
+            .toList();
+    return new Genesis("mock", members, List.of(), List.of());
+  }
+
+  static Operation.Transfer createTransfer(long amount) {
+    return new Operation.Transfer(
+        Ids.createAccountId(0, 1), Ids.createAccountId(1, 1), amount, new UUID(0, amount));
+  }
+
+  synchronized EpochHistory getHistory() {
+    return history;
+  }
+
+  synchronized List<Execution> listExecutions() {
+    return List.copyOf(executions);
+  }
+
+  synchronized List<Operation> listOperations() {
+    return executions.stream().map(execution -> execution.entry.content().operation()).toList();
+  }
+
+  /** Returns the receipt for the entry's sequence number, which may be that of an earlier entry. */
+  synchronized Receipt executeEntry(Entry entry) {
+    if (findReceipt(entry.content().sequence()) == null) {
+      byte[] message =
+          Entry.createSignedBytes(history.getChainId(), history.getEpoch(), entry.content());
+      InvalidDataException.require(
+          LibraryVerifier.INSTANCE.verify(
+              createKey("gateway").getPublicKey(), message, entry.signature()),
+          "the entry is not signed for epoch %d",
+          history.getEpoch());
+      Outcome outcome =
+          entry.content().operation() instanceof Operation.Transfer transfer
+              ? (transfer.amount() > BALANCE
+                  ? Outcome.REJECTED_INSUFFICIENT_FUNDS
+                  : Outcome.APPLIED)
+              : Outcome.CANCELLED;
+      appendBlock(entry, outcome);
+    }
+    return findReceipt(entry.content().sequence());
+  }
+
+  synchronized void appendBlock(Entry entry, Outcome outcome) {
+    int height = executions.size() + 1;
+    BlockHeader header =
+        createHeader(
+            Instance.MAIN,
+            height,
+            Digest.ZERO,
+            entry.content().hashResult(outcome),
+            buildHistory(height).getRoot());
+    executions.add(new Execution(header, entry, outcome));
+  }
+
+  synchronized Receipt findReceipt(long sequence) {
+    return executions.stream()
+        .filter(execution -> execution.entry.content().sequence() == sequence)
+        .findFirst()
+        .map(
+            execution ->
+                new Receipt(
+                    execution.entry.content(),
+                    execution.outcome,
+                    0,
+                    List.of(),
+                    createProof((int) execution.header.height())))
+        .orElse(null);
+  }
+
+  synchronized void certifyCheckpoint() {
+    checkpointHeight = executions.size();
+  }
+
+  /**
+   * Closes the epoch with a winner that has only the first {@code winnerHeight} blocks, and
+   * excludes banks 0 and 1.
+   */
+  synchronized void recoverFromFork(int winnerHeight) {
+    executions.subList(winnerHeight, executions.size()).clear();
+    Statement first =
+        Statement.forBlock(
+            StatementKind.COMMIT,
+            createHeader(Instance.MAIN, 1, Digest.ZERO, Digest.ZERO, Digest.ZERO));
+    Statement second =
+        Statement.forBlock(
+            StatementKind.COMMIT,
+            createHeader(Instance.MAIN, 1, Merkle.EMPTY_ROOT, Digest.ZERO, Digest.ZERO));
+    List<Proof.Culprit> culprits =
+        IntStream.of(0, 1)
+            .mapToObj(
+                bank ->
+                    new Proof.Culprit(
+                        createKey("replica" + bank).getPublicKey(),
+                        signStatement(first, bank),
+                        signStatement(second, bank)))
+            .toList();
+    Decision decision =
+        new Decision(
+            List.of(),
+            List.of(new Proof(first, second, null, culprits)),
+            null,
+            getHeader(winnerHeight),
+            List.of(),
+            history.getCommittee().getAdminKeys());
+    BlockHeader header =
+        createHeader(Instance.EPOCH_CHANGE, 1, decision.computeDigest(), Digest.ZERO, Digest.ZERO);
+    BlockProof proof =
+        new BlockProof(
+            header, null, certifyStatement(Statement.forBlock(StatementKind.COMMIT, header)));
+    history = history.appendRecord(new EpochRecord(decision, proof, List.of(), List.of(), null));
+  }
+
+  synchronized Wire.ResolveBlocksResponse.Builder resolveBlocks(Wire.ResolveBlocksRequest request) {
+    var response = Wire.ResolveBlocksResponse.newBuilder();
+    for (var block : request.getBlocksList()) {
+      BlockId id = WireCodec.decodeValue(block.getBlockId(), BlockId::read);
+      int height = (int) id.height();
+      var resolution = response.addResolutionsBuilder();
+      if (height > executions.size() || !getHeader(height).computeId().equals(id)) {
+        resolution.setStatus(Wire.BlockResolution.Status.STATUS_DISPLACED);
+        response
+            .clearProofs()
+            .addAllProofs(WireCodec.encodeValues(history.getRecords().getLast().getAllProofs()));
+      } else if (height <= checkpointHeight) {
+        resolution
+            .setStatus(Wire.BlockResolution.Status.STATUS_FINAL)
+            .setHistoryPath(
+                WireCodec.encodePath(
+                    height == checkpointHeight
+                        ? List.of()
+                        : buildHistory(checkpointHeight).getPath(height)));
+        response.setCheckpoint(WireCodec.encodeValue(createProof(checkpointHeight)));
+      }
+    }
+    return response;
+  }
+
+  private BlockProof createProof(int height) {
+    BlockHeader header = getHeader(height);
+    if (height > checkpointHeight) {
+      return new BlockProof(
+          header, null, certifyStatement(Statement.forBlock(StatementKind.COMMIT, header)));
+    }
+    BlockHeader checkpoint = getHeader(checkpointHeight);
+    Statement statement =
+        Statement.forAttestation(history.getEpoch(), checkpoint.computeId(), Digest.ZERO);
+    return new BlockProof(
+        header,
+        height == checkpointHeight
+            ? null
+            : new BlockProof.Descendant(checkpoint, buildHistory(checkpointHeight).getPath(height)),
+        certifyStatement(statement.withKind(StatementKind.CONFIRM)));
+  }
+
+  private BlockHeader getHeader(int height) {
+    return height == 0 ? history.getStartHeader(0) : executions.get(height - 1).header;
+  }
+
+  private MerkleTree buildHistory(int size) {
+    return MerkleTree.fromLeafHashes(
+        IntStream.range(0, size)
+            .mapToObj(height -> getHeader(height).computeId().hashHistoryLeaf())
+            .toList());
+  }
+
+  private BlockHeader createHeader(
+      Instance instance,
+      long height,
+      Digest payloadDigest,
+      Digest resultsRoot,
+      Digest historyRoot) {
+    return new BlockHeader(
+        history.getChainId(),
+        history.getEpoch(),
+        instance,
+        1,
+        height,
+        Digest.ZERO,
+        Rank.ZERO,
+        Digest.ZERO,
+        payloadDigest,
+        resultsRoot,
+        1,
+        historyRoot,
+        height,
+        0,
+        0,
+        0);
+  }
+
+  private Certificate certifyStatement(Statement statement) {
+    return Certificate.of(
+        statement,
+        history.getCommittee(statement.epoch()).getBanks(),
+        bank -> signStatement(statement, bank));
+  }
+
+  private Signature signStatement(Statement statement, int bank) {
+    return createKey("replica" + bank).sign(statement.createSignedBytes(history.getChainId()));
+  }
+}

@@ -1,0 +1,92 @@
+package org.zinnia.client;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/** Four mock replicas of one chain, and the clients that a test opens against them. */
+final class MockCluster implements BeforeEachCallback, AfterEachCallback {
+  final List<MockReplica> replicas = new ArrayList<>();
+  final BlockingQueue<ReversalProof> reversals = new LinkedBlockingQueue<>();
+  final List<Integer> receiptBanks = new CopyOnWriteArrayList<>();
+  volatile LinkShaper shaper = LinkShaper.NONE;
+  MockChain chain;
+  ClientRuntime runtime;
+
+  private final List<GatewayClient> clients = new ArrayList<>();
+
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) throws IOException {
+    for (int bank = 0; bank < MockChain.SIZE; bank++) {
+      replicas.add(new MockReplica(bank));
+    }
+    resetChain();
+    runtime =
+        new ClientRuntime(
+            chain.getHistory(),
+            1,
+            (gatewayId, bank, isOutbound) -> shaper.getDelayMillis(gatewayId, bank, isOutbound));
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    clients.forEach(GatewayClient::close);
+    runtime.close();
+    replicas.forEach(replica -> replica.server.shutdownNow());
+  }
+
+  List<Integer> listPorts() {
+    return replicas.stream().map(replica -> replica.server.getPort()).toList();
+  }
+
+  void resetChain() {
+    chain = new MockChain(MockChain.createGenesis(listPorts()));
+    replicas.forEach(replica -> replica.chain = chain);
+  }
+
+  void setBehavior(MockReplica.Behavior behavior, int... banks) {
+    Arrays.stream(banks).forEach(bank -> replicas.get(bank).behavior = behavior);
+  }
+
+  GatewayClient openClient() {
+    return openClient(builder -> builder);
+  }
+
+  GatewayClient openClient(UnaryOperator<GatewayClient.Builder> options) {
+    GatewayListener listener =
+        new GatewayListener() {
+          @Override
+          public void onReceipt(Submission submission, Receipt receipt, int bank) {
+            receiptBanks.add(bank);
+          }
+
+          @Override
+          public void onReversal(Submission submission, ReversalProof proof) {
+            reversals.add(proof);
+          }
+        };
+    clients.add(
+        options
+            .apply(
+                GatewayClient.builder(runtime, MockChain.createCredentials()).setListener(listener))
+            .open());
+    return clients.getLast();
+  }
+}

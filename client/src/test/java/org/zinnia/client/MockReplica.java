@@ -1,0 +1,230 @@
+package org.zinnia.client;
+
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.client.tls.TlsIdentity;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.receipt.Receipt;
+
+/** Serves a {@link MockChain} over real TLS and gRPC, honestly or with one kind of lie. */
+final class MockReplica extends GatewayServiceGrpc.GatewayServiceImplBase {
+  enum Behavior {
+    HONEST,
+    SILENT,
+    /** Executes the entry and withholds the receipt. */
+    WITHHOLD_RECEIPT,
+    CLAIM_CONFLICT,
+    CLAIM_OVERLOAD,
+    CLAIM_UNKNOWN_KEY,
+    FORGE_OUTCOME,
+    FORGE_CERTIFICATE,
+    FORGE_EPOCH_RECORD,
+    FORGE_FINALITY,
+    FORGE_DISPLACEMENT
+  }
+
+  final AtomicInteger entryCount = new AtomicInteger();
+  final AtomicInteger queryCount = new AtomicInteger();
+  final BlockingQueue<Receipt> presentedReceipts = new LinkedBlockingQueue<>();
+  volatile Behavior behavior = Behavior.HONEST;
+  volatile Consumer<Entry> onEntry = _ -> {};
+  volatile MockChain chain;
+
+  final Server server;
+
+  MockReplica(int bank) throws IOException {
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+            .sslContext(
+                TlsIdentity.create(MockChain.createKey("transport" + bank))
+                    .createGrpcServerContext())
+            .addService(this)
+            .build()
+            .start();
+  }
+
+  @Override
+  public StreamObserver<Wire.SubmitRequest> submitTransfers(
+      StreamObserver<Wire.SubmitResponse> responses) {
+    ((ServerCallStreamObserver<?>) responses).setOnCancelHandler(() -> {});
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(Wire.SubmitRequest request) {
+        var response = answerRequest(request);
+        if (behavior != Behavior.SILENT && behavior != Behavior.WITHHOLD_RECEIPT) {
+          responses.onNext(response);
+        }
+      }
+
+      @Override
+      public void onError(Throwable failure) {}
+
+      @Override
+      public void onCompleted() {}
+    };
+  }
+
+  @Override
+  public void getStatus(
+      Wire.GetStatusRequest request, StreamObserver<Wire.GetStatusResponse> responses) {
+    sendResponse(
+        responses,
+        Wire.GetStatusResponse.newBuilder()
+            .setView(createView(request.getKnownEpoch()))
+            .setWritable(behavior != Behavior.CLAIM_CONFLICT)
+            .build());
+  }
+
+  @Override
+  public void resolveBlocks(
+      Wire.ResolveBlocksRequest request, StreamObserver<Wire.ResolveBlocksResponse> responses) {
+    Wire.ResolveBlocksResponse.Builder response;
+    synchronized (chain) {
+      response = chain.resolveBlocks(request).setView(createView(request.getKnownEpoch()));
+    }
+    if (behavior == Behavior.FORGE_FINALITY) {
+      response.setCheckpoint(WireCodec.encodeValue(chain.findReceipt(0).blockProof()));
+      response
+          .getResolutionsBuilderList()
+          .forEach(resolution -> resolution.setStatus(Wire.BlockResolution.Status.STATUS_FINAL));
+    } else if (behavior == Behavior.FORGE_DISPLACEMENT) {
+      response
+          .getResolutionsBuilderList()
+          .forEach(
+              resolution -> resolution.setStatus(Wire.BlockResolution.Status.STATUS_DISPLACED));
+    }
+    queryCount.incrementAndGet();
+    sendResponse(responses, response.build());
+  }
+
+  @Override
+  public void submitReceipt(
+      Wire.SubmitReceiptRequest request, StreamObserver<Wire.SubmitReceiptResponse> responses) {
+    presentedReceipts.add(WireCodec.decodeValue(request.getReceipt(), Receipt::read));
+    sendResponse(responses, Wire.SubmitReceiptResponse.getDefaultInstance());
+  }
+
+  private Wire.SubmitResponse answerRequest(Wire.SubmitRequest request) {
+    var response = Wire.SubmitResponse.newBuilder().setView(createView(request.getKnownEpoch()));
+    for (int offset = 0; offset < request.getEntries().size(); offset += Entry.LENGTH) {
+      Entry entry =
+          WireCodec.decodeValue(
+              request.getEntries().substring(offset, offset + Entry.LENGTH), Entry::read);
+      entryCount.incrementAndGet();
+      onEntry.accept(entry);
+      answerEntry(entry, response);
+    }
+    for (long sequence : request.getLookupSequencesList()) {
+      Receipt receipt = chain.findReceipt(sequence);
+      if (receipt == null) {
+        response.addUnusedSequences(sequence);
+      } else {
+        addReceipt(response, receipt, receipt.outcome(), receipt.blockProof());
+      }
+    }
+    return response.build();
+  }
+
+  private void answerEntry(Entry entry, Wire.SubmitResponse.Builder response) {
+    switch (behavior) {
+      case SILENT, FORGE_EPOCH_RECORD -> {}
+      case CLAIM_CONFLICT ->
+          addRefusal(response, entry, Wire.Refusal.Reason.REASON_NOT_WRITABLE, true);
+      case CLAIM_OVERLOAD ->
+          addRefusal(response, entry, Wire.Refusal.Reason.REASON_OVERLOADED, true);
+      case CLAIM_UNKNOWN_KEY ->
+          addRefusal(response, entry, Wire.Refusal.Reason.REASON_UNKNOWN_KEY, false);
+      case FORGE_OUTCOME -> {
+        Receipt receipt = chain.executeEntry(entry);
+        addReceipt(response, receipt, Outcome.REJECTED_INSUFFICIENT_FUNDS, receipt.blockProof());
+      }
+      case FORGE_CERTIFICATE -> {
+        MockChain privateChain = new MockChain(chain.getHistory().getGenesis());
+        privateChain.appendBlock(entry, Outcome.REJECTED_INSUFFICIENT_FUNDS);
+        Receipt receipt = privateChain.findReceipt(entry.content().sequence());
+        Certificate twoSigners = receipt.blockProof().certificate().retainSigners(BankSet.of(0, 1));
+        addReceipt(
+            response,
+            receipt,
+            receipt.outcome(),
+            new BlockProof(receipt.blockProof().header(), null, twoSigners));
+      }
+      default -> {
+        if (entry.epoch() == chain.getHistory().getEpoch()) {
+          Receipt receipt = chain.executeEntry(entry);
+          addReceipt(response, receipt, receipt.outcome(), receipt.blockProof());
+        } else {
+          addRefusal(response, entry, Wire.Refusal.Reason.REASON_WRONG_EPOCH, true);
+        }
+      }
+    }
+  }
+
+  private Wire.ReplicaView createView(int knownEpoch) {
+    List<EpochRecord> records = chain.getHistory().getRecords();
+    if (behavior == Behavior.FORGE_EPOCH_RECORD) {
+      MockChain privateChain = new MockChain(chain.getHistory().getGenesis());
+      privateChain.recoverFromFork(0);
+      EpochRecord record = privateChain.getHistory().getRecords().getFirst();
+      BlockProof oneSigner =
+          new BlockProof(
+              record.blockProof().header(),
+              null,
+              record.blockProof().certificate().retainSigners(BankSet.of(0)));
+      records = List.of(new EpochRecord(record.decision(), oneSigner, List.of(), List.of(), null));
+    }
+    return Wire.ReplicaView.newBuilder()
+        .setEpoch(records.size())
+        .setState(
+            behavior == Behavior.CLAIM_CONFLICT
+                ? Wire.ReplicaState.REPLICA_STATE_CONFLICT
+                : Wire.ReplicaState.REPLICA_STATE_ACTIVE)
+        .addAllEpochRecords(WireCodec.encodeValues(records.subList(knownEpoch, records.size())))
+        .build();
+  }
+
+  private static void addReceipt(
+      Wire.SubmitResponse.Builder response, Receipt receipt, Outcome outcome, BlockProof proof) {
+    response.addBlocks(
+        WireCodec.encodeBlockProof(proof).toBuilder()
+            .addResults(
+                WireCodec.encodeResult(
+                    WireCodec.encodeValue(receipt.content()), outcome, 0, List.of())));
+  }
+
+  private static void addRefusal(
+      Wire.SubmitResponse.Builder response,
+      Entry entry,
+      Wire.Refusal.Reason reason,
+      boolean isRetryable) {
+    response
+        .addRefusalsBuilder()
+        .addSequences(entry.content().sequence())
+        .setReason(reason)
+        .setState(response.getView().getState())
+        .setRetryable(isRetryable)
+        .setRetryAfterMillis(50);
+  }
+
+  private static <T> void sendResponse(StreamObserver<T> responses, T response) {
+    responses.onNext(response);
+    responses.onCompleted();
+  }
+}

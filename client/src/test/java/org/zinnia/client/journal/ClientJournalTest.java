@@ -1,0 +1,140 @@
+package org.zinnia.client.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
+
+@Timeout(120)
+class ClientJournalTest {
+  private static final int GATEWAY_ID = 1;
+
+  @TempDir Path directory;
+
+  @Test
+  void keepsExactlyTheCompleteFramesOfATruncatedFile() throws IOException {
+    List<Long> lengths = writeEntries(2);
+    byte[] bytes = Files.readAllBytes(getFile());
+
+    for (long length = lengths.getFirst(); length <= bytes.length; length++) {
+      Files.write(getFile(), Arrays.copyOf(bytes, (int) length));
+      long crashLength = length;
+      int expectedCount = (int) lengths.stream().skip(1).filter(end -> end <= crashLength).count();
+      try (var journal = openJournal()) {
+        assertThat(journal.getNextSequence()).isEqualTo(expectedCount);
+        appendEntry(journal, createEntry(7, JournalEntry.NOT_FINAL));
+      }
+      try (var journal = openJournal()) {
+        assertThat(journal.listOpenEntries()).hasSize(expectedCount + 1);
+      }
+    }
+  }
+
+  @Test
+  void refusesDamageBeforeTheLastFrameAndLeavesTheFileUnchanged() throws IOException {
+    List<Long> lengths = writeEntries(2);
+    byte[] bytes = Files.readAllBytes(getFile());
+
+    for (int offset = 0; offset < lengths.get(1); offset++) {
+      byte[] damaged = bytes.clone();
+      damaged[offset] ^= 1;
+      Files.write(getFile(), damaged);
+      assertThatThrownBy(this::openJournal)
+          .isInstanceOf(InvalidDataException.class)
+          .hasMessageContaining("corrupt");
+      assertThat(getFile()).hasBinaryContent(damaged);
+    }
+  }
+
+  @Test
+  void refusesTheJournalOfAnotherGateway() throws IOException {
+    writeEntries(1);
+
+    assertThatThrownBy(
+            () -> ClientJournal.open(directory, Digest.ZERO, GATEWAY_ID + 1, Retention.DEFAULT))
+        .hasMessageContaining("belongs to gateway 0:1");
+  }
+
+  @Test
+  void compactionDropsOnlyFinalEntriesOutsideTheRetention() throws IOException {
+    try (var journal =
+        new ClientJournal(
+            directory, Digest.ZERO, GATEWAY_ID, new Retention(Duration.ofHours(1), 5), 0)) {
+      appendEntry(journal, createEntry(0, JournalEntry.NOT_FINAL));
+      appendEntry(journal, createEntry(1, System.currentTimeMillis()));
+      for (int sequence = 2; sequence < 100; sequence++) {
+        appendEntry(journal, createEntry(sequence, 0));
+      }
+    }
+
+    try (var journal = openJournal()) {
+      assertThat(journal.getNextSequence()).isEqualTo(100);
+      assertThat(List.of("key-0", "key-1", "key-95", "key-99"))
+          .allMatch(key -> journal.findEntry(key) != null);
+      assertThat(journal.findEntry("key-2")).isNull();
+      assertThat(Files.size(getFile())).isLessThan(2_000);
+    }
+  }
+
+  @Test
+  void reportsAFailedWrite() throws IOException {
+    try (var journal =
+        new ClientJournal(directory, Digest.ZERO, GATEWAY_ID, Retention.DEFAULT, 0)) {
+      Files.createDirectory(directory.resolve("journal.new"));
+      appendEntry(journal, createEntry(0, JournalEntry.NOT_FINAL));
+
+      assertThat(journal.getFailure().join()).isInstanceOf(IOException.class);
+    }
+  }
+
+  /** Returns the file's length before the first entry and after each. */
+  private List<Long> writeEntries(int count) throws IOException {
+    try (var journal = openJournal()) {
+      var lengths = new ArrayList<>(List.of(Files.size(getFile())));
+      for (int sequence = 0; sequence < count; sequence++) {
+        appendEntry(journal, createEntry(sequence, JournalEntry.NOT_FINAL));
+        lengths.add(Files.size(getFile()));
+      }
+      return lengths;
+    }
+  }
+
+  private ClientJournal openJournal() {
+    return ClientJournal.open(directory, Digest.ZERO, GATEWAY_ID, Retention.DEFAULT);
+  }
+
+  private Path getFile() {
+    return directory.resolve("journal");
+  }
+
+  private static void appendEntry(ClientJournal journal, JournalEntry entry) {
+    var durable = new CompletableFuture<Boolean>();
+    journal.appendEntry(entry, () -> durable.complete(true));
+    durable.join();
+  }
+
+  private static JournalEntry createEntry(long sequence, long finalMillis) {
+    return new JournalEntry(
+        "key-" + sequence,
+        new EntryContent(GATEWAY_ID, sequence, new Operation.Cancel()),
+        false,
+        null,
+        null,
+        null,
+        finalMillis);
+  }
+}

@@ -1,0 +1,192 @@
+package org.zinnia.node.gateway;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
+
+/** Turns requests into batches and has the core admit them. Intake thread only. */
+final class Batcher {
+  private static final int CONTENT_OFFSET = Integer.BYTES;
+
+  private final ReplicaHost host;
+  private final PendingTable pending;
+  private final SessionTable sessions;
+  private final Responder responder;
+  private final ReceiptLookup lookup;
+  private final Executor intakeThread;
+  private final ByteWriter entryBytes = new ByteWriter();
+  private final List<PendingEntry> entries = new ArrayList<>();
+  private final List<PendingEntry> lookups = new ArrayList<>();
+
+  Batcher(
+      ReplicaHost host,
+      PendingTable pending,
+      SessionTable sessions,
+      Responder responder,
+      ReceiptLookup lookup,
+      Executor intakeThread) {
+    this.host = host;
+    this.pending = pending;
+    this.sessions = sessions;
+    this.responder = responder;
+    this.lookup = lookup;
+    this.intakeThread = intakeThread;
+  }
+
+  /** Throws {@link InvalidDataException} for a malformed request, before it adds anything. */
+  void addRequest(
+      SubmitSession session,
+      Wire.SubmitRequest request,
+      boolean isWritable,
+      int epoch,
+      long nowMillis) {
+    int byteCount = request.getEntries().size();
+    if (byteCount % Entry.LENGTH != 0
+        || Math.max(byteCount / Entry.LENGTH, request.getLookupSequencesCount())
+            > Limits.MAXIMUM_REQUEST_ENTRY_COUNT) {
+      throw new InvalidDataException(
+          "request has %d entry bytes and %d lookups, expected at most %d entries of %d bytes and as many lookups"
+              .formatted(
+                  byteCount,
+                  request.getLookupSequencesCount(),
+                  Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
+                  Entry.LENGTH));
+    }
+    Wire.Refusal.Reason refusal =
+        !isWritable
+            ? Wire.Refusal.Reason.REASON_NOT_WRITABLE
+            : session.getPrincipal().isValid(host) ? null : Wire.Refusal.Reason.REASON_UNKNOWN_KEY;
+    if (byteCount > 0) {
+      Batch submitted = new Batch(epoch, 0, request.getEntries().toByteArray());
+      for (int index = 0; index < submitted.getEntryCount(); index++) {
+        Wire.Refusal.Reason reason =
+            refusal != null ? refusal : addEntry(session, submitted, index, nowMillis);
+        if (reason != null) {
+          responder.refuseSequence(session, submitted.getSequence(index), reason);
+        }
+      }
+    }
+    for (long sequence : request.getLookupSequencesList()) {
+      Wire.Refusal.Reason reason =
+          refusal != null ? refusal : addLookup(session, sequence, nowMillis);
+      if (reason != null) {
+        responder.refuseSequence(session, sequence, reason);
+      }
+    }
+  }
+
+  /** Passes on the entries and lookups that have been added. */
+  void flushRequests(int epoch) {
+    if (!lookups.isEmpty()) {
+      lookup.queueEntries(List.copyOf(lookups));
+      lookups.clear();
+    }
+    if (entries.isEmpty()) {
+      return;
+    }
+    Batch candidates = new Batch(epoch, 0, entryBytes.toBytes());
+    List<PendingEntry> batched = List.copyOf(entries);
+    entryBytes.clear();
+    entries.clear();
+    host.getGatewayKeys().checkSignatures(candidates);
+    host.callReplica(replica -> Admission.admitEntries(replica, candidates))
+        .whenCompleteAsync((admission, _) -> applyAdmission(batched, admission), intakeThread);
+  }
+
+  private Wire.Refusal.@Nullable Reason addEntry(
+      SubmitSession session, Batch submitted, int index, long nowMillis) {
+    int gatewayId = session.getPrincipal().gatewayId();
+    if (submitted.getGatewayId(index) != gatewayId) {
+      return Wire.Refusal.Reason.REASON_UNKNOWN_KEY;
+    }
+    if (submitted.getEntryEpoch(index) != submitted.getEpoch()) {
+      return Wire.Refusal.Reason.REASON_WRONG_EPOCH;
+    }
+    int offset = index * Entry.LENGTH;
+    ByteString content =
+        ByteString.copyFrom(
+            submitted.getEntryBytes(), offset + CONTENT_OFFSET, EntryContent.LENGTH);
+    boolean isCancel = submitted.getOperationKind(index) == Operation.CANCEL;
+    PendingEntry entry = pending.findEntry(gatewayId, submitted.getSequence(index));
+    if (entry != null && !entry.isLookup) {
+      moveEntry(entry, session);
+      entry.content = content;
+      // The number is in a batch already. Only a cancel may compete with that entry.
+      if (!isCancel || entry.hasCancel) {
+        return null;
+      }
+    } else {
+      if (!pending.hasCapacity(gatewayId, false, sessions.getSessionCount())) {
+        return Wire.Refusal.Reason.REASON_OVERLOADED;
+      }
+      if (entry != null) {
+        pending.removeEntry(entry);
+      }
+      entry = new PendingEntry(session, submitted.getSequence(index), content, nowMillis);
+      pending.addEntry(entry);
+    }
+    entry.hasCancel = isCancel;
+    entries.add(entry);
+    entryBytes.writeBytes(submitted.getEntryBytes(), offset, Entry.LENGTH);
+    if (entries.size() == Batch.MAXIMUM_ENTRY_COUNT) {
+      flushRequests(submitted.getEpoch());
+    }
+    return null;
+  }
+
+  private Wire.Refusal.@Nullable Reason addLookup(
+      SubmitSession session, long sequence, long nowMillis) {
+    int gatewayId = session.getPrincipal().gatewayId();
+    PendingEntry entry = pending.findEntry(gatewayId, sequence);
+    if (entry != null) {
+      moveEntry(entry, session);
+    } else if (pending.hasCapacity(gatewayId, true, sessions.getSessionCount())) {
+      entry = new PendingEntry(session, sequence, ByteString.EMPTY, nowMillis);
+      pending.addEntry(entry);
+      lookups.add(entry);
+    } else {
+      return Wire.Refusal.Reason.REASON_OVERLOADED;
+    }
+    return null;
+  }
+
+  /** The receipt goes to the stream that asked last. The earlier one is told to ask again. */
+  private void moveEntry(PendingEntry entry, SubmitSession session) {
+    if (entry.session != session) {
+      entry.session.addPendingCount(-1);
+      responder.refuseSequence(entry.session, entry.sequence, Wire.Refusal.Reason.REASON_EXPIRED);
+      entry.session = session;
+      session.addPendingCount(1);
+    }
+  }
+
+  /** {@code admission} is null if the replica has been discarded. */
+  private void applyAdmission(List<PendingEntry> batched, @Nullable Admission admission) {
+    List<PendingEntry> used = new ArrayList<>();
+    for (int index = 0; index < batched.size(); index++) {
+      Wire.Refusal.Reason reason =
+          admission == null
+              ? Wire.Refusal.Reason.REASON_NOT_WRITABLE
+              : admission.findRefusal(index);
+      if (reason != null) {
+        responder.refuseEntry(batched.get(index), reason);
+      } else if (admission != null && admission.isUsed(index)) {
+        used.add(batched.get(index));
+      }
+    }
+    if (!used.isEmpty()) {
+      lookup.queueEntries(used);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package org.zinnia.node.gateway;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ChainReader;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.ledger.incident.BlockResults;
+import org.zinnia.ledger.incident.ResultReader;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/** Reads of the replica's current store, which the host replaces after a failure. Thread-safe. */
+final class ChainAccess {
+  private final ReplicaHost host;
+  private @Nullable ChainStore store;
+  private @Nullable ResultReader results;
+
+  ChainAccess(ReplicaHost host) {
+    this.host = host;
+  }
+
+  ChainStore getStore() {
+    return host.getStore();
+  }
+
+  synchronized ResultReader getResults() {
+    ChainStore current = host.getStore();
+    if (results == null || store != current) {
+      store = current;
+      results = new ResultReader(current, current::findEntryHeight);
+    }
+    return results;
+  }
+
+  /** Returns null if the block is not stored. If it is corrupt, the replica fetches it again. */
+  @Nullable BlockResults readCommittedBlock(long height) {
+    BlockResults block = getResults().readCommittedBlock(height);
+    if (block == null && height >= 0 && getStore().getCommittedId(height) != null) {
+      runOnCore(replica -> replica.repairBlock(height));
+    }
+    return block;
+  }
+
+  CompletableFuture<Boolean> runOnCore(Consumer<Replica> task) {
+    return host.callReplica(
+        replica -> {
+          task.accept(replica);
+          return true;
+        });
+  }
+
+  ChainReader createReader(ChainHead head) {
+    return new ChainReader(host.getStore(), head);
+  }
+
+  boolean isCommitted(BlockId id) {
+    return id.equals(host.getStore().getCommittedId(id.height()));
+  }
+
+  /** Returns whether every recovery in {@code head} is applied to the store, with its replay. */
+  boolean isReconciled(ChainHead head) {
+    EpochHistory history = head.history();
+    return !head.isStale()
+        && createReader(head).getReadableHeight()
+            > history.getStartHeader(history.getEpoch()).height();
+  }
+
+  /**
+   * Returns whether the proofs in {@code head} name enough replicas for a reversal in {@code
+   * epoch}.
+   */
+  static boolean hasReversalEvidence(ChainHead head, int epoch) {
+    EpochHistory history = head.history();
+    long bankCount =
+        Proof.collectKeys(head.proofs()).stream()
+            .map(history::findBank)
+            .filter(Objects::nonNull)
+            .distinct()
+            .count();
+    return bankCount > Thresholds.getFaultBound(history.getCommittee(epoch).getSize());
+  }
+
+  /**
+   * Returns the encoded proof of which block has {@code height} in the winner of {@code epoch}, or
+   * null while that part of the history is not stored.
+   */
+  @Nullable ByteString findDisplacement(EpochHistory history, int epoch, long height) {
+    BlockHeader winner = history.getStartHeader(epoch + 1);
+    if (height >= winner.height()) {
+      return WireCodec.encodeDisplacement(null);
+    }
+    BlockId survivingId = host.getStore().getCommittedId(height);
+    List<Digest> path =
+        survivingId == null
+            ? null
+            : createReader(host.getHead()).findHistoryPath(survivingId, winner);
+    return survivingId == null || path == null
+        ? null
+        : WireCodec.encodeDisplacement(new ReversalProof.Displacement(survivingId.hash(), path));
+  }
+}

@@ -1,0 +1,108 @@
+package org.zinnia.node.gateway;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.protocol.entry.Ids;
+
+/** Serves the WatchEvents streams in turns of one batch each, and only while the caller reads. */
+final class EventStreams implements AutoCloseable {
+  private static final int MAXIMUM_STREAMS_PER_BANK = 16;
+  private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final long HEARTBEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ReplicaHost host;
+  private final ReplicaViews views;
+  private final ChainAccess chain;
+  private final BranchRegistry branches;
+  private final ScheduledThreadPoolExecutor threads =
+      GatewayServer.createScheduler("zinnia-gateway-events", 2);
+  private final AtomicIntegerArray streamCounts = new AtomicIntegerArray(Ids.MAXIMUM_BANK_COUNT);
+
+  EventStreams(ReplicaHost host, ReplicaViews views, ChainAccess chain, BranchRegistry branches) {
+    this.host = host;
+    this.views = views;
+    this.chain = chain;
+    this.branches = branches;
+  }
+
+  void openStream(
+      Wire.WatchEventsRequest request,
+      Principal principal,
+      ServerCallStreamObserver<Wire.EventBatch> responses) {
+    EventReader reader = new EventReader(chain, branches, principal.getBank(), request);
+    if (streamCounts.incrementAndGet(principal.getBank()) > MAXIMUM_STREAMS_PER_BANK) {
+      streamCounts.decrementAndGet(principal.getBank());
+      throw Status.RESOURCE_EXHAUSTED
+          .withDescription(
+              "bank " + principal.getBank() + " has " + MAXIMUM_STREAMS_PER_BANK + " event streams")
+          .asRuntimeException();
+    }
+    // With a handler, a write to a cancelled call is dropped instead of throwing.
+    responses.setOnCancelHandler(() -> {});
+    threads.execute(new EventStream(reader, principal, responses, request.getKnownEpoch()));
+  }
+
+  @Override
+  public void close() {
+    GatewayServer.stopScheduler(threads);
+  }
+
+  private final class EventStream implements Runnable {
+    private final EventReader reader;
+    private final Principal principal;
+    private final ServerCallStreamObserver<Wire.EventBatch> responses;
+    private int knownEpoch;
+    private long lastSendNanos = System.nanoTime() - HEARTBEAT_NANOS;
+
+    EventStream(
+        EventReader reader,
+        Principal principal,
+        ServerCallStreamObserver<Wire.EventBatch> responses,
+        int knownEpoch) {
+      this.reader = reader;
+      this.principal = principal;
+      this.responses = responses;
+      this.knownEpoch = knownEpoch;
+    }
+
+    @Override
+    public void run() {
+      try {
+        if (!responses.isCancelled()) {
+          boolean hasMoved = responses.isReady() && sendBatch();
+          threads.schedule(this, hasMoved ? 0 : POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          return;
+        }
+      } catch (RuntimeException exception) {
+        responses.onError(GatewayService.convertFailure(exception));
+      }
+      streamCounts.decrementAndGet(principal.getBank());
+    }
+
+    private boolean sendBatch() {
+      if (!principal.isValid(host)) {
+        throw Status.UNAUTHENTICATED
+            .withDescription("the caller's key is no longer valid")
+            .asRuntimeException();
+      }
+      ChainHead head = views.getReadableHead();
+      Wire.EventBatch.Builder batch = Wire.EventBatch.newBuilder();
+      boolean hasMoved = reader.readEvents(head, batch);
+      if (batch.getBlocksCount() > 0
+          || batch.hasDisplaced()
+          || System.nanoTime() - lastSendNanos >= HEARTBEAT_NANOS) {
+        batch.setView(views.createView(head, knownEpoch)).setCursor(reader.getCursor());
+        knownEpoch += batch.getView().getEpochRecordsCount();
+        lastSendNanos = System.nanoTime();
+        responses.onNext(batch.build());
+      }
+      return hasMoved;
+    }
+  }
+}

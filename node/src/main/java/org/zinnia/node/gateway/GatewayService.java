@@ -1,0 +1,201 @@
+package org.zinnia.node.gateway;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.node.ReplicaUnavailableException;
+import org.zinnia.protocol.codec.InvalidDataException;
+
+/** Routes each gRPC method from an I/O loop to the thread that does its work. */
+final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
+    implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayService.class);
+  private static final int QUERY_THREAD_COUNT = 2;
+  private static final int MAXIMUM_QUEUED_QUERIES = 512;
+
+  private final Authenticator authenticator;
+  private final Intake intake;
+  private final StateQueries queries;
+  private final ReceiptAccounting accounting;
+  private final EventStreams events;
+  private final ScheduledThreadPoolExecutor queryThreads =
+      GatewayServer.createScheduler("zinnia-gateway-query", QUERY_THREAD_COUNT);
+
+  GatewayService(ReplicaHost host, Authenticator authenticator) {
+    this.authenticator = authenticator;
+    ReplicaViews views = new ReplicaViews(host);
+    ChainAccess chain = new ChainAccess(host);
+    BranchRegistry branches = new BranchRegistry(chain);
+    intake = new Intake(host, views, chain);
+    queries = new StateQueries(host, views, chain, branches);
+    accounting = new ReceiptAccounting(host, views, chain, branches, authenticator);
+    events = new EventStreams(host, views, chain, branches);
+    host.addListener(intake);
+    // A change between the construction of the intake and its registration would be missed.
+    host.getCoreLoop().execute(() -> intake.onStatusChanged(host.getStatus()));
+  }
+
+  static StatusRuntimeException convertFailure(RuntimeException exception) {
+    Throwable cause =
+        exception instanceof CompletionException && exception.getCause() != null
+            ? exception.getCause()
+            : exception;
+    Status status =
+        switch (cause) {
+          case StatusRuntimeException failure -> failure.getStatus();
+          case InvalidDataException _ ->
+              Status.INVALID_ARGUMENT.withDescription(cause.getMessage());
+          case ReplicaUnavailableException _, UncheckedIOException _ ->
+              Status.UNAVAILABLE.withDescription("the replica's storage is not available");
+          default -> {
+            LOGGER.error("a gateway call failed", cause);
+            yield Status.INTERNAL.withDescription("internal error; see the replica's log");
+          }
+        };
+    return status.asRuntimeException();
+  }
+
+  @Override
+  public StreamObserver<Wire.SubmitRequest> submitTransfers(
+      StreamObserver<Wire.SubmitResponse> responses) {
+    try {
+      Principal principal = authenticator.authenticate(Authenticator.getAuthorization());
+      SubmitSession session =
+          new SubmitSession(
+              principal, (ServerCallStreamObserver<Wire.SubmitResponse>) responses, intake);
+      intake.openSession(session);
+      return session;
+    } catch (RuntimeException exception) {
+      responses.onError(convertFailure(exception));
+      return new IgnoredRequests();
+    }
+  }
+
+  @Override
+  public void watchEvents(
+      Wire.WatchEventsRequest request, StreamObserver<Wire.EventBatch> responses) {
+    try {
+      events.openStream(
+          request,
+          authenticator.authenticate(Authenticator.getAuthorization()),
+          (ServerCallStreamObserver<Wire.EventBatch>) responses);
+    } catch (RuntimeException exception) {
+      responses.onError(convertFailure(exception));
+    }
+  }
+
+  @Override
+  public void getTransfer(
+      Wire.GetTransferRequest request, StreamObserver<Wire.GetTransferResponse> responses) {
+    queueQuery(
+        responses,
+        authorization -> queries.getTransfer(request, authenticator.authenticate(authorization)));
+  }
+
+  @Override
+  public void getGateway(
+      Wire.GetGatewayRequest request, StreamObserver<Wire.GetGatewayResponse> responses) {
+    queueQuery(
+        responses,
+        authorization -> queries.getGateway(request, authenticator.authenticate(authorization)));
+  }
+
+  @Override
+  public void getAccount(
+      Wire.GetAccountRequest request, StreamObserver<Wire.GetAccountResponse> responses) {
+    queueQuery(
+        responses,
+        authorization -> queries.getAccount(request, authenticator.authenticate(authorization)));
+  }
+
+  @Override
+  public void resolveBlocks(
+      Wire.ResolveBlocksRequest request, StreamObserver<Wire.ResolveBlocksResponse> responses) {
+    queueQuery(responses, _ -> accounting.resolveBlocks(request));
+  }
+
+  @Override
+  public void submitReceipt(
+      Wire.SubmitReceiptRequest request, StreamObserver<Wire.SubmitReceiptResponse> responses) {
+    queueQuery(responses, authorization -> accounting.submitReceipt(request, authorization));
+  }
+
+  @Override
+  public void submitGovernance(
+      Wire.SubmitGovernanceRequest request,
+      StreamObserver<Wire.SubmitGovernanceResponse> responses) {
+    queueQuery(responses, _ -> accounting.submitGovernance(request));
+  }
+
+  @Override
+  public void listEpochs(
+      Wire.ListEpochsRequest request, StreamObserver<Wire.ListEpochsResponse> responses) {
+    queueQuery(responses, _ -> queries.listEpochs(request));
+  }
+
+  /** Needs no disk read and no queue, so that failover works while the query threads are busy. */
+  @Override
+  public void getStatus(
+      Wire.GetStatusRequest request, StreamObserver<Wire.GetStatusResponse> responses) {
+    answerQuery(responses, () -> queries.getStatus(request));
+  }
+
+  @Override
+  public void close() {
+    intake.close();
+    events.close();
+    GatewayServer.stopScheduler(queryThreads);
+  }
+
+  private <T> void queueQuery(StreamObserver<T> responses, Function<String, T> query) {
+    if (queryThreads.getQueue().size() >= MAXIMUM_QUEUED_QUERIES) {
+      responses.onError(
+          Status.RESOURCE_EXHAUSTED
+              .withDescription(MAXIMUM_QUEUED_QUERIES + " queries are queued; retry")
+              .asRuntimeException());
+      return;
+    }
+    ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) responses;
+    // With a handler, a write to a cancelled call is dropped instead of throwing.
+    call.setOnCancelHandler(() -> {});
+    String authorization = Authenticator.getAuthorization();
+    queryThreads.execute(
+        () -> {
+          if (!call.isCancelled()) {
+            answerQuery(responses, () -> query.apply(authorization));
+          }
+        });
+  }
+
+  private static <T> void answerQuery(StreamObserver<T> responses, Supplier<T> query) {
+    try {
+      responses.onNext(query.get());
+      responses.onCompleted();
+    } catch (RuntimeException exception) {
+      responses.onError(convertFailure(exception));
+    }
+  }
+
+  /** The observer of a stream that has been refused. */
+  private static final class IgnoredRequests implements StreamObserver<Wire.SubmitRequest> {
+    @Override
+    public void onNext(Wire.SubmitRequest request) {}
+
+    @Override
+    public void onError(Throwable failure) {}
+
+    @Override
+    public void onCompleted() {}
+  }
+}

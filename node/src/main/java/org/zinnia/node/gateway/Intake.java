@@ -1,0 +1,208 @@
+package org.zinnia.node.gateway;
+
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ChainReader;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.hash.MerkleTree;
+
+/**
+ * The thread that owns the submit streams and their pending entries. Requests wait in a queue that
+ * it drains once for each batch interval, and each of its tasks ends with one message for each
+ * stream that has news.
+ */
+final class Intake implements ReplicaListener, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Intake.class);
+
+  /**
+   * An entry can be dropped with its batch, or skipped by its block. A retry is batched after this.
+   */
+  private static final long EXPIRY_MILLIS = 8_000;
+
+  /** {@code request} is null at the end of the caller's input. */
+  private record QueuedRequest(SubmitSession session, Wire.@Nullable SubmitRequest request) {}
+
+  private record CommittedBlock(FullBlock block, @Nullable MerkleTree results) {}
+
+  private final ReplicaHost host;
+  private final ReplicaViews views;
+  private final ScheduledThreadPoolExecutor thread =
+      GatewayServer.createScheduler("zinnia-gateway", 1);
+  private final ScheduledThreadPoolExecutor lookupThread =
+      GatewayServer.createScheduler("zinnia-gateway-lookup", 1);
+  private final Queue<QueuedRequest> requests = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queuedCount = new AtomicInteger();
+  private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
+  private final PendingTable pending = new PendingTable();
+  private final SessionTable sessions;
+  private final Responder responder;
+  private final Batcher batcher;
+
+  /** Core thread only: the blocks that the next head will prove. */
+  private final List<CommittedBlock> committedBlocks = new ArrayList<>();
+
+  private ReplicaState announcedState;
+  private int announcedEpoch;
+
+  Intake(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
+    this.host = host;
+    this.views = views;
+    sessions = new SessionTable(views);
+    responder = new Responder(host, pending, sessions);
+    ReceiptLookup lookup =
+        new ReceiptLookup(host, chain, responder, lookupThread, this::executeTask);
+    batcher = new Batcher(host, pending, sessions, responder, lookup, this::executeTask);
+    announcedState = host.getStatus().state();
+    announcedEpoch = host.getStatus().epoch();
+    thread.scheduleWithFixedDelay(() -> runTask(this::enforceLimits), 1, 1, TimeUnit.SECONDS);
+  }
+
+  void openSession(SubmitSession session) {
+    executeTask(() -> sessions.addSession(session));
+  }
+
+  void closeSession(SubmitSession session) {
+    executeTask(() -> sessions.closeSession(session, Status.CANCELLED));
+  }
+
+  void queueRequest(SubmitSession session, Wire.@Nullable SubmitRequest request) {
+    requests.add(new QueuedRequest(session, request));
+    queuedCount.incrementAndGet();
+    if (!isDrainScheduled.get() && isDrainScheduled.compareAndSet(false, true)) {
+      executeTask(this::drainRequests);
+    }
+  }
+
+  @Override
+  public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
+    // An entry that becomes pending later finds this block through its used sequence number.
+    if (pending.hasEntries() && block.getHeader().resultCount() > 0) {
+      committedBlocks.add(new CommittedBlock(block, results));
+    }
+  }
+
+  @Override
+  public void onHeadChanged(ChainHead head) {
+    if (!committedBlocks.isEmpty()) {
+      List<CommittedBlock> blocks = List.copyOf(committedBlocks);
+      committedBlocks.clear();
+      executeTask(
+          () -> {
+            ChainReader reader = new ChainReader(host.getStore(), head);
+            blocks.forEach(
+                committed ->
+                    responder.addBlockReceipts(committed.block, committed.results, reader));
+          });
+    }
+  }
+
+  @Override
+  public void onStatusChanged(ReplicaStatus status) {
+    executeTask(() -> announceStatus(status));
+  }
+
+  @Override
+  public void close() {
+    GatewayServer.stopScheduler(thread);
+    GatewayServer.stopScheduler(lookupThread);
+  }
+
+  private void executeTask(Runnable task) {
+    thread.execute(() -> runTask(task));
+  }
+
+  private void runTask(Runnable task) {
+    try {
+      task.run();
+      sessions.sendResponses(host.getHead(), announcedState);
+    } catch (RuntimeException exception) {
+      LOGGER.error("a gateway task failed; its entries will expire", exception);
+    }
+  }
+
+  /** The first request after a pause is batched at once; later ones wait for the batch interval. */
+  private void drainRequests() {
+    int count = queuedCount.getAndSet(0);
+    if (count == 0) {
+      isDrainScheduled.set(false);
+      if (queuedCount.get() > 0 && isDrainScheduled.compareAndSet(false, true)) {
+        executeTask(this::drainRequests);
+      }
+      return;
+    }
+    thread.schedule(
+        () -> runTask(this::drainRequests),
+        host.getConfig().batchIntervalMillis(),
+        TimeUnit.MILLISECONDS);
+    ReplicaStatus status = host.getStatus();
+    boolean isWritable = views.isWritable(status);
+    long nowMillis = getTimeMillis();
+    for (; count > 0; count--) {
+      handleRequest(requests.remove(), isWritable, status.epoch(), nowMillis);
+    }
+    batcher.flushRequests(status.epoch());
+  }
+
+  private void handleRequest(QueuedRequest queued, boolean isWritable, int epoch, long nowMillis) {
+    SubmitSession session = queued.session;
+    if (queued.request == null) {
+      sessions.beginResponse(session).recordEndOfInput();
+    } else if (!session.isClosed()) {
+      if (!session.hasStarted()) {
+        sessions.beginResponse(session);
+      }
+      session.recordRequest(queued.request);
+      try {
+        batcher.addRequest(session, queued.request, isWritable, epoch, nowMillis);
+      } catch (InvalidDataException exception) {
+        sessions.closeSession(
+            session, Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
+      }
+    }
+  }
+
+  private void announceStatus(ReplicaStatus status) {
+    if (status.state() == announcedState && status.epoch() == announcedEpoch) {
+      return;
+    }
+    // An epoch change drops the unordered batches.
+    if (!status.isWritable() || status.epoch() != announcedEpoch) {
+      pending
+          .listEntries(_ -> true)
+          .forEach(entry -> responder.refuseEntry(entry, Wire.Refusal.Reason.REASON_NOT_WRITABLE));
+    }
+    announcedState = status.state();
+    announcedEpoch = status.epoch();
+    sessions.beginAllResponses();
+  }
+
+  private void enforceLimits() {
+    long expiryMillis = getTimeMillis() - EXPIRY_MILLIS;
+    pending
+        .listEntries(entry -> entry.arrivalMillis < expiryMillis)
+        .forEach(entry -> responder.refuseEntry(entry, Wire.Refusal.Reason.REASON_EXPIRED));
+    pending.decayLimit();
+    sessions.closeSlowSessions();
+  }
+
+  private static long getTimeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

@@ -1,0 +1,92 @@
+package org.zinnia.node.gateway;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ChainReader;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/** What the API tells callers about this replica's state. Thread-safe. */
+final class ReplicaViews {
+  private static final int MAXIMUM_RECORD_BYTES = Limits.MAXIMUM_RESPONSE_BYTES / 4;
+
+  private record EncodedRecords(EpochHistory history, List<ByteString> records) {}
+
+  private final ReplicaHost host;
+  private final PublicKey transportKey;
+  private volatile @Nullable EncodedRecords encodedRecords;
+
+  ReplicaViews(ReplicaHost host) {
+    this.host = host;
+    transportKey = host.getTransportKey().getPublicKey();
+  }
+
+  static Wire.ReplicaState encodeState(ReplicaState state) {
+    return Wire.ReplicaState.valueOf("REPLICA_STATE_" + state);
+  }
+
+  boolean isWritable(ReplicaStatus status) {
+    return status.isWritable()
+        && !host.isDiskLow()
+        && status.committee().getSeats().values().stream()
+            .anyMatch(seat -> seat.transportKey().equals(transportKey));
+  }
+
+  /** Throws while the replica is catching up, when its answers could be outdated without a mark. */
+  ChainHead getReadableHead() {
+    ReplicaStatus status = host.getStatus();
+    if (status.state() == ReplicaState.SYNCING) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("the replica is SYNCING: " + status.reason())
+          .asRuntimeException();
+    }
+    return host.getHead();
+  }
+
+  /** Returns the view with the epoch records that a caller at {@code knownEpoch} lacks. */
+  Wire.ReplicaView.Builder createView(ChainHead head, int knownEpoch) {
+    return addRecords(
+        createView(head, host.getStatus().state()).toBuilder(), head.history(), knownEpoch);
+  }
+
+  Wire.ReplicaView createView(ChainHead head, ReplicaState state) {
+    return Wire.ReplicaView.newBuilder()
+        .setState(encodeState(state))
+        .setEpoch(head.history().getEpoch())
+        .setHeight(new ChainReader(host.getStore(), head).getReadableHeight())
+        .setStale(head.isStale())
+        .build();
+  }
+
+  Wire.ReplicaView.Builder addRecords(
+      Wire.ReplicaView.Builder view, EpochHistory history, int knownEpoch) {
+    int byteCount = 0;
+    // knownEpoch is unsigned on the wire, so a negative value is above every epoch.
+    for (int epoch = knownEpoch;
+        epoch >= 0 && epoch < history.getEpoch() && byteCount < MAXIMUM_RECORD_BYTES;
+        epoch++) {
+      ByteString record = encodeRecords(history).get(epoch);
+      view.addEpochRecords(record);
+      byteCount += record.size();
+    }
+    return view;
+  }
+
+  private List<ByteString> encodeRecords(EpochHistory history) {
+    EncodedRecords encoded = encodedRecords;
+    if (encoded == null || encoded.history != history) {
+      encoded = new EncodedRecords(history, WireCodec.encodeValues(history.getRecords()));
+      encodedRecords = encoded;
+    }
+    return encoded.records;
+  }
+}
