@@ -1,0 +1,66 @@
+package org.zinnia.testbed.record;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.BlockId;
+import java.util.function.Consumer;
+import java.io.IOException;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.List;
+import org.zinnia.protocol.entry.Outcome;
+import java.nio.file.Path;
+import org.zinnia.consensus.ReplicaState;
+
+/** Reads the files of {@link GatewayRecordWriter}. */
+public final class GatewayRecordReader {
+  private static final GatewayRecordWriter.Tag[] TAGS = GatewayRecordWriter.Tag.values();
+  private static final Outcome[] OUTCOMES = Outcome.values();
+  private static final ReplicaState[] STATES = ReplicaState.values();
+
+  private final VarintInput input;
+  private final List<GatewayRecord.CertifiedBlock> blocks = new ArrayList<>();
+  private long timeMicros;
+
+  private GatewayRecordReader(VarintInput input) {
+    this.input = input;
+  }
+
+  /** Throws for a file without its last record, because its missing part could hide a violation. */
+  public static void readRecords(Path file, Consumer<GatewayRecord> consumer) throws IOException {
+    try (VarintInput input = new VarintInput(file, GatewayRecordWriter.FORMAT)) {
+      GatewayRecordReader reader = new GatewayRecordReader(input);
+      boolean isFinished = false;
+      while (input.hasRemaining()) {
+        GatewayRecord record = reader.readRecord();
+        isFinished |= record instanceof GatewayRecord.Finished;
+        consumer.accept(record);
+      }
+      InvalidDataException.require(isFinished, "%s is incomplete: its load did not finish", file);
+    }
+  }
+
+  private GatewayRecord readRecord() throws IOException {
+    GatewayRecordWriter.Tag tag = input.readEnum(TAGS);
+    timeMicros += input.readNumber();
+    return switch (tag) {
+      case STARTED -> new GatewayRecord.Started(timeMicros, input.readNumber(), input.readNumber());
+      case SENT -> new GatewayRecord.Sent(
+          timeMicros, input.readInt(), input.readNumber(), input.readInt(), input.readInt(), input.readNumber());
+      case SAVED -> new GatewayRecord.Saved(
+          timeMicros, input.readInt(), input.readNumber(),
+          blocks.get(blocks.size() - 1 - input.readIndex(blocks.size())), input.readEnum(OUTCOMES));
+      case REFUSED -> new GatewayRecord.Refused(timeMicros, input.readInt(), input.readInt(), input.readEnum(STATES));
+      case REVERSED -> new GatewayRecord.Reversed(
+          timeMicros, input.readInt(), input.readNumber(), input.readValue(BankSet::read));
+      case BALANCE_READ -> new GatewayRecord.BalanceRead(
+          timeMicros, input.readNumber(), input.readInt(), input.readInt(), input.readNumber(), input.readInt(),
+          input.readNumber(), input.readBoolean());
+      case FINISHED -> new GatewayRecord.Finished(timeMicros, input.readNumber());
+      case BLOCK -> {
+        blocks.add(new GatewayRecord.CertifiedBlock(
+            input.readValue(BlockId::read), input.readInt(), input.readBoolean(), input.readBoolean()));
+        yield readRecord();
+      }
+    };
+  }
+}

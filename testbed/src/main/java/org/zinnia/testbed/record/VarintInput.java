@@ -1,0 +1,99 @@
+package org.zinnia.testbed.record;
+
+import java.util.Arrays;
+import org.zinnia.protocol.codec.ByteReader;
+import java.nio.file.Files;
+import java.util.function.Function;
+import java.io.IOException;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+
+import java.io.Closeable;
+import java.io.InputStream;
+
+/** Reads a file of {@link VarintOutput}. A truncated file is an error. */
+final class VarintInput implements Closeable {
+  private static final int MAXIMUM_VALUE_BYTES = 64 << 20;
+
+  private final Path file;
+  private final InputStream input;
+  private final byte[] buffer = new byte[1 << 16];
+  private int position;
+  private int limit;
+
+  VarintInput(Path file, String formatName) throws IOException {
+    this.file = file;
+    input = Files.newInputStream(file);
+    if (!hasRemaining()
+        || readNumber() != formatName.length()
+        || !Arrays.equals(readBytes(formatName.length()), formatName.getBytes(StandardCharsets.US_ASCII))) {
+      input.close();
+      throw new InvalidDataException(file + " does not have the format " + formatName);
+    }
+  }
+
+  boolean hasRemaining() throws IOException {
+    if (position == limit) {
+      position = 0;
+      limit = Math.max(0, input.read(buffer));
+    }
+    return position < limit;
+  }
+
+  long readNumber() throws IOException {
+    long bits = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte value = readByte();
+      bits |= (value & 0x7fL) << shift;
+      if (value >= 0) {
+        return bits >>> 1 ^ -(bits & 1);
+      }
+    }
+  }
+
+  int readInt() throws IOException {
+    return (int) readNumber();
+  }
+
+  /** Reads a number from 0 to {@code size - 1}. */
+  int readIndex(int size) throws IOException {
+    long index = readNumber();
+    if (index < 0 || index >= size) {
+      throw new InvalidDataException(file + " is corrupt: index=" + index + " is not below " + size);
+    }
+    return (int) index;
+  }
+
+  <T> T readEnum(T[] constants) throws IOException {
+    return constants[readIndex(constants.length)];
+  }
+
+  boolean readBoolean() throws IOException {
+    return readIndex(2) == 1;
+  }
+
+  <T> T readValue(Function<ByteReader, T> decoder) throws IOException {
+    return ByteReader.decode(readBytes(readIndex(MAXIMUM_VALUE_BYTES)), decoder);
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+
+  private byte[] readBytes(int length) throws IOException {
+    byte[] bytes = new byte[length];
+    for (int index = 0; index < length; index++) {
+      bytes[index] = readByte();
+    }
+    return bytes;
+  }
+
+  private byte readByte() throws IOException {
+    if (position == limit && !hasRemaining()) {
+      throw new InvalidDataException(file + " is truncated");
+    }
+    return buffer[position++];
+  }
+}

@@ -1,0 +1,65 @@
+package org.zinnia.testbed.scenario;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.entry.Ids;
+import java.util.stream.IntStream;
+import org.zinnia.protocol.codec.InvalidDataException;
+
+/**
+ * The sizes of a test cluster, and its numbering: gateway {@code g} and account {@code a} belong to
+ * banks {@code g % replicaCount} and {@code a % replicaCount}.
+ */
+public record ClusterShape(int replicaCount, int gatewayCount, int accountCount, long openingBalance) {
+  public static final int MINIMUM_REPLICA_COUNT = 4;
+  public static final int MAXIMUM_ACCOUNT_COUNT = 100_000_000;
+
+  public ClusterShape {
+    requireRange("replicas", replicaCount, MINIMUM_REPLICA_COUNT, Ids.MAXIMUM_BANK_COUNT);
+    requireRange("gateways", gatewayCount, 1, Genesis.MAXIMUM_GATEWAY_COUNT);
+    requireRange("accounts", accountCount, replicaCount, MAXIMUM_ACCOUNT_COUNT);
+    requireRange("opening_balance", openingBalance, 0, Long.MAX_VALUE / accountCount);
+  }
+
+  /** Returns the bank of a gateway number or an account number. */
+  public int getBank(int number) {
+    return number % replicaCount;
+  }
+
+  public BankSet getAllBanks() {
+    return BankSet.of(IntStream.range(0, replicaCount).toArray());
+  }
+
+  public int countAccounts(int bank) {
+    return Math.ceilDiv(accountCount - bank, replicaCount);
+  }
+
+  /** Gateway index 0 of a bank is its admin identity, so the indexes start at 1. */
+  public int toGatewayId(int gateway) {
+    return Ids.createGatewayId(getBank(gateway), gateway / replicaCount + 1);
+  }
+
+  public long toAccountId(int account) {
+    return Ids.createAccountId(getBank(account), account / replicaCount);
+  }
+
+  /** Returns -1 for an id that is not in the genesis. */
+  public int toGatewayNumber(int gatewayId) {
+    return toNumber(Ids.getGatewayBank(gatewayId), Ids.getGatewayIndex(gatewayId) - 1, gatewayCount);
+  }
+
+  /** Returns -1 for an id that is not in the genesis. */
+  public int toAccountNumber(long accountId) {
+    return toNumber(Ids.getAccountBank(accountId), Ids.getAccountIndex(accountId), accountCount);
+  }
+
+  private int toNumber(int bank, int index, int count) {
+    long number = (long) index * replicaCount + bank;
+    return bank >= 0 && bank < replicaCount && index >= 0 && number < count ? (int) number : -1;
+  }
+
+  private static void requireRange(String name, long value, long minimum, long maximum) {
+    InvalidDataException.require(
+        value >= minimum && value <= maximum, "%s is %d; expected an integer from %d to %d", name, value, minimum, maximum);
+  }
+}

@@ -1,0 +1,55 @@
+package org.zinnia.testbed.scenario;
+
+import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** One fault, or the end of one. */
+public sealed interface Event {
+  enum ProcessAction { KILL, START, PAUSE, RESUME, WIPE, COPY_DISK, RESTORE_DISK }
+
+  enum ForkMode { SAME_VIEW, CROSS_VIEW, HIDDEN_CERTIFICATE }
+
+  enum MisbehaviorMode {
+    NONE, SILENT, EQUIVOCATE, FLOOD, ACCUSE, CORRUPT_SYNC, WITHHOLD_BATCHES, CENSOR, SLOW_LEADER, SPLIT_RECOVERY
+  }
+
+  /** {@code replicas} is null for the replica that leads the view when the event is played. */
+  record ProcessFault(ProcessAction action, @Nullable BankSet replicas, boolean keepsSignerState)
+      implements Event {}
+
+  /** If {@code isOneWay}, only what a side sends to a later side is lost. */
+  record Partition(List<BankSet> sides, boolean isOneWay) implements Event {}
+
+  record Heal() implements Event {}
+
+  /** Adds {@code delayMillis} to everything that {@code replicas} send. */
+  record Delay(BankSet replicas, int delayMillis) implements Event {}
+
+  /** {@code sides} are the two groups of honest replicas. */
+  record Fork(ForkMode mode, BankSet malicious, List<BankSet> sides, BankSet oneSideOnly)
+      implements Event {}
+
+  record Reveal() implements Event {}
+
+  record Misbehave(MisbehaviorMode mode, BankSet replicas) implements Event {}
+
+  /** Returns the name of {@code constant} as scenario files spell it. */
+  static String formatName(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  default String formatDescription() {
+    return switch (this) {
+      case ProcessFault fault ->
+          formatName(fault.action) + " " + (fault.replicas == null ? "the leader" : fault.replicas);
+      case Partition partition -> (partition.isOneWay ? "one-way partition " : "partition ") + partition.sides;
+      case Heal _ -> "heal";
+      case Delay delay -> "delay " + delay.replicas + " by " + delay.delayMillis + " ms";
+      case Fork fork -> formatName(fork.mode) + " fork by " + fork.malicious;
+      case Reveal _ -> "reveal";
+      case Misbehave misbehave -> "misbehave (" + formatName(misbehave.mode) + ") " + misbehave.replicas;
+    };
+  }
+}

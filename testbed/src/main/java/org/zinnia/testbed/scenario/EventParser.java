@@ -1,0 +1,108 @@
+package org.zinnia.testbed.scenario;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.committee.BankSet;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import java.util.List;
+
+/** Reads the {@code events} of a scenario. */
+record EventParser(ClusterShape shape) {
+  private enum Action {
+    KILL, START, PAUSE, RESUME, WIPE, COPY_DISK, RESTORE_DISK, PARTITION, HEAL, DELAY, FORK, REVEAL, MISBEHAVE
+  }
+
+  List<Scenario.TimedEvent> readEvents(JsonFields field) {
+    List<Scenario.TimedEvent> events = new ArrayList<>(field.readList(this::readTimedEvent));
+    events.sort(Comparator.comparingDouble(Scenario.TimedEvent::atSeconds));
+    boolean hasHiddenCertificate = false;
+    for (Scenario.TimedEvent timed : events) {
+      hasHiddenCertificate |=
+          timed.event() instanceof Event.Fork fork && fork.mode() == Event.ForkMode.HIDDEN_CERTIFICATE;
+      field.require(
+          hasHiddenCertificate || !(timed.event() instanceof Event.Reveal),
+          "has a reveal at " + timed.atSeconds() + " s without an earlier hidden-certificate fork");
+    }
+    return List.copyOf(events);
+  }
+
+  private Scenario.TimedEvent readTimedEvent(JsonFields field) {
+    return new Scenario.TimedEvent(field.getField("at_s").readDouble(0, 1_000_000), readEvent(field));
+  }
+
+  private Event readEvent(JsonFields field) {
+    Action action = field.getField("action").readEnum(Action.values());
+    return switch (action) {
+      case KILL, START, PAUSE, RESUME -> {
+        field.requireKeys("at_s", "action", "replicas");
+        yield readProcessFault(field);
+      }
+      case WIPE, COPY_DISK, RESTORE_DISK -> {
+        field.requireKeys("at_s", "action", "replicas", "keep_signer_state");
+        yield readProcessFault(field);
+      }
+      case PARTITION -> {
+        field.requireKeys("at_s", "action", "sides", "one_way");
+        yield new Event.Partition(readSides(field), field.readOptional("one_way", false, JsonFields::readBoolean));
+      }
+      case HEAL, REVEAL -> {
+        field.requireKeys("at_s", "action");
+        yield action == Action.HEAL ? new Event.Heal() : new Event.Reveal();
+      }
+      case DELAY -> {
+        field.requireKeys("at_s", "action", "replicas", "delay_ms");
+        yield new Event.Delay(readReplicas(field.getField("replicas")), field.getField("delay_ms").readInt(0, 600_000));
+      }
+      case FORK -> readFork(field);
+      case MISBEHAVE -> {
+        field.requireKeys("at_s", "action", "mode", "replicas");
+        yield new Event.Misbehave(
+            field.getField("mode").readEnum(Event.MisbehaviorMode.values()), readReplicas(field.getField("replicas")));
+      }
+    };
+  }
+
+  private Event readProcessFault(JsonFields field) {
+    JsonFields replicas = field.getField("replicas");
+    boolean isLeader = replicas.node().isString() && replicas.readString().equals("leader");
+    return new Event.ProcessFault(
+        field.getField("action").readEnum(Event.ProcessAction.values()),
+        isLeader ? null : readReplicas(replicas),
+        field.readOptional("keep_signer_state", false, JsonFields::readBoolean));
+  }
+
+  private Event readFork(JsonFields field) {
+    field.requireKeys("at_s", "action", "mode", "malicious", "sides", "one_side_only");
+    BankSet malicious = readReplicas(field.getField("malicious"));
+    BankSet oneSideOnly = field.readOptional("one_side_only", BankSet.EMPTY, this::readReplicas);
+    List<BankSet> sides = readSides(field);
+    field.require(sides.size() == 2, "has " + sides.size() + " sides, expected 2");
+    field.require(malicious.containsAll(oneSideOnly), "has one_side_only replicas that are not malicious");
+    field.require(malicious.size() > oneSideOnly.size(), "has no malicious replica that signs both sides");
+    BankSet honest = sides.get(0).union(sides.get(1));
+    field.require(honest.intersect(malicious).isEmpty(), "has malicious replicas " + honest.intersect(malicious) + " in sides");
+    field.require(
+        honest.size() + malicious.size() == shape.replicaCount(), "must list each replica in malicious or in sides");
+    return new Event.Fork(field.getField("mode").readEnum(Event.ForkMode.values()), malicious, sides, oneSideOnly);
+  }
+
+  private List<BankSet> readSides(JsonFields event) {
+    JsonFields field = event.getField("sides");
+    List<BankSet> sides = field.readList(this::readReplicas);
+    field.require(sides.size() >= 2 && !sides.contains(BankSet.EMPTY), "must have at least two sides, none of them empty");
+    field.require(
+        sides.stream().reduce(BankSet.EMPTY, BankSet::union).size() == sides.stream().mapToInt(BankSet::size).sum(),
+        "has a replica on more than one side");
+    return sides;
+  }
+
+  private BankSet readReplicas(JsonFields field) {
+    if (field.node().isString() && field.readString().equals("all")) {
+      return shape.getAllBanks();
+    }
+    List<Integer> replicas = field.readList(element -> element.readInt(0, shape.replicaCount() - 1));
+    BankSet result = BankSet.of(replicas.stream().mapToInt(Integer::intValue).toArray());
+    field.require(result.size() == replicas.size(), "lists a replica twice");
+    return result;
+  }
+}

@@ -1,0 +1,42 @@
+package org.zinnia.testbed.scenario;
+
+import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
+
+/**
+ * One run. Times inside a run count from the start of the load, warm-up included.
+ *
+ * @param historyBytes the size of the history that is generated before the replicas start
+ * @param timingScale multiplies the replicas' block intervals and timeouts, for small machines
+ * @param events in ascending order of time
+ */
+public record Scenario(
+    ClusterShape shape, long historyBytes,
+    WanProfile wan, double timingScale, LoadProfile load, double drainSeconds, List<TimedEvent> events) {
+
+  /** {@code atSeconds} counts from the end of the warm-up. */
+  public record TimedEvent(double atSeconds, Event event) {}
+
+  /** Returns the time of {@code event} after the start of the load. */
+  public long getOffsetMicros(TimedEvent event) {
+    return Math.round((load.warmupSeconds() + event.atSeconds()) * 1e6);
+  }
+
+  /** Returns the time after the start of the load at which the load and all events are over. */
+  public long getEndOffsetMicros() {
+    return Math.max(load.getEndMicros(), events.isEmpty() ? 0 : getOffsetMicros(events.getLast()));
+  }
+
+  /** Returns every replica that any event makes malicious. */
+  public BankSet getMaliciousReplicas() {
+    BankSet malicious = BankSet.EMPTY;
+    for (TimedEvent timed : events) {
+      if (timed.event() instanceof Event.Fork fork) {
+        malicious = malicious.union(fork.malicious());
+      } else if (timed.event() instanceof Event.Misbehave misbehave) {
+        malicious = malicious.union(misbehave.replicas());
+      }
+    }
+    return malicious;
+  }
+}

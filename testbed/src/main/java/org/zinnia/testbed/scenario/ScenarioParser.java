@@ -1,0 +1,98 @@
+package org.zinnia.testbed.scenario;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.List;
+import java.util.Objects;
+import java.nio.file.Path;
+
+/** Reads scenario files. An unknown key or a value out of range is an error that names it. */
+public final class ScenarioParser {
+  public static final double DEFAULT_DRAIN_SECONDS = 120;
+  private static final long MAXIMUM_SECONDS = 1_000_000;
+
+  private ScenarioParser() {}
+
+  public static Scenario parseFile(Path file) throws IOException {
+    byte[] json = Files.readAllBytes(file);
+    try {
+      return parse(JsonFields.parse(json), Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    } catch (InvalidDataException exception) {
+      throw new InvalidDataException(file + ": " + exception.getMessage());
+    }
+  }
+
+  private static Scenario parse(JsonFields root, Path directory) throws IOException {
+    root.requireKeys(
+        "replicas", "gateways", "accounts", "opening_balance", "history_bytes", "wan", "timing_scale", "load",
+        "drain_s", "events");
+    ClusterShape shape =
+        new ClusterShape(
+            root.getField("replicas").readInt(0, Integer.MAX_VALUE),
+            root.getField("gateways").readInt(0, Integer.MAX_VALUE),
+            root.getField("accounts").readInt(0, Integer.MAX_VALUE),
+            root.getField("opening_balance").readLong(0, Long.MAX_VALUE));
+    JsonFields load = root.getField("load");
+    return new Scenario(
+        shape,
+        root.readOptional("history_bytes", 0L, field -> field.readLong(0, 1L << 50)),
+        WanProfile.load(root.readOptional("wan", "none", JsonFields::readString), directory),
+        root.readOptional("timing_scale", 1.0, field -> field.readDouble(1, 100)),
+        load.hasField("trace") ? readTraceLoad(load, directory, shape) : readGeneratedLoad(load),
+        root.readOptional("drain_s", DEFAULT_DRAIN_SECONDS, ScenarioParser::readSeconds),
+        root.readOptional("events", List.of(), new EventParser(shape)::readEvents));
+  }
+
+  private static LoadProfile readGeneratedLoad(JsonFields load) {
+    load.requireKeys(
+        "rate", "duration_s", "warmup_s", "zipf", "seed", "hot_bank_share", "hot_account_share", "burst");
+    return new LoadProfile(
+        readPositive(load.getField("rate"), 10_000_000),
+        readPositive(load.getField("duration_s"), MAXIMUM_SECONDS),
+        load.readOptional("warmup_s", 0.0, ScenarioParser::readSeconds),
+        load.readOptional("zipf", 1.0, field -> field.readDouble(0, 4)),
+        load.readOptional("seed", 1L, field -> field.readLong(Long.MIN_VALUE, Long.MAX_VALUE)),
+        load.readOptional("hot_bank_share", 0.0, field -> field.readDouble(0, 1)),
+        load.readOptional("hot_account_share", 0.0, field -> field.readDouble(0, 1)),
+        load.readOptional("burst", LoadProfile.Burst.NONE, ScenarioParser::readBurst),
+        null);
+  }
+
+  /** Reads the whole trace once, so that a bad row is reported before any replica starts. */
+  private static LoadProfile readTraceLoad(JsonFields load, Path directory, ClusterShape shape)
+      throws IOException {
+    load.requireKeys("trace", "warmup_s");
+    Path file = directory.resolve(load.getField("trace").readString());
+    long rowCount = 0;
+    double endSeconds = 0;
+    try (TraceReader reader = new TraceReader(file, shape)) {
+      for (TransferRequest row = reader.readRequest(); row != null; row = reader.readRequest()) {
+        rowCount++;
+        endSeconds = (double) (row.offsetMicros() + 1) / 1e6;
+      }
+    }
+    double warmupSeconds = load.readOptional("warmup_s", 0.0, ScenarioParser::readSeconds);
+    load.require(warmupSeconds < endSeconds, "has a trace with no row after warmup_s=" + warmupSeconds);
+    return new LoadProfile(
+        (double) rowCount / endSeconds, endSeconds - warmupSeconds, warmupSeconds, 0, 0, 0, 0, LoadProfile.Burst.NONE, file);
+  }
+
+  private static LoadProfile.Burst readBurst(JsonFields field) {
+    field.requireKeys("period_s", "duration_s");
+    double periodSeconds = readPositive(field.getField("period_s"), MAXIMUM_SECONDS);
+    double durationSeconds = readPositive(field.getField("duration_s"), MAXIMUM_SECONDS);
+    field.require(durationSeconds <= periodSeconds, "has a duration_s above its period_s");
+    return new LoadProfile.Burst(periodSeconds, durationSeconds);
+  }
+
+  private static double readSeconds(JsonFields field) {
+    return field.readDouble(0, MAXIMUM_SECONDS);
+  }
+
+  private static double readPositive(JsonFields field, long maximum) {
+    double value = field.readDouble(0, maximum);
+    field.require(value > 0, "must be above 0");
+    return value;
+  }
+}

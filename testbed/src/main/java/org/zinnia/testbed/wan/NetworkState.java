@@ -1,0 +1,70 @@
+package org.zinnia.testbed.wan;
+
+import java.util.Arrays;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.scenario.Event;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions and extra delays that the events so far have left. Every process derives it from
+ * the same events, so machines need no channel between them.
+ */
+public record NetworkState(
+    Event.@Nullable Partition partition, Event.@Nullable Fork fork, Map<Integer, Integer> delayMillisByReplica) {
+  public static final NetworkState INITIAL = new NetworkState(null, null, Map.of());
+
+  public NetworkState applyEvent(Event event) {
+    return switch (event) {
+      case Event.Partition next -> new NetworkState(next, fork, delayMillisByReplica);
+      case Event.Fork next -> new NetworkState(partition, next, delayMillisByReplica);
+      case Event.Heal _ -> new NetworkState(null, null, delayMillisByReplica);
+      case Event.Delay delay -> {
+        Map<Integer, Integer> delays = new HashMap<>(delayMillisByReplica);
+        Arrays.stream(delay.replicas().toArray()).forEach(replica -> delays.put(replica, delay.delayMillis()));
+        yield new NetworkState(partition, fork, Map.copyOf(delays));
+      }
+      case Event.ProcessFault _, Event.Reveal _, Event.Misbehave _ -> this;
+    };
+  }
+
+  public int getExtraDelayMillis(int replica) {
+    return delayMillisByReplica.getOrDefault(replica, 0);
+  }
+
+  /** Returns the replicas that do not receive what {@code sender} sends. */
+  public BankSet findBlockedPeers(int sender) {
+    BankSet blocked = fork == null ? BankSet.EMPTY : findOtherSides(fork.sides(), sender, false);
+    return partition == null ? blocked : blocked.union(findOtherSides(partition.sides(), sender, partition.isOneWay()));
+  }
+
+  private static BankSet findOtherSides(List<BankSet> sides, int sender, boolean isOneWay) {
+    int senderSide = findSide(sides, sender);
+    BankSet others = BankSet.EMPTY;
+    for (int side = 0; senderSide >= 0 && side < sides.size(); side++) {
+      if (side > senderSide || (side < senderSide && !isOneWay)) {
+        others = others.union(sides.get(side));
+      }
+    }
+    return others;
+  }
+
+  /**
+   * Returns whether a gateway of {@code bank} reaches {@code replica}. During a fork it reaches the
+   * honest replicas of one side: that of its bank, or by turns if its bank's replica is malicious.
+   */
+  public boolean isGatewayConnected(int gatewayIndex, int bank, int replica) {
+    if (fork == null) {
+      return true;
+    }
+    int side = findSide(fork.sides(), bank);
+    return fork.sides().get(side >= 0 ? side : gatewayIndex % 2).contains(replica);
+  }
+
+  private static int findSide(List<BankSet> sides, int replica) {
+    return IntStream.range(0, sides.size()).filter(side -> sides.get(side).contains(replica)).findFirst().orElse(-1);
+  }
+}

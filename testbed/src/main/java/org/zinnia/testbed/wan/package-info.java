@@ -1,0 +1,5 @@
+/** The emulated wide-area network: delay, jitter, loss and partitions. */
+@NullMarked
+package org.zinnia.testbed.wan;
+
+import org.jspecify.annotations.NullMarked;
