@@ -1,5 +1,7 @@
 package org.zinnia.testbed.record;
 
+import org.zinnia.testbed.adversary.MisbehaviorMode;
+
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
@@ -11,24 +13,33 @@ import org.zinnia.consensus.ReplicaStatus;
  * What one replica reported about itself at one time.
  *
  * @param members the banks with a seat
- * @param attackCount the messages that a malicious replica has dropped, changed or injected
+ * @param attackFlags the attacks that a malicious process has carried out, one bit for each
  */
 public record StatusSample(
     long timeMicros, long processId, ReplicaState state, long sinceMillis, boolean isStale, boolean isSigning,
     int epoch, int leader, long height, long lowestHeight, long checkpointHeight, BankSet members,
-    BankSet provenFaulty, long fetchedBytes, long attackCount, Usage usage) implements Encodable {
+    BankSet provenFaulty, long fetchedBytes, long attackFlags, Usage usage) implements Encodable {
   private static final int VERSION = 1;
   static final int LENGTH = 1 + 8 + 8 + 1 + 8 + 1 + 1 + 4 + 4 + 3 * 8 + 2 * 16 + 4 * 8;
 
   /** The process's totals since its start. */
   public record Usage(long cpuMicros, long peakResidentBytes) {}
 
-  public static StatusSample fromStatus(ReplicaStatus status, long attackCount, Usage usage) {
+  public static StatusSample fromStatus(ReplicaStatus status, long attackFlags, Usage usage) {
     return new StatusSample(
         WallClock.getMicros(), ProcessHandle.current().pid(), status.state(), status.sinceMillis(), status.isStale(),
         status.isSigning(), status.epoch(), status.leader(), status.committedTip().height(), status.lowestHeight(),
         status.checkpointHeight(), status.committee().getBanks(), status.provenFaulty(), status.fetchedBytes(),
-        attackCount, usage);
+        attackFlags, usage);
+  }
+
+  /** Returns the flag for a vote sent to side {@code sideIndex} of a fork. */
+  public static long getSideFlag(int sideIndex) {
+    return 1L << sideIndex;
+  }
+
+  public static long getModeFlag(MisbehaviorMode mode) {
+    return 4L << mode.ordinal();
   }
 
   static StatusSample read(ByteReader reader) {
@@ -45,7 +56,7 @@ public record StatusSample(
     writer.writeByte(VERSION).writeLong(timeMicros).writeLong(processId).writeByte(state.ordinal())
         .writeLong(sinceMillis).writeBoolean(isStale).writeBoolean(isSigning).writeInt(epoch).writeInt(leader)
         .writeLong(height).writeLong(lowestHeight).writeLong(checkpointHeight).write(members).write(provenFaulty)
-        .writeLong(fetchedBytes).writeLong(attackCount).writeLong(usage.cpuMicros).writeLong(usage.peakResidentBytes);
+        .writeLong(fetchedBytes).writeLong(attackFlags).writeLong(usage.cpuMicros).writeLong(usage.peakResidentBytes);
   }
 
   /** Returns whether the replica reports an unresolved conflict. */

@@ -1,5 +1,8 @@
 package org.zinnia.testbed.scenario;
 
+import org.zinnia.testbed.adversary.ForkMode;
+import org.zinnia.testbed.adversary.MisbehaviorMode;
+
 import org.zinnia.protocol.committee.BankSet;
 import java.util.List;
 import java.util.Locale;
@@ -8,12 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** One fault, or the end of one. */
 public sealed interface Event {
   enum ProcessAction { KILL, START, PAUSE, RESUME, WIPE, COPY_DISK, RESTORE_DISK }
-
-  enum ForkMode { SAME_VIEW, CROSS_VIEW, HIDDEN_CERTIFICATE }
-
-  enum MisbehaviorMode {
-    NONE, SILENT, EQUIVOCATE, FLOOD, ACCUSE, CORRUPT_SYNC, WITHHOLD_BATCHES, CENSOR, SLOW_LEADER, SPLIT_RECOVERY
-  }
 
   /** {@code replicas} is null for the replica that leads the view when the event is played. */
   record ProcessFault(ProcessAction action, @Nullable BankSet replicas, boolean keepsSignerState)

@@ -1,5 +1,8 @@
 package org.zinnia.testbed.scenario;
 
+import org.zinnia.testbed.adversary.ForkMode;
+import org.zinnia.testbed.adversary.MisbehaviorMode;
+
 import java.util.ArrayList;
 import org.zinnia.protocol.committee.BankSet;
 import java.util.Comparator;
@@ -18,7 +21,7 @@ record EventParser(ClusterShape shape) {
     boolean hasHiddenCertificate = false;
     for (Scenario.TimedEvent timed : events) {
       hasHiddenCertificate |=
-          timed.event() instanceof Event.Fork fork && fork.mode() == Event.ForkMode.HIDDEN_CERTIFICATE;
+          timed.event() instanceof Event.Fork fork && fork.mode() == ForkMode.HIDDEN_CERTIFICATE;
       field.require(
           hasHiddenCertificate || !(timed.event() instanceof Event.Reveal),
           "has a reveal at " + timed.atSeconds() + " s without an earlier hidden-certificate fork");
@@ -57,7 +60,7 @@ record EventParser(ClusterShape shape) {
       case MISBEHAVE -> {
         field.requireKeys("at_s", "action", "mode", "replicas");
         yield new Event.Misbehave(
-            field.getField("mode").readEnum(Event.MisbehaviorMode.values()), readReplicas(field.getField("replicas")));
+            field.getField("mode").readEnum(MisbehaviorMode.values()), readReplicas(field.getField("replicas")));
       }
     };
   }
@@ -83,7 +86,7 @@ record EventParser(ClusterShape shape) {
     field.require(honest.intersect(malicious).isEmpty(), "has malicious replicas " + honest.intersect(malicious) + " in sides");
     field.require(
         honest.size() + malicious.size() == shape.replicaCount(), "must list each replica in malicious or in sides");
-    return new Event.Fork(field.getField("mode").readEnum(Event.ForkMode.values()), malicious, sides, oneSideOnly);
+    return new Event.Fork(field.getField("mode").readEnum(ForkMode.values()), malicious, sides, oneSideOnly);
   }
 
   private List<BankSet> readSides(JsonFields event) {

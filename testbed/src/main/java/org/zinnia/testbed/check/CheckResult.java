@@ -1,0 +1,33 @@
+package org.zinnia.testbed.check;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.EpochHistory;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.consensus.ReplicaState;
+
+/**
+ * The verdicts and figures of one run.
+ *
+ * @param stoppedReplicas the honest replicas that were not running at the end
+ * @param history the verified epochs
+ * @param proofs the valid proofs that honest replicas hold
+ * @param timelines one for each replica
+ */
+public record CheckResult(
+    CheckInput input, RunWindow window, Verdicts verdicts, TrafficFigures traffic, RecoveryFigures recovery,
+    Cost cost, Reconciliation reconciliation, BankSet excludedReplicas, BankSet stoppedReplicas,
+    Map<ReplicaState, Long> refusalCounts, long tipHeight, EpochHistory history, List<Proof> proofs,
+    List<StatusTimeline> timelines) {
+
+  /** CPU and evidence cover the time after the warm-up. Replica figures are of honest replicas. */
+  public record Cost(double meanReplicaCpuMicros, long loadCpuMicros, long peakResidentBytes, long evidenceBytes) {}
+
+  /** The transfers for which a gateway holds a receipt of a displaced block. */
+  public record Reconciliation(boolean hasConflictingReceipts, long keptCount, long replayedCount, long revertedCount) {}
+
+  public boolean isPassed() {
+    return verdicts.getViolations().isEmpty();
+  }
+}

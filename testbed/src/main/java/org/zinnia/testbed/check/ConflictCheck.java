@@ -1,0 +1,70 @@
+package org.zinnia.testbed.check;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.testbed.record.GatewayRecord;
+import java.util.List;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.testbed.record.StatusSample;
+
+/** Checks what honest replicas did while their status showed a conflict. */
+final class ConflictCheck {
+  private final BankSet honestReplicas;
+  private final List<StatusTimeline> timelines;
+  private final Verdicts verdicts;
+
+  ConflictCheck(BankSet honestReplicas, List<StatusTimeline> timelines, Verdicts verdicts) {
+    this.honestReplicas = honestReplicas;
+    this.timelines = timelines;
+    this.verdicts = verdicts;
+    for (int replica : honestReplicas.toArray()) {
+      checkSamples(replica);
+    }
+  }
+
+  /**
+   * A transfer that was first sent during a freeze of the replica that accepted it must be in a
+   * later epoch, and must not be saved before that freeze ends.
+   */
+  void checkAcceptance(TransferTable.Row transfer, int origin, BlockHeader header) {
+    long sentMicros = transfer.getSentMicros();
+    StatusTimeline.Freeze freeze =
+        honestReplicas.contains(origin) ? timelines.get(origin).findFreeze(sentMicros, sentMicros) : null;
+    if (freeze != null) {
+      boolean isInFrozenEpoch = freeze.first().state() == ReplicaState.CONFLICT && header.epoch() <= freeze.first().epoch();
+      boolean isSavedDuringFreeze = transfer.getSavedMicros() != 0 && freeze.contains(sentMicros, transfer.getSavedMicros());
+      verdicts.checkCase(
+          Promise.CONFLICT_REFUSES_WRITES, !isInFrozenEpoch && !isSavedDuringFreeze,
+          () -> "replica %d accepted %s during a conflict; it is at height %d".formatted(origin, transfer, header.height()));
+    }
+  }
+
+  void checkRead(GatewayRecord.BalanceRead read) {
+    StatusTimeline.Freeze freeze = timelines.get(read.replica()).findFreeze(read.requestMicros(), read.timeMicros());
+    if (freeze != null) {
+      verdicts.checkCase(
+          Promise.CONFLICT_READS_ARE_STALE,
+          read.isStale() && read.height() >= freeze.first().checkpointHeight(),
+          () -> "%s came during a conflict with the checkpoint at height %d".formatted(read, freeze.first().checkpointHeight()));
+    }
+  }
+
+  private void checkSamples(int replica) {
+    int conflictEpoch = -1;
+    for (StatusSample sample : timelines.get(replica).getSamples()) {
+      if (sample.state() == ReplicaState.CONFLICT) {
+        conflictEpoch = sample.epoch();
+      }
+      if (sample.isFrozen()) {
+        verdicts.checkCase(
+            Promise.CONFLICT_READS_ARE_STALE, sample.isStale(),
+            () -> "replica " + replica + " is in state " + sample.state() + " and not stale");
+      }
+      if (sample.epoch() == conflictEpoch) {
+        verdicts.checkCase(
+            Promise.CONFLICT_REFUSES_WRITES, sample.state() != ReplicaState.ACTIVE,
+            () -> "replica " + replica + " is writable in epoch " + sample.epoch() + " after a conflict in that epoch");
+      }
+    }
+  }
+}

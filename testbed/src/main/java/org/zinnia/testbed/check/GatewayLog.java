@@ -1,0 +1,95 @@
+package org.zinnia.testbed.check;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.EnumMap;
+import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.GatewayRecordReader;
+import java.io.IOException;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import org.zinnia.consensus.ReplicaState;
+
+/** The merged gateway records, except for the receipts, which are streamed. */
+final class GatewayLog {
+  private final List<Path> files;
+  private final Verdicts verdicts;
+  private final TransferTable transfers;
+  private final List<GatewayRecord.BalanceRead> reads = new ArrayList<>();
+  private final List<GatewayRecord.Reversed> reversals = new ArrayList<>();
+  private final Map<ReplicaState, Long> refusalCounts = new EnumMap<>(ReplicaState.class);
+  private long startMicros = Long.MAX_VALUE;
+  private long warmupEndMicros = Long.MAX_VALUE;
+  private long loadEndMicros;
+  private long finishMicros;
+  private long cpuMicros;
+
+  GatewayLog(CheckInput input, Verdicts verdicts) throws IOException {
+    this.verdicts = verdicts;
+    files = input.records().listGatewayFiles();
+    InvalidDataException.require(!files.isEmpty(), "%s has no gateway records", input.records().directory());
+    transfers = new TransferTable(input.shape().gatewayCount());
+    for (Path file : files) {
+      GatewayRecordReader.readRecords(file, this::addRecord);
+    }
+  }
+
+  void visitReceipts(Consumer<GatewayRecord.Saved> visitor) throws IOException {
+    for (Path file : files) {
+      GatewayRecordReader.readRecords(file, record -> {
+        if (record instanceof GatewayRecord.Saved saved) {
+          visitor.accept(saved);
+        }
+      });
+    }
+  }
+
+  TransferTable getTransfers() {
+    return transfers;
+  }
+
+  List<GatewayRecord.BalanceRead> getReads() {
+    return reads;
+  }
+
+  List<GatewayRecord.Reversed> getReversals() {
+    return reversals;
+  }
+
+  Map<ReplicaState, Long> getRefusalCounts() {
+    return refusalCounts;
+  }
+
+  RunWindow getWindow() {
+    return new RunWindow(startMicros, warmupEndMicros, loadEndMicros, finishMicros);
+  }
+
+  long getCpuMicros() {
+    return cpuMicros;
+  }
+
+  private void addRecord(GatewayRecord record) {
+    switch (record) {
+      case GatewayRecord.Started started -> {
+        startMicros = Math.min(startMicros, started.timeMicros());
+        warmupEndMicros = Math.min(warmupEndMicros, started.warmupEndMicros());
+        loadEndMicros = Math.max(loadEndMicros, started.loadEndMicros());
+      }
+      case GatewayRecord.Sent sent -> {
+        if (!transfers.addTransfer(sent)) {
+          verdicts.addViolation(Promise.LEDGER_IS_CORRECT, "the sequence number of " + sent + " was used twice");
+        }
+      }
+      case GatewayRecord.Saved _ -> {}
+      case GatewayRecord.Refused refused -> refusalCounts.merge(refused.state(), 1L, Long::sum);
+      case GatewayRecord.Reversed reversed -> reversals.add(reversed);
+      case GatewayRecord.BalanceRead read -> reads.add(read);
+      case GatewayRecord.Finished finished -> {
+        finishMicros = Math.max(finishMicros, finished.timeMicros());
+        cpuMicros += finished.cpuMicros();
+      }
+    }
+  }
+}

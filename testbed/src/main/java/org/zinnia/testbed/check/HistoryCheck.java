@@ -1,0 +1,100 @@
+package org.zinnia.testbed.check;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.testbed.record.ChainExport;
+import java.util.Collections;
+import java.util.Comparator;
+import org.zinnia.protocol.hash.Digest;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.TreeMap;
+
+/** Compares the chains of the running honest replicas by block id. */
+final class HistoryCheck {
+  private final NavigableMap<Integer, ChainExport> chains = new TreeMap<>();
+  private final Verdicts verdicts;
+  private final int referenceReplica;
+
+  HistoryCheck(CheckInput input, BankSet runningReplicas, Verdicts verdicts) throws IOException {
+    this.verdicts = verdicts;
+    for (int replica : runningReplicas.toArray()) {
+      Path file = input.records().getChainFile(replica);
+      if (Files.exists(file)) {
+        chains.put(replica, ChainExport.readFile(file));
+      } else {
+        verdicts.addViolation(Promise.HISTORY_IS_IDENTICAL, "replica " + replica + " exported no history");
+      }
+    }
+    referenceReplica = chains.keySet().stream()
+        .filter(replica -> Files.exists(input.records().getBlockFile(replica)))
+        .findFirst()
+        .orElseThrow(() -> new InvalidDataException(
+            input.records().directory() + " has no block export of a running honest replica; running: " + runningReplicas));
+    BlockId genesisId = input.genesisHistory().getStartHeader(0).computeId();
+    chains.forEach((replica, chain) -> {
+      checkLinks(replica, chain, genesisId);
+      checkAgreement(replica, chain);
+    });
+  }
+
+  /** Returns the replica whose entries are replayed. */
+  int getReferenceReplica() {
+    return referenceReplica;
+  }
+
+  ChainExport getReferenceChain() {
+    return Objects.requireNonNull(chains.get(referenceReplica));
+  }
+
+  Map<Integer, ChainExport> getChains() {
+    return chains;
+  }
+
+  /** Tips differ by the empty blocks that were in flight, but each must cover the last transfer. */
+  void checkTips(long lastTransferHeight) {
+    chains.forEach((replica, chain) -> verdicts.checkCase(
+        Promise.HISTORY_IS_IDENTICAL, chain.getTipHeight() >= lastTransferHeight,
+        () -> "replica %d ends at height %d, below the last transfer at height %d"
+            .formatted(replica, chain.getTipHeight(), lastTransferHeight)));
+  }
+
+  private void checkLinks(int replica, ChainExport chain, BlockId genesisId) {
+    List<ChainExport.Link> links = chain.links();
+    int linkedCount = chain.containsBlock(genesisId) ? 1 : 0;
+    while (linkedCount > 0
+        && linkedCount < links.size()
+        && links.get(linkedCount).id().height() == linkedCount
+        && links.get(linkedCount).parentHash().equals(links.get(linkedCount - 1).id().hash())) {
+      linkedCount++;
+    }
+    int gapHeight = linkedCount;
+    verdicts.checkCase(
+        Promise.HISTORY_IS_IDENTICAL, gapHeight > 0 && gapHeight == links.size(),
+        () -> "the history of replica " + replica + " has a gap at height " + gapHeight);
+  }
+
+  private void checkAgreement(int replica, ChainExport chain) {
+    ChainExport longest =
+        Collections.max(chains.values(), Comparator.comparingLong(ChainExport::getTipHeight));
+    Optional<BlockId> difference =
+        chain.links().stream().map(ChainExport.Link::id).filter(id -> !longest.containsBlock(id)).findFirst();
+    verdicts.checkCase(
+        Promise.HISTORY_IS_IDENTICAL, difference.isEmpty(),
+        () -> "replica %d differs from the longest history at height %d".formatted(replica, difference.orElseThrow().height()));
+    verdicts.checkCase(
+        Promise.HISTORY_IS_IDENTICAL, listDecisions(chain).equals(listDecisions(getReferenceChain())),
+        () -> "replicas " + replica + " and " + referenceReplica + " hold different epoch records");
+  }
+
+  private static List<Digest> listDecisions(ChainExport chain) {
+    return chain.epochRecords().stream().map(record -> record.decision().computeDigest()).toList();
+  }
+}

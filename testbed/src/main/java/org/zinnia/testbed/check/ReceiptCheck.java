@@ -1,0 +1,103 @@
+package org.zinnia.testbed.check;
+
+import org.zinnia.testbed.record.ChainExport;
+import org.zinnia.protocol.entry.Disposition;
+import java.util.EnumMap;
+import org.zinnia.testbed.record.GatewayRecord;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Accounts for every receipt: it is in the history, or it is kept, replayed or reverted with proof. */
+final class ReceiptCheck {
+  private final CheckInput input;
+  private final TransferTable transfers;
+  private final ChainExport chain;
+  private final Verdicts verdicts;
+  private final boolean isBeyondFaultBound;
+  private final Map<Disposition, Long> dispositionCounts = new EnumMap<>(Disposition.class);
+  private final Map<Integer, Long> lowestDisplacedHeightByEpoch = new HashMap<>();
+  private final Map<Integer, Long> highestSurvivingHeightByEpoch = new HashMap<>();
+
+  ReceiptCheck(CheckInput input, GatewayLog log, ChainExport chain, Verdicts verdicts) {
+    this.input = input;
+    this.transfers = log.getTransfers();
+    this.chain = chain;
+    this.verdicts = verdicts;
+    isBeyondFaultBound = input.getMaliciousReplicas().size() > input.getFaultBound();
+    log.getReversals().forEach(this::checkReversal);
+  }
+
+  /** Requires that the history has been replayed into the transfer table. */
+  void checkReceipt(GatewayRecord.Saved saved) {
+    TransferTable.Row transfer = transfers.findTransfer(saved.gateway(), saved.sequence());
+    GatewayRecord.CertifiedBlock block = saved.block();
+    if (transfer == null) {
+      verdicts.addViolation(Promise.LEDGER_IS_CORRECT, "no gateway sent the transfer of " + saved);
+    } else if (chain.containsBlock(block.id())) {
+      highestSurvivingHeightByEpoch.merge(block.epoch(), block.id().height(), Math::max);
+      verdicts.checkCase(
+          Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
+          transfer.getHeight() == block.id().height() && transfer.getOutcome() == saved.outcome(),
+          () -> describeChange(transfer, saved));
+    } else {
+      lowestDisplacedHeightByEpoch.merge(block.epoch(), block.id().height(), Math::min);
+      checkDisplacedReceipt(transfer, saved);
+    }
+  }
+
+  long getCount(Disposition disposition) {
+    return dispositionCounts.getOrDefault(disposition, 0L);
+  }
+
+  /** Returns whether gateways hold receipts of one epoch for blocks that are not on one chain. */
+  boolean hasConflictingReceipts() {
+    return lowestDisplacedHeightByEpoch.entrySet().stream()
+        .anyMatch(entry -> highestSurvivingHeightByEpoch.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
+  }
+
+  private void checkDisplacedReceipt(TransferTable.Row transfer, GatewayRecord.Saved saved) {
+    verdicts.checkCase(
+        Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
+        isBeyondFaultBound && !saved.block().isFinal() && saved.block().epoch() < chain.epochRecords().size(),
+        () -> "the history lacks the block of a receipt: " + describeChange(transfer, saved));
+    Disposition disposition = findDisposition(transfer, saved);
+    if (disposition == Disposition.REVERTED) {
+      verdicts.checkCase(
+          Promise.REVERSAL_HAS_PROOF, transfer.hasFlag(TransferTable.Flag.HAS_REVERSAL_PROOF),
+          () -> "its gateway got no reversal proof: " + describeChange(transfer, saved));
+    }
+    if (!transfer.hasFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT)) {
+      transfer.setFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT);
+      dispositionCounts.merge(disposition, 1L, Long::sum);
+    }
+  }
+
+  private Disposition findDisposition(TransferTable.Row transfer, GatewayRecord.Saved saved) {
+    if (transfer.getOutcome() != saved.outcome()) {
+      return Disposition.REVERTED;
+    }
+    int epoch = saved.block().epoch();
+    boolean isAboveWinner =
+        epoch < chain.epochRecords().size()
+            && transfer.getHeight() > chain.epochRecords().get(epoch).decision().winner().height();
+    return isAboveWinner ? Disposition.REPLAYED : Disposition.KEPT;
+  }
+
+  private void checkReversal(GatewayRecord.Reversed reversed) {
+    boolean isProven =
+        reversed.culprits().size() > input.getFaultBound() && input.getMaliciousReplicas().containsAll(reversed.culprits());
+    verdicts.checkCase(
+        Promise.REVERSAL_HAS_PROOF, isProven,
+        () -> reversed + " must name more than " + input.getFaultBound() + " replicas, all of them malicious");
+    TransferTable.Row transfer = transfers.findTransfer(reversed.gateway(), reversed.sequence());
+    if (isProven && transfer != null) {
+      transfer.setFlag(TransferTable.Flag.HAS_REVERSAL_PROOF);
+    }
+  }
+
+  private static String describeChange(TransferTable.Row transfer, GatewayRecord.Saved saved) {
+    String current = transfer.getHeight() == 0 ? "absent" : transfer.getOutcome() + " at height " + transfer.getHeight();
+    return "%s was saved as %s at height %d, and is now %s"
+        .formatted(transfer, saved.outcome(), saved.block().id().height(), current);
+  }
+}

@@ -1,0 +1,69 @@
+package org.zinnia.testbed.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.testbed.record.StatusSample;
+
+/** The status samples of one replica, in order of time. */
+public final class StatusTimeline {
+  private final List<StatusSample> samples;
+  private final List<Freeze> freezes = new ArrayList<>();
+
+  /** A time span in which one process reported a conflict in every sample. */
+  record Freeze(StatusSample first, StatusSample last) {
+    /** Allows for the clock error between machines. */
+    static final long MARGIN_MICROS = 100_000;
+
+    boolean contains(long fromMicros, long toMicros) {
+      return fromMicros >= first.timeMicros() + MARGIN_MICROS && toMicros <= last.timeMicros() - MARGIN_MICROS;
+    }
+  }
+
+  StatusTimeline(List<StatusSample> samples) {
+    this.samples = samples;
+    for (int index = 0; index < samples.size(); index++) {
+      StatusSample sample = samples.get(index);
+      if (sample.isFrozen()) {
+        boolean isContinued =
+            index > 0 && samples.get(index - 1).isFrozen() && samples.get(index - 1).processId() == sample.processId();
+        freezes.add(new Freeze(isContinued ? freezes.removeLast().first : sample, sample));
+      }
+    }
+  }
+
+  public List<StatusSample> getSamples() {
+    return samples;
+  }
+
+  List<StatusSample> listSamplesFrom(long timeMicros) {
+    return samples.stream().filter(sample -> sample.timeMicros() >= timeMicros).toList();
+  }
+
+  /** Returns the freeze that covers the whole span, or null. */
+  @Nullable Freeze findFreeze(long fromMicros, long toMicros) {
+    for (Freeze freeze : freezes) {
+      if (freeze.contains(fromMicros, toMicros)) {
+        return freeze;
+      }
+    }
+    return null;
+  }
+
+  /** Returns how much a per-process counter grew within the span, over all processes. */
+  long sumIncrease(ToLongFunction<StatusSample> counter, long fromMicros, long toMicros) {
+    double sum = 0;
+    for (int index = 1; index < samples.size(); index++) {
+      StatusSample previous = samples.get(index - 1);
+      StatusSample sample = samples.get(index);
+      long overlapMicros = Math.min(sample.timeMicros(), toMicros) - Math.max(previous.timeMicros(), fromMicros);
+      if (overlapMicros > 0) {
+        long base = previous.processId() == sample.processId() ? counter.applyAsLong(previous) : 0;
+        double share = (double) overlapMicros / (double) (sample.timeMicros() - previous.timeMicros());
+        sum += (double) Math.max(0, counter.applyAsLong(sample) - base) * share;
+      }
+    }
+    return Math.round(sum);
+  }
+}

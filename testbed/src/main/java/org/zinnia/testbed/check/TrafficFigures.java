@@ -1,0 +1,138 @@
+package org.zinnia.testbed.check;
+
+import java.util.Arrays;
+import org.zinnia.testbed.scenario.ClusterShape;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+
+import org.HdrHistogram.Histogram;
+
+/** Throughput and latency. Latency counts from the scheduled send time to the first receipt. */
+public final class TrafficFigures {
+  /** A transfer that is pending for longer than this belongs to a backlog. */
+  private static final int BACKLOG_AGE_MILLIS = 2000;
+
+  private static final int MAXIMUM_POINT_COUNT = 1000;
+
+  private final RunWindow window;
+  private final ClusterShape shape;
+  private final int[] sentCountByMillis;
+  private final int[] savedCountByMillis;
+  private final int[] latestSaveBySentMillis;
+  private final int pointMillis;
+  private final Histogram latencies = new Histogram(3);
+  private final List<Histogram> latenciesByBank;
+  private final List<Histogram> latenciesByPoint;
+  private long submittedCount;
+  private long savedCount;
+  private long measuredSavedCount;
+
+  /** One interval of the run. The latencies are those of the transfers sent in it; 0 if none. */
+  public record Point(double atSeconds, double sentPerSecond, double savedPerSecond, double p50Millis, double p99Millis) {}
+
+  TrafficFigures(RunWindow window, ClusterShape shape, TransferTable transfers) {
+    this.window = window;
+    this.shape = shape;
+    int lengthMillis = Math.toIntExact((window.finishMicros() - window.startMicros()) / 1000 + 1);
+    sentCountByMillis = new int[lengthMillis];
+    savedCountByMillis = new int[lengthMillis];
+    latestSaveBySentMillis = new int[lengthMillis];
+    pointMillis = 1000 * Math.ceilDiv(lengthMillis, 1000 * MAXIMUM_POINT_COUNT);
+    latenciesByBank = Stream.generate(() -> new Histogram(3)).limit(shape.replicaCount()).toList();
+    latenciesByPoint = Stream.generate(() -> new Histogram(2)).limit(Math.ceilDiv(lengthMillis, pointMillis)).toList();
+    transfers.visitTransfers(this::addTransfer);
+    latenciesByBank.forEach(latencies::add);
+  }
+
+  public long getSubmittedCount() {
+    return submittedCount;
+  }
+
+  public long getSavedCount() {
+    return savedCount;
+  }
+
+  /** Returns the receipts that arrived between the end of the warm-up and the end of the load. */
+  public long getMeasuredSavedCount() {
+    return measuredSavedCount;
+  }
+
+  public double getLatencyMillis(double percentile) {
+    return getMillis(latencies, percentile);
+  }
+
+  public double getWorstBankLatencyMillis(double percentile) {
+    return latenciesByBank.stream().mapToDouble(histogram -> getMillis(histogram, percentile)).max().orElse(0);
+  }
+
+  /** Returns the longest time after the warm-up in which transfers were pending and none was saved. */
+  public double getLongestStallSeconds() {
+    int warmupMillis = toMillis(window.warmupEndMicros());
+    long pendingCount = 0;
+    int stallMillis = 0;
+    int longestMillis = 0;
+    for (int millis = 0; millis < sentCountByMillis.length; millis++) {
+      pendingCount += sentCountByMillis[millis] - savedCountByMillis[millis];
+      boolean isStalled = millis >= warmupMillis && pendingCount > 0 && savedCountByMillis[millis] == 0;
+      stallMillis = isStalled ? stallMillis + 1 : 0;
+      longestMillis = Math.max(longestMillis, stallMillis);
+    }
+    return longestMillis / 1e3;
+  }
+
+  /** Returns the first time from {@code fromMicros} on without a backlog, or null. */
+  @Nullable Long findBacklogEndMicros(long fromMicros) {
+    int latestSaveMillis = 0;
+    for (int sentMillis = 0; sentMillis < latestSaveBySentMillis.length; sentMillis++) {
+      latestSaveMillis = Math.max(latestSaveMillis, latestSaveBySentMillis[sentMillis]);
+      int nowMillis = sentMillis + BACKLOG_AGE_MILLIS;
+      if (nowMillis >= toMillis(fromMicros) && latestSaveMillis <= nowMillis) {
+        return window.startMicros() + nowMillis * 1000L;
+      }
+    }
+    return null;
+  }
+
+  public List<Point> listPoints() {
+    return IntStream.range(0, sentCountByMillis.length / pointMillis)
+        .mapToObj(index -> new Point(
+            window.toEventSeconds(window.startMicros() + 1000L * pointMillis * index + 500L * pointMillis),
+            computeRate(sentCountByMillis, index), computeRate(savedCountByMillis, index),
+            getMillis(latenciesByPoint.get(index), 50), getMillis(latenciesByPoint.get(index), 99)))
+        .toList();
+  }
+
+  private void addTransfer(TransferTable.Row transfer) {
+    int sentMillis = toMillis(transfer.getSentMicros());
+    submittedCount++;
+    sentCountByMillis[sentMillis]++;
+    if (transfer.getSavedMicros() == 0) {
+      latestSaveBySentMillis[sentMillis] = Integer.MAX_VALUE;
+      return;
+    }
+    int savedMillis = toMillis(transfer.getSavedMicros());
+    long latencyMicros = Math.max(0, transfer.getSavedMicros() - transfer.getSentMicros());
+    savedCount++;
+    savedCountByMillis[savedMillis]++;
+    latestSaveBySentMillis[sentMillis] = Math.max(latestSaveBySentMillis[sentMillis], savedMillis);
+    measuredSavedCount += window.isMeasured(transfer.getSavedMicros()) ? 1 : 0;
+    latenciesByPoint.get(sentMillis / pointMillis).recordValue(latencyMicros);
+    if (window.isMeasured(transfer.getSentMicros())) {
+      latenciesByBank.get(shape.getBank(transfer.gateway())).recordValue(latencyMicros);
+    }
+  }
+
+  private double computeRate(int[] countByMillis, int pointIndex) {
+    return Arrays.stream(countByMillis, pointIndex * pointMillis, (pointIndex + 1) * pointMillis).sum() * 1e3 / pointMillis;
+  }
+
+  private int toMillis(long timeMicros) {
+    return Math.clamp((timeMicros - window.startMicros()) / 1000, 0, sentCountByMillis.length - 1);
+  }
+
+  private static double getMillis(Histogram histogram, double percentile) {
+    return (double) histogram.getValueAtPercentile(percentile) / 1e3;
+  }
+}

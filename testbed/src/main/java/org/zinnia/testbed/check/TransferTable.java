@@ -1,0 +1,137 @@
+package org.zinnia.testbed.check;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.zinnia.testbed.record.ExportedBlock;
+import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.entry.Outcome;
+
+/** Every sent transfer by gateway and sequence number, in 40 bytes each. */
+final class TransferTable {
+  private static final int MAXIMUM_SEQUENCE = 1 << 27;
+  private static final Outcome[] OUTCOMES = Outcome.values();
+  private static final int SENT_MICROS = 0;
+  private static final int SAVED_MICROS = 1;
+  private static final int ACCOUNTS = 2;
+  private static final int AMOUNT = 3;
+
+  /** The height of the execution, then one byte for its outcome and one for the flags. */
+  private static final int EXECUTION = 4;
+
+  private static final int ROW_LENGTH = 5;
+
+  enum Flag {
+    HAS_REVERSAL_PROOF,
+    HAS_DISPLACED_RECEIPT,
+    /** A displaced block rejected the transfer, so a replay rejects it whatever the balance. */
+    REJECTED_WHEN_DISPLACED
+  }
+
+  private final long[][] rowsByGateway;
+
+  TransferTable(int gatewayCount) {
+    rowsByGateway = new long[gatewayCount][0];
+  }
+
+  /** Returns false, and changes nothing, if the sequence number was sent before. */
+  boolean addTransfer(GatewayRecord.Sent sent) {
+    InvalidDataException.require(
+        sent.gateway() >= 0 && sent.gateway() < rowsByGateway.length && sent.sequence() >= 0 && sent.sequence() < MAXIMUM_SEQUENCE,
+        "record %s is outside the cluster", sent);
+    int offset = (int) sent.sequence() * ROW_LENGTH;
+    long[] rows = rowsByGateway[sent.gateway()];
+    if (offset >= rows.length) {
+      rows = Arrays.copyOf(rows, ((int) sent.sequence() / 2 * 3 + 16) * ROW_LENGTH);
+      rowsByGateway[sent.gateway()] = rows;
+    }
+    if (rows[offset + SENT_MICROS] != 0) {
+      return false;
+    }
+    rows[offset + SENT_MICROS] = sent.timeMicros();
+    rows[offset + ACCOUNTS] = packAccounts(sent.debitAccount(), sent.creditAccount());
+    rows[offset + AMOUNT] = sent.amount();
+    return true;
+  }
+
+  /** Returns null if no gateway record shows that this transfer was sent. */
+  @Nullable Row findTransfer(int gateway, long sequence) {
+    if (gateway < 0 || gateway >= rowsByGateway.length || sequence < 0) {
+      return null;
+    }
+    long[] rows = rowsByGateway[gateway];
+    boolean wasSent = sequence < rows.length / ROW_LENGTH && rows[(int) sequence * ROW_LENGTH + SENT_MICROS] != 0;
+    return wasSent ? new Row(gateway, (int) sequence, rows) : null;
+  }
+
+  void visitTransfers(Consumer<Row> visitor) {
+    for (int gateway = 0; gateway < rowsByGateway.length; gateway++) {
+      for (int sequence = 0; sequence < rowsByGateway[gateway].length / ROW_LENGTH; sequence++) {
+        Row row = findTransfer(gateway, sequence);
+        if (row != null) {
+          visitor.accept(row);
+        }
+      }
+    }
+  }
+
+  private static long packAccounts(int debitAccount, int creditAccount) {
+    return (long) debitAccount << 32 | Integer.toUnsignedLong(creditAccount);
+  }
+
+  /** A view of one transfer, valid until the next {@link #addTransfer}. */
+  record Row(int gateway, int sequence, long[] rows) {
+    long getSentMicros() {
+      return getField(SENT_MICROS);
+    }
+
+    /** Returns the time of the first receipt, or 0. */
+    long getSavedMicros() {
+      return getField(SAVED_MICROS);
+    }
+
+    void setSavedMicros(long timeMicros) {
+      setField(SAVED_MICROS, timeMicros);
+    }
+
+    boolean hasContent(ExportedBlock.Result result) {
+      return getField(ACCOUNTS) == packAccounts(result.debitAccount(), result.creditAccount())
+          && getField(AMOUNT) == result.amount();
+    }
+
+    /** Returns 0 if the history does not hold the transfer. */
+    long getHeight() {
+      return getField(EXECUTION) >>> 16;
+    }
+
+    @Nullable Outcome getOutcome() {
+      return getHeight() == 0 ? null : OUTCOMES[(int) (getField(EXECUTION) >> 8 & 0xff)];
+    }
+
+    void setExecution(long height, Outcome outcome) {
+      setField(EXECUTION, height << 16 | (long) outcome.ordinal() << 8 | getField(EXECUTION) & 0xff);
+    }
+
+    boolean hasFlag(Flag flag) {
+      return (getField(EXECUTION) >> flag.ordinal() & 1) == 1;
+    }
+
+    void setFlag(Flag flag) {
+      setField(EXECUTION, getField(EXECUTION) | 1L << flag.ordinal());
+    }
+
+    @Override
+    public String toString() {
+      return "transfer " + sequence + " of gateway " + gateway;
+    }
+
+    private long getField(int field) {
+      return rows[sequence * ROW_LENGTH + field];
+    }
+
+    private void setField(int field, long value) {
+      rows[sequence * ROW_LENGTH + field] = value;
+    }
+  }
+}

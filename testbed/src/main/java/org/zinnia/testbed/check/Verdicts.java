@@ -1,0 +1,40 @@
+package org.zinnia.testbed.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** How often each promise was tested and broken, with the first messages of each. */
+public final class Verdicts {
+  private static final int MAXIMUM_MESSAGE_COUNT = 10;
+
+  private final long[] caseCounts = new long[Promise.values().length];
+  private final long[] violationCounts = new long[Promise.values().length];
+  private final List<Violation> violations = new ArrayList<>();
+
+  public record Violation(Promise promise, String message) {}
+
+  /** Counts one case of {@code promise}, and a violation unless {@code isKept}. */
+  public void checkCase(Promise promise, boolean isKept, Supplier<String> message) {
+    caseCounts[promise.ordinal()]++;
+    if (!isKept && ++violationCounts[promise.ordinal()] <= MAXIMUM_MESSAGE_COUNT) {
+      violations.add(new Violation(promise, message.get()));
+    }
+  }
+
+  public void addViolation(Promise promise, String message) {
+    checkCase(promise, false, () -> message);
+  }
+
+  public long getCaseCount(Promise promise) {
+    return caseCounts[promise.ordinal()];
+  }
+
+  public long getViolationCount(Promise promise) {
+    return violationCounts[promise.ordinal()];
+  }
+
+  public List<Violation> getViolations() {
+    return List.copyOf(violations);
+  }
+}

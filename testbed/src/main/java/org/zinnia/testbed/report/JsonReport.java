@@ -1,0 +1,91 @@
+package org.zinnia.testbed.report;
+
+import java.util.Arrays;
+import org.zinnia.testbed.check.CheckResult;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.testbed.check.Promise;
+import org.zinnia.testbed.check.RecoveryFigures;
+import org.zinnia.testbed.check.TrafficFigures;
+
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Builds report.json. */
+public final class JsonReport {
+  private static final int FORMAT_VERSION = 1;
+  static final String METHOD =
+      "Open-loop load with one signature for each transfer. Latency counts from the scheduled send time to the"
+          + " verified receipt, refusals and retries included. The gateways of one process share connections and a"
+          + " cache of verified certificates, and keep no client journal.";
+
+  private JsonReport() {}
+
+  public static ObjectNode createJson(CheckResult result) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    json.put("format_version", FORMAT_VERSION).put("passed", result.isPassed());
+    addTraffic(json, result);
+    addCost(json, result);
+    addRecovery(json, result);
+    ArrayNode violations = json.putArray("violations");
+    result.verdicts().getViolations().forEach(violation ->
+        violations.addObject().put("check", violation.promise().getName()).put("message", violation.message()));
+    ArrayNode checks = json.putArray("checks");
+    for (Promise promise : Promise.values()) {
+      checks.addObject().put("check", promise.getName())
+          .put("case_count", result.verdicts().getCaseCount(promise))
+          .put("violation_count", result.verdicts().getViolationCount(promise));
+    }
+    return json.put("method", METHOD);
+  }
+
+  private static void addTraffic(ObjectNode json, CheckResult result) {
+    TrafficFigures traffic = result.traffic();
+    json.put("submitted_count", traffic.getSubmittedCount())
+        .put("saved_count", traffic.getSavedCount())
+        .put("pending_count", traffic.getSubmittedCount() - traffic.getSavedCount())
+        .put("saved_per_s", roundFigure((double) traffic.getMeasuredSavedCount() / result.window().getMeasuredSeconds()));
+    json.putObject("latency_ms")
+        .put("p50", roundFigure(traffic.getLatencyMillis(50)))
+        .put("p99", roundFigure(traffic.getLatencyMillis(99)))
+        .put("p999", roundFigure(traffic.getLatencyMillis(99.9)))
+        .put("max", roundFigure(traffic.getLatencyMillis(100)))
+        .put("worst_bank_p99", roundFigure(traffic.getWorstBankLatencyMillis(99)));
+    json.put("longest_stall_s", traffic.getLongestStallSeconds());
+    ObjectNode refusals = json.putObject("refusal_counts");
+    result.refusalCounts().forEach((state, count) -> refusals.put(state.name(), count));
+  }
+
+  private static void addCost(ObjectNode json, CheckResult result) {
+    CheckResult.Cost cost = result.cost();
+    double transferCount = (double) Math.max(1, result.traffic().getMeasuredSavedCount());
+    double seconds = result.window().getMeasuredSeconds();
+    json.put("cpu_us_per_transfer", roundFigure(cost.meanReplicaCpuMicros() / transferCount))
+        .put("replica_cpu_cores", roundFigure(cost.meanReplicaCpuMicros() / 1e6 / seconds))
+        .put("load_cpu_us_per_transfer", roundFigure((double) cost.loadCpuMicros() / transferCount))
+        .put("load_cpu_cores", roundFigure((double) cost.loadCpuMicros() / 1e6 / seconds))
+        .put("max_rss_bytes", cost.peakResidentBytes())
+        .put("evidence_bytes_per_hour", Math.round((double) cost.evidenceBytes() * 3600 / seconds));
+  }
+
+  private static void addRecovery(ObjectNode json, CheckResult result) {
+    CheckResult.Reconciliation reconciliation = result.reconciliation();
+    RecoveryFigures recovery = result.recovery();
+    json.put("conflicting_receipts_observed", reconciliation.hasConflictingReceipts());
+    Arrays.stream(result.excludedReplicas().toArray()).forEach(json.putArray("excluded")::add);
+    Arrays.stream(result.stoppedReplicas().toArray()).forEach(json.putArray("stopped_replicas")::add);
+    json.put("kept_count", reconciliation.keptCount())
+        .put("replayed_count", reconciliation.replayedCount())
+        .put("reverted_count", reconciliation.revertedCount())
+        .put("detection_s", roundFigure(recovery.detectionSeconds()))
+        .put("recovery_s", roundFigure(recovery.recoverySeconds()))
+        .put("backlog_cleared_s", roundFigure(recovery.backlogClearedSeconds()))
+        .put("resync_bytes", recovery.resyncBytes())
+        .put("epoch", result.history().getEpoch())
+        .put("height", result.tipHeight());
+  }
+
+  private static @Nullable Double roundFigure(@Nullable Double value) {
+    return value == null ? null : Math.rint(value * 1000) / 1000;
+  }
+}
