@@ -25,9 +25,9 @@ public record StatusSample(
   /** The process's totals since its start. */
   public record Usage(long cpuMicros, long peakResidentBytes) {}
 
-  public static StatusSample fromStatus(ReplicaStatus status, long attackFlags, Usage usage) {
+  public static StatusSample fromStatus(long timeMicros, ReplicaStatus status, long attackFlags, Usage usage) {
     return new StatusSample(
-        WallClock.getMicros(), ProcessHandle.current().pid(), status.state(), status.sinceMillis(), status.isStale(),
+        timeMicros, ProcessHandle.current().pid(), status.state(), status.sinceMillis(), status.isStale(),
         status.isSigning(), status.epoch(), status.leader(), status.committedTip().height(), status.lowestHeight(),
         status.checkpointHeight(), status.committee().getBanks(), status.provenFaulty(), status.fetchedBytes(),
         attackFlags, usage);

@@ -1,5 +1,7 @@
 package org.zinnia.testbed.scenario;
 
+import org.zinnia.protocol.document.Documents;
+
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -13,15 +15,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One JSON value with its location. Every accessor throws an error that names that location. */
 record JsonFields(JsonNode node, String location) {
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
   static JsonFields parse(byte[] json) {
-    try {
-      return new JsonFields(MAPPER.readTree(json), "");
-    } catch (JacksonException exception) {
-      throw new InvalidDataException("invalid JSON: " + exception.getOriginalMessage());
-    }
+    return new JsonFields(Documents.parseJson(json), "");
   }
 
   /** Throws unless this is an object whose keys are all among {@code names}. */

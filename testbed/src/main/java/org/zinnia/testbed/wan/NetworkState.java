@@ -53,15 +53,17 @@ public record NetworkState(
   }
 
   /**
-   * Returns whether a gateway of {@code bank} reaches {@code replica}. During a fork it reaches the
-   * honest replicas of one side: that of its bank, or by turns if its bank's replica is malicious.
+   * Returns whether a gateway of {@code bank} reaches {@code replica}. During a fork a
+   * gateway is on the side of its bank, or on either side by turns if its bank's replica is
+   * malicious. The malicious replicas serve the first side.
    */
   public boolean isGatewayConnected(int gatewayIndex, int bank, int replica) {
     if (fork == null) {
       return true;
     }
     int side = findSide(fork.sides(), bank);
-    return fork.sides().get(side >= 0 ? side : gatewayIndex % 2).contains(replica);
+    boolean isOnSecondSide = (side >= 0 ? side : gatewayIndex % 2) == 1;
+    return isOnSecondSide == fork.sides().get(1).contains(replica);
   }
 
   private static int findSide(List<BankSet> sides, int replica) {

@@ -1,0 +1,73 @@
+package org.zinnia.testbed.cluster;
+
+import org.zinnia.protocol.document.Documents;
+import java.nio.file.Files;
+import org.zinnia.protocol.committee.Genesis;
+import java.io.IOException;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.node.NodeLayout;
+import java.nio.file.Path;
+import org.zinnia.testbed.record.RecordDirectory;
+
+/** The layout of a cluster's directory, which is also the output directory of a run. */
+public record ClusterDirectory(Path directory) {
+  public ClusterDirectory {
+    directory = directory.toAbsolutePath().normalize();
+  }
+
+  public ClusterSpecification readSpecification() throws IOException {
+    InvalidDataException.require(
+        Files.exists(getSpecificationFile()), "%s is no cluster directory; create one with 'cluster init'", directory);
+    return ClusterSpecification.readFile(getSpecificationFile());
+  }
+
+  public Genesis readGenesis() throws IOException {
+    return Documents.readGenesis(getGenesisFile());
+  }
+
+  public Path getGenesisFile() {
+    return directory.resolve("genesis.json");
+  }
+
+  public RecordDirectory getRecords() {
+    return new RecordDirectory(directory.resolve("records"));
+  }
+
+  /** Where a malicious replica leaves the receipt that one gateway withholds until the reveal. */
+  public Path getHiddenReceiptFile() {
+    return getRecords().directory().resolve("hidden-receipt.json");
+  }
+
+  public Path getKeyDirectory() {
+    return directory.resolve("keys");
+  }
+
+  /** Returns the directory with the keys and data of all replicas. */
+  public Path getReplicaRoot() {
+    return directory.resolve("replicas");
+  }
+
+  public Path getConfigFile(int replica) {
+    return getReplicaDirectory(replica).resolve(NodeLayout.CONFIG_FILE_NAME);
+  }
+
+  public Path getLogFile(int replica) {
+    return getLogDirectory().resolve("replica-" + replica + ".log");
+  }
+
+  public ProcessFile getProcessFile(int replica) {
+    return new ProcessFile(getReplicaDirectory(replica).resolve("process.pid"));
+  }
+
+  Path getSpecificationFile() {
+    return directory.resolve("cluster.json");
+  }
+
+  Path getReplicaDirectory(int replica) {
+    return getReplicaRoot().resolve(Integer.toString(replica));
+  }
+
+  Path getLogDirectory() {
+    return directory.resolve("logs");
+  }
+}

@@ -1,0 +1,140 @@
+package org.zinnia.testbed.cluster;
+
+import org.zinnia.testbed.adversary.AdversaryCommand;
+import java.util.ArrayList;
+import org.zinnia.protocol.committee.BankSet;
+import java.util.Collections;
+import java.util.Comparator;
+import org.zinnia.testbed.replica.ControlMessage;
+import org.zinnia.testbed.scenario.Event;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.zinnia.testbed.wan.NetworkState;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import org.zinnia.testbed.replica.ReplicaMain;
+import org.zinnia.testbed.record.StatusSample;
+import java.util.TreeMap;
+
+import java.io.Closeable;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The replicas of this machine as child processes, and the part of each event that concerns them.
+ * One thread applies events; any thread may read the status.
+ */
+public final class ReplicaGroup implements Closeable {
+  private final NavigableMap<Integer, ReplicaProcess> processes = new TreeMap<>();
+  private final Map<Integer, AdversaryCommand> misbehaviors = new HashMap<>();
+  private final BankSet replicas;
+  private final BankSet maliciousReplicas;
+  private NetworkState network = NetworkState.INITIAL;
+
+  public ReplicaGroup(ReplicaLauncher launcher, BankSet replicas, BankSet maliciousReplicas) {
+    this.replicas = replicas;
+    this.maliciousReplicas = maliciousReplicas;
+    for (int replica : replicas.toArray()) {
+      ReplicaMain.Role role = maliciousReplicas.contains(replica) ? ReplicaMain.Role.MALICIOUS : ReplicaMain.Role.HONEST;
+      processes.put(replica, new ReplicaProcess(launcher, replica, role));
+    }
+  }
+
+  public void startReplicas() throws IOException {
+    applyEvent(new Event.ProcessFault(Event.ProcessAction.START, replicas, false));
+  }
+
+  public void applyEvent(Event event) throws IOException {
+    network = network.applyEvent(event);
+    if (event instanceof Event.ProcessFault fault) {
+      applyProcessFault(fault);
+      return;
+    }
+    for (int replica : replicas.toArray()) {
+      AdversaryCommand attack = createAttack(event, replica);
+      if (attack instanceof AdversaryCommand.Misbehave) {
+        misbehaviors.put(replica, attack);
+      }
+      getProcess(replica).sendMessage(ControlMessage.create(network, replica, attack));
+    }
+  }
+
+  public BankSet getRunningReplicas() {
+    return replicas.filter(replica -> getProcess(replica).isRunning());
+  }
+
+  public BankSet getRunningHonestReplicas() {
+    return getRunningReplicas().subtract(maliciousReplicas);
+  }
+
+  /** Returns the newest sample of each of {@code selection} whose current process has written one. */
+  public List<StatusSample> readStatuses(BankSet selection) throws IOException {
+    List<StatusSample> samples = new ArrayList<>();
+    for (int replica : selection.toArray()) {
+      Optional.ofNullable(getProcess(replica).readStatus()).ifPresent(samples::add);
+    }
+    return samples;
+  }
+
+  /** Describes each replica that has ended although no event killed it. */
+  public List<String> listCrashes() {
+    return processes.values().stream().flatMap(process -> process.findCrash().stream()).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    killReplicas(replicas);
+  }
+
+  private @Nullable AdversaryCommand createAttack(Event event, int replica) {
+    return switch (event) {
+      case Event.Fork fork when fork.malicious().contains(replica) ->
+          new AdversaryCommand.Fork(fork.mode(), fork.malicious(), fork.sides().get(0), fork.sides().get(1), fork.oneSideOnly());
+      case Event.Misbehave misbehave when misbehave.replicas().contains(replica) -> new AdversaryCommand.Misbehave(misbehave.mode());
+      case Event.Heal _ when maliciousReplicas.contains(replica) -> new AdversaryCommand.Heal();
+      default -> null;
+    };
+  }
+
+  private void applyProcessFault(Event.ProcessFault fault) throws IOException {
+    BankSet targets = replicas.intersect(fault.replicas() == null ? findLeader() : fault.replicas());
+    for (int replica : targets.toArray()) {
+      ReplicaProcess process = getProcess(replica);
+      switch (fault.action()) {
+        case KILL -> killReplicas(targets);
+        case START -> process.startProcess(ControlMessage.create(network, replica, misbehaviors.get(replica)));
+        case PAUSE -> process.pauseProcess();
+        case RESUME -> process.resumeProcess();
+        case WIPE -> process.wipeDisk(fault.keepsSignerState());
+        case COPY_DISK -> process.copyDisk();
+        case RESTORE_DISK -> process.restoreDisk(fault.keepsSignerState());
+      }
+    }
+  }
+
+  /** Signals all of {@code targets} before it waits for any, so that they fail together. */
+  private void killReplicas(BankSet targets) throws IOException {
+    List<CompletableFuture<?>> exits = new ArrayList<>();
+    for (int replica : targets.toArray()) {
+      exits.add(getProcess(replica).killProcess());
+    }
+    exits.forEach(CompletableFuture::join);
+  }
+
+  /** Returns the leader that most running replicas report. */
+  private BankSet findLeader() throws IOException {
+    List<Integer> leaders =
+        readStatuses(getRunningReplicas()).stream().map(StatusSample::leader).filter(leader -> leader >= 0).toList();
+    if (leaders.isEmpty()) {
+      throw new IOException("an event names the leader, but no running replica reports one");
+    }
+    return BankSet.of(Collections.max(leaders, Comparator.comparingInt(leader -> Collections.frequency(leaders, leader))));
+  }
+
+  private ReplicaProcess getProcess(int replica) {
+    return Objects.requireNonNull(processes.get(replica));
+  }
+}

@@ -1,0 +1,46 @@
+package org.zinnia.testbed.cluster;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import org.zinnia.testbed.record.ProcessUsage;
+import org.zinnia.testbed.replica.ReplicaMain;
+
+/** Starts replica JVMs with options that suit this machine and the number of replicas on it. */
+public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification specification) {
+  /** Options separated by spaces. They come last, so they replace the defaults. */
+  private static final String OPTIONS_VARIABLE = "ZINNIA_REPLICA_JAVA_OPTS";
+
+  private static final long MEBIBYTE = 1 << 20;
+
+  public Process startProcess(int replica, ReplicaMain.Role role) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of(
+        "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-XX:+ExitOnOutOfMemoryError",
+        "-XX:ErrorFile=" + cluster.getLogFile(replica) + ".crash"));
+    command.addAll(createSizingOptions(specification.countColocatedReplicas(replica)));
+    Arrays.stream(System.getenv().getOrDefault(OPTIONS_VARIABLE, "").split("\\s+"))
+        .filter(option -> !option.isEmpty()).forEach(command::add);
+    command.addAll(List.of(
+        "-cp", System.getProperty("java.class.path"), ReplicaMain.class.getName(), cluster.directory().toString(),
+        Integer.toString(replica), role.name()));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(cluster.getLogFile(replica).toFile()))
+        .start();
+  }
+
+  private List<String> createSizingOptions(int colocatedCount) {
+    long memoryShare = ProcessUsage.getMachineMemoryBytes() / 2 / colocatedCount / MEBIBYTE;
+    if (colocatedCount == 1) {
+      return List.of("--add-modules=jdk.incubator.vector", "-Xmx" + memoryShare + "m");
+    }
+    long heapMebibytes = Math.min(memoryShare, 1024 + 64L * specification.shape().accountCount() / MEBIBYTE);
+    return List.of(
+        "--add-modules=jdk.incubator.vector", "-Xmx" + heapMebibytes + "m", "-Xms" + heapMebibytes + "m",
+        "-Xmn" + Math.min(192, heapMebibytes / 4) + "m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2");
+  }
+}

@@ -1,0 +1,87 @@
+package org.zinnia.testbed.replica;
+
+import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.protocol.document.Documents;
+import java.io.IOException;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.node.hook.MessageInterceptor;
+import org.zinnia.testbed.wan.NetworkState;
+import org.zinnia.node.Node;
+import org.zinnia.node.NodeConfig;
+import org.zinnia.node.NodeHooks;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The main class of a test replica. The arguments are the cluster directory, the replica number and
+ * the {@link Role}. Unless it is detached, the process reads one {@link ControlMessage} before it
+ * starts, and exits at the end of its standard input, which is also how it dies with its parent.
+ */
+public final class ReplicaMain {
+  public enum Role { HONEST, MALICIOUS, DETACHED }
+
+  private final ClusterDirectory cluster;
+  private final int replica;
+  private final BufferedReader controlInput = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+
+  private ReplicaMain(ClusterDirectory cluster, int replica) {
+    this.cluster = cluster;
+    this.replica = replica;
+  }
+
+  public static void main(String[] arguments) {
+    ReplicaMain process = new ReplicaMain(new ClusterDirectory(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
+    runOrHalt(() -> process.runReplica(Role.valueOf(arguments[2])));
+  }
+
+  @FunctionalInterface
+  private interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private void runReplica(Role role) throws IOException, InterruptedException {
+    cluster.getProcessFile(replica).lockForThisProcess();
+    ControlMessage first = role == Role.DETACHED ? ControlMessage.create(NetworkState.INITIAL, replica, null) : readControlMessage();
+    NodeConfig config = NodeConfig.read(cluster.getConfigFile(replica));
+    WanShaper shaper = new WanShaper(cluster.readSpecification().wan(), Documents.readGenesis(config.genesisFile()), replica, first);
+    AdversaryInterceptor adversary =
+        role == Role.MALICIOUS
+            ? new AdversaryInterceptor(
+                KeyFiles.read(config.replicaKeyFiles().getFirst()), config.replica(), cluster.getHiddenReceiptFile())
+            : null;
+    Node node = Node.start(config, new NodeHooks(shaper, adversary == null ? MessageInterceptor.NONE : adversary, adversary != null));
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+    StatusSampler sampler = new StatusSampler(
+        node.getHost(), adversary == null ? () -> 0 : adversary::getAttackFlags, cluster.getRecords().getStatusFile(replica));
+    Thread.ofPlatform().name("status-sampler").start(() -> runOrHalt(sampler::runForever));
+    for (ControlMessage message = first; role != Role.DETACHED; message = readControlMessage()) {
+      shaper.setConditions(message);
+      if (adversary != null && message.attack() != null) {
+        adversary.executeCommand(message.attack());
+      }
+    }
+  }
+
+  /** Halts at the end of the input: a shutdown hook that hangs must not leave the process behind. */
+  private ControlMessage readControlMessage() throws IOException {
+    String line = controlInput.readLine();
+    if (line == null) {
+      Runtime.getRuntime().halt(0);
+    }
+    return ControlMessage.parseLine(Objects.requireNonNull(line));
+  }
+
+  private static void runOrHalt(Task task) {
+    try {
+      task.run();
+    } catch (IOException | InterruptedException | RuntimeException exception) {
+      LoggerFactory.getLogger(ReplicaMain.class).error("the replica process failed", exception);
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}
