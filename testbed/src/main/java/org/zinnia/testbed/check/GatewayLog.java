@@ -83,7 +83,7 @@ final class GatewayLog {
         }
       }
       case GatewayRecord.Saved _ -> {}
-      case GatewayRecord.Refused refused -> refusalCounts.merge(refused.state(), 1L, Long::sum);
+      case GatewayRecord.Refused refused -> refusalCounts.merge(refused.state(), (long) refused.transferCount(), Long::sum);
       case GatewayRecord.Reversed reversed -> reversals.add(reversed);
       case GatewayRecord.BalanceRead read -> reads.add(read);
       case GatewayRecord.Finished finished -> {

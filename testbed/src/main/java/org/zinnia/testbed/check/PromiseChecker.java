@@ -67,7 +67,7 @@ public final class PromiseChecker {
 
   private void noteReceiptTime(GatewayRecord.Saved saved) {
     TransferTable.Row transfer = log.getTransfers().findTransfer(saved.gateway(), saved.sequence());
-    if (transfer != null && transfer.getSavedMicros() == 0) {
+    if (transfer != null && (transfer.getSavedMicros() == 0 || saved.timeMicros() < transfer.getSavedMicros())) {
       transfer.setSavedMicros(saved.timeMicros());
       if (saved.block().epoch() > 0 && !saved.block().isReplay()) {
         resumeMicrosByEpoch.merge(saved.block().epoch(), saved.timeMicros(), Math::min);

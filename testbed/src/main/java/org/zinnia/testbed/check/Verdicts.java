@@ -34,6 +34,11 @@ public final class Verdicts {
     return violationCounts[promise.ordinal()];
   }
 
+  /** Returns "failed", "passed", or "unused" if the run never tested {@code promise}. */
+  public String formatVerdict(Promise promise) {
+    return getViolationCount(promise) > 0 ? "failed" : getCaseCount(promise) > 0 ? "passed" : "unused";
+  }
+
   public List<Violation> getViolations() {
     return List.copyOf(violations);
   }

@@ -1,5 +1,11 @@
 package org.zinnia.testbed.cluster;
 
+import org.zinnia.testbed.check.CheckInput;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.testbed.scenario.Scenario;
+
 import org.zinnia.protocol.document.Documents;
 import java.nio.file.Files;
 import org.zinnia.protocol.committee.Genesis;
@@ -23,6 +29,14 @@ public record ClusterDirectory(Path directory) {
 
   public Genesis readGenesis() throws IOException {
     return Documents.readGenesis(getGenesisFile());
+  }
+
+  public CheckInput createCheckInput(@Nullable Scenario scenario) throws IOException {
+    ClusterSpecification specification = readSpecification();
+    if (scenario != null) {
+      specification.requireShape(scenario.shape());
+    }
+    return new CheckInput(specification.shape(), new EpochHistory(readGenesis(), LibraryVerifier.INSTANCE), scenario, getRecords());
   }
 
   public Path getGenesisFile() {

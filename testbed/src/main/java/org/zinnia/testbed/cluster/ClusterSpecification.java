@@ -55,6 +55,10 @@ public record ClusterSpecification(
     return MAPPER.writeValueAsBytes(this);
   }
 
+  public void requireShape(ClusterShape scenarioShape) {
+    InvalidDataException.require(shape.equals(scenarioShape), "the scenario has %s, but the cluster has %s", scenarioShape, shape);
+  }
+
   public String getHost(int replica) {
     return hosts.isEmpty() ? LOOPBACK : hosts.get(replica % hosts.size());
   }

@@ -23,7 +23,8 @@ public sealed interface GatewayRecord {
   record Saved(long timeMicros, int gateway, long sequence, CertifiedBlock block, Outcome outcome)
       implements GatewayRecord {}
 
-  record Refused(long timeMicros, int gateway, int replica, ReplicaState state) implements GatewayRecord {}
+  /** One replica refused {@code transferCount} transfers of one gateway. */
+  record Refused(long timeMicros, int replica, ReplicaState state, int transferCount) implements GatewayRecord {}
 
   /** A reversal proof for a changed outcome, which verified against {@code culprits}. */
   record Reversed(long timeMicros, int gateway, long sequence, BankSet culprits) implements GatewayRecord {}

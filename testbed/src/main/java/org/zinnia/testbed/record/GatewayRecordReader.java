@@ -49,7 +49,7 @@ public final class GatewayRecordReader {
       case SAVED -> new GatewayRecord.Saved(
           timeMicros, input.readInt(), input.readNumber(),
           blocks.get(blocks.size() - 1 - input.readIndex(blocks.size())), input.readEnum(OUTCOMES));
-      case REFUSED -> new GatewayRecord.Refused(timeMicros, input.readInt(), input.readInt(), input.readEnum(STATES));
+      case REFUSED -> new GatewayRecord.Refused(timeMicros, input.readInt(), input.readEnum(STATES), input.readInt());
       case REVERSED -> new GatewayRecord.Reversed(
           timeMicros, input.readInt(), input.readNumber(), input.readValue(BankSet::read));
       case BALANCE_READ -> new GatewayRecord.BalanceRead(

@@ -40,7 +40,7 @@ public final class GatewayRecordWriter implements Closeable {
             .writeNumber(blockIndexes.size() - 1 - blockIndex).writeNumber(saved.outcome().ordinal());
       }
       case GatewayRecord.Refused refused -> writeTag(Tag.REFUSED, record)
-          .writeNumber(refused.gateway()).writeNumber(refused.replica()).writeNumber(refused.state().ordinal());
+          .writeNumber(refused.replica()).writeNumber(refused.state().ordinal()).writeNumber(refused.transferCount());
       case GatewayRecord.Reversed reversed -> writeTag(Tag.REVERSED, record)
           .writeNumber(reversed.gateway()).writeNumber(reversed.sequence()).writeValue(reversed.culprits());
       case GatewayRecord.BalanceRead read -> writeTag(Tag.BALANCE_READ, record)

@@ -1,5 +1,7 @@
 package org.zinnia.testbed.replica;
 
+import org.zinnia.testbed.record.BlockingTask;
+
 import org.zinnia.testbed.cluster.ClusterDirectory;
 import org.zinnia.protocol.document.Documents;
 import java.io.IOException;
@@ -39,10 +41,6 @@ public final class ReplicaMain {
     runOrHalt(() -> process.runReplica(Role.valueOf(arguments[2])));
   }
 
-  @FunctionalInterface
-  private interface Task {
-    void run() throws IOException, InterruptedException;
-  }
 
   private void runReplica(Role role) throws IOException, InterruptedException {
     cluster.getProcessFile(replica).lockForThisProcess();
@@ -76,7 +74,7 @@ public final class ReplicaMain {
     return ControlMessage.parseLine(Objects.requireNonNull(line));
   }
 
-  private static void runOrHalt(Task task) {
+  private static void runOrHalt(BlockingTask task) {
     try {
       task.run();
     } catch (IOException | InterruptedException | RuntimeException exception) {

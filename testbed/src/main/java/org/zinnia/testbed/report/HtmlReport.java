@@ -41,7 +41,7 @@ final class HtmlReport {
   private static String renderChecks(Verdicts verdicts) {
     StringBuilder rows = new StringBuilder();
     for (Promise promise : Promise.values()) {
-      String verdict = verdicts.getViolationCount(promise) > 0 ? "failed" : verdicts.getCaseCount(promise) > 0 ? "passed" : "unused";
+      String verdict = verdicts.formatVerdict(promise);
       String messages = verdicts.getViolations().stream()
           .filter(violation -> violation.promise() == promise)
           .map(violation -> "<div class='failed'>" + escapeText(violation.message()) + "</div>")

@@ -19,8 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ReportWriter {
   private ReportWriter() {}
 
-  /** Returns the content of report.json. */
-  public static ObjectNode writeFiles(CheckResult result, Path outputDirectory) throws IOException {
+  public static void writeFiles(CheckResult result, Path outputDirectory) throws IOException {
     Path evidenceDirectory = Files.createDirectories(outputDirectory.resolve("evidence"));
     Documents.writeGenesis(outputDirectory.resolve("genesis.json"), result.history().getGenesis());
     List<Proof> proofs = result.proofs().stream()
@@ -37,6 +36,5 @@ public final class ReportWriter {
     ObjectNode json = JsonReport.createJson(result);
     Files.writeString(outputDirectory.resolve("report.json"), Documents.formatJson(json));
     Files.writeString(outputDirectory.resolve("report.html"), HtmlReport.renderPage(result, json));
-    return json;
   }
 }

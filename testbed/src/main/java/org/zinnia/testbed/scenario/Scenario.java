@@ -22,9 +22,14 @@ public record Scenario(
     return Math.round((load.warmupSeconds() + event.atSeconds()) * 1e6);
   }
 
-  /** Returns the time after the start of the load at which the load and all events are over. */
-  public long getEndOffsetMicros() {
-    return Math.max(load.getEndMicros(), events.isEmpty() ? 0 : getOffsetMicros(events.getLast()));
+  /** Returns the time after the start of the load at which the drain gives up. */
+  public long getDeadlineOffsetMicros() {
+    long lastEventMicros = events.isEmpty() ? 0 : getOffsetMicros(events.getLast());
+    return Math.max(load.getEndMicros(), lastEventMicros) + Math.round(drainSeconds * 1e6);
+  }
+
+  public boolean hasFork() {
+    return events.stream().anyMatch(timed -> timed.event() instanceof Event.Fork);
   }
 
   /** Returns every replica that any event makes malicious. */

@@ -39,18 +39,6 @@ public record WanProfile(
     }
   }
 
-  public double getRoundTripMillis(int senderBank, int receiverBank) {
-    return getCell(roundTripMillis, senderBank, receiverBank);
-  }
-
-  public double getLossPercent(int senderBank, int receiverBank) {
-    return getCell(lossPercent, senderBank, receiverBank);
-  }
-
-  private double getCell(List<List<Double>> matrix, int senderBank, int receiverBank) {
-    return matrix.get(senderBank % regions.size()).get(receiverBank % regions.size());
-  }
-
   private static WanProfile parse(byte[] json) {
     JsonFields root = JsonFields.parse(json);
     root.requireKeys("regions", "round_trip_ms", "jitter_percent", "loss_percent");

@@ -1,0 +1,22 @@
+package org.zinnia.testbed;
+
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.testbed.command.CheckCommand;
+import org.zinnia.testbed.command.ClusterCommand;
+import org.zinnia.cli.base.CommandRunner;
+import org.zinnia.testbed.command.LoadCommand;
+import org.zinnia.testbed.command.RunCommand;
+
+import picocli.CommandLine.Command;
+
+/** The {@code zinnia-testbed} executable. */
+@Command(
+    name = "zinnia-testbed",
+    description = "Runs Zinnia clusters under load and attack, and checks every promise.",
+    footer = "  zinnia-testbed run scenarios/fork.json --output-dir /tmp/fork",
+    subcommands = {RunCommand.class, ClusterCommand.class, LoadCommand.class, CheckCommand.class})
+public final class TestbedCommand extends BaseCommand {
+  public static void main(String[] arguments) {
+    CommandRunner.runAndExit(new TestbedCommand(), arguments);
+  }
+}

@@ -1,0 +1,113 @@
+package org.zinnia.testbed.cluster;
+
+import org.zinnia.testbed.record.StatusSample;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.testbed.record.ChainExport;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.testbed.record.ExportedBlock;
+import java.nio.file.Files;
+import org.zinnia.protocol.chain.FullBlock;
+import java.io.IOException;
+import java.util.List;
+import org.zinnia.node.NodeConfig;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.evidence.Proof;
+import java.util.stream.Stream;
+
+import java.io.UncheckedIOException;
+import java.util.stream.LongStream;
+
+/** Copies what the checker needs from replicas' stores, which it opens read-only. */
+public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
+  /** Exports the chain of each of {@code replicas}, and on request the entries of one of them. */
+  public void exportHistories(BankSet replicas, boolean includesEntries) throws IOException {
+    int entryReplica = includesEntries ? findNewestReplica(replicas) : -1;
+    Arrays.stream(replicas.toArray()).parallel().forEach(replica -> {
+      try (FileChainStore store = FileChainStore.openReadOnly(NodeConfig.read(cluster.getConfigFile(replica)).dataDirectory())) {
+        ChainExport chain = readChain(store);
+        chain.writeFile(cluster.getRecords().getChainFile(replica));
+        Files.deleteIfExists(cluster.getRecords().getBlockFile(replica));
+        if (replica == entryReplica) {
+          ExportedBlock.writeFile(cluster.getRecords().getBlockFile(replica), streamBlocks(store, chain));
+        }
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    });
+  }
+
+  /** Returns the replica that ran last, because one that stopped early lacks part of the history. */
+  private int findNewestReplica(BankSet replicas) throws IOException {
+    int newestReplica = -1;
+    long newestMicros = -1;
+    for (int replica : replicas.toArray()) {
+      StatusSample sample = cluster.getRecords().getStatusFile(replica).readLastSample();
+      if (sample != null && sample.timeMicros() > newestMicros) {
+        newestReplica = replica;
+        newestMicros = sample.timeMicros();
+      }
+    }
+    return newestReplica;
+  }
+
+  private static ChainExport readChain(ChainStore store) {
+    List<ChainExport.Link> links = new ArrayList<>();
+    BlockId tip = store.getCommittedTip();
+    for (long height = store.getLowestHeight(); tip != null && height <= tip.height(); height++) {
+      BlockId id = store.getCommittedId(height);
+      BlockHeader header = id == null ? null : store.getHeader(id);
+      if (header != null) {
+        links.add(new ChainExport.Link(header.computeId(), header.parentHash()));
+      }
+    }
+    List<EpochRecord> records = new ArrayList<>();
+    for (byte[] bytes; (bytes = store.getDocument("epoch-" + records.size())) != null; ) {
+      records.add(ByteReader.decode(bytes, EpochRecord::read));
+    }
+    byte[] proofs = store.getDocument("proofs");
+    return new ChainExport(
+        links, records,
+        proofs == null ? List.of() : ByteReader.decode(proofs, reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read)));
+  }
+
+  /** A block that cannot be read is left out, which the checker reports as a gap. */
+  private Stream<ExportedBlock> streamBlocks(ChainStore store, ChainExport chain) {
+    List<BlockId> displacedIds = new ArrayList<>();
+    for (EpochRecord record : chain.epochRecords()) {
+      for (DisplacedSegment segment : record.decision().displaced()) {
+        for (BlockHeader header = store.getHeader(segment.tip());
+            header != null && header.height() > segment.parentHeight();
+            header = store.getHeader(header.getParentId())) {
+          displacedIds.add(header.computeId());
+        }
+      }
+    }
+    return Stream.concat(
+        convertBlocks(store, displacedIds, true), convertBlocks(store, chain.links().stream().map(ChainExport.Link::id).toList(), false));
+  }
+
+  private Stream<ExportedBlock> convertBlocks(ChainStore store, List<BlockId> ids, boolean isDisplaced) {
+    return ids.stream().flatMap(id -> Stream.ofNullable(store.getBlock(id))).map(block -> convertBlock(block, isDisplaced));
+  }
+
+  private ExportedBlock convertBlock(FullBlock block, boolean isDisplaced) {
+    block.verifyStructure();
+    List<ExportedBlock.Result> results = new ArrayList<>();
+    block.visitResults((batch, index, outcome, _) -> results.add(new ExportedBlock.Result(
+        batch.getOperationKind(index) == Operation.TRANSFER ? shape.toGatewayNumber(batch.getGatewayId(index)) : -1,
+        batch.getSequence(index), shape.toAccountNumber(batch.getDebitAccount(index)),
+        shape.toAccountNumber(batch.getCreditAccount(index)), batch.getAmount(index), outcome, batch.getOrigin())));
+    int evidenceBytes = new ByteWriter().write(block.getHeader()).writeOptional(block.block().justify()).getLength();
+    return new ExportedBlock(block.getHeader(), isDisplaced, evidenceBytes, results);
+  }
+}

@@ -1,0 +1,187 @@
+package org.zinnia.testbed.load;
+
+import java.util.Map;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.client.GatewayListener;
+import org.zinnia.ledger.GatewayRecord;
+import org.zinnia.testbed.record.GatewayRecordWriter;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.protocol.receipt.ReversalProof;
+import java.nio.charset.StandardCharsets;
+import org.zinnia.client.Submission;
+import org.zinnia.testbed.scenario.TransferRequest;
+import org.zinnia.testbed.record.WallClock;
+
+import java.io.Closeable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.PrintStream;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.HistogramLogWriter;
+import org.HdrHistogram.Recorder;
+import org.zinnia.client.grpc.Wire;
+
+/** Records what the gateways of one shard send and receive. Thread-safe. */
+final class GatewayRecorder implements GatewayListener, Closeable {
+  private static final long SAMPLE_INTERVAL_MICROS = 2_000_000;
+
+  private final ClusterShape shape;
+  private final Committee firstCommittee;
+  private final GatewayRecordWriter writer;
+  private final ReceiptSamples samples;
+  private final long warmupEndMicros;
+  private final Recorder latencies = new Recorder(3);
+  private final Map<Integer, Long> highestHeightByEpoch = new ConcurrentHashMap<>();
+  private final LongAdder submittedCount = new LongAdder();
+  private final LongAdder savedCount = new LongAdder();
+  private final LongAdder revertedCount = new LongAdder();
+
+  /** Saves hashing a header for each of its receipts. A race only repeats that work. */
+  private final @Nullable CachedBlock[] blockCache = new CachedBlock[256];
+
+  private volatile long nextSampleMicros;
+  private volatile CachedCulprits culpritCache = new CachedCulprits(List.of(), BankSet.EMPTY);
+
+  private record CachedBlock(BlockHeader header, GatewayRecord.CertifiedBlock block) {}
+
+  private record CachedCulprits(List<Proof> proofs, BankSet banks) {}
+
+  GatewayRecorder(ClusterShape shape, Committee firstCommittee, Path file, ReceiptSamples samples, GatewayRecord.Started started)
+      throws IOException {
+    this.shape = shape;
+    this.firstCommittee = firstCommittee;
+    this.samples = samples;
+    warmupEndMicros = started.warmupEndMicros();
+    writer = new GatewayRecordWriter(file);
+    writer.writeRecord(started);
+  }
+
+  void writeRecord(GatewayRecord record) {
+    writer.writeRecord(record);
+  }
+
+  void recordSubmission(long scheduledMicros, TransferRequest request, long sequence) {
+    submittedCount.increment();
+    writer.writeRecord(new GatewayRecord.Sent(
+        scheduledMicros, request.gateway(), sequence, request.debitAccount(), request.creditAccount(), request.amount()));
+  }
+
+  /** {@code receipt} must be verified. */
+  void recordReceipt(Receipt receipt) {
+    long nowMicros = WallClock.getMicros();
+    EntryContent content = receipt.content();
+    writer.writeRecord(new GatewayRecord.Saved(
+        nowMicros, shape.toGatewayNumber(content.gatewayId()), content.sequence(), describeBlock(receipt.blockProof()),
+        receipt.outcome()));
+    if (nowMicros >= nextSampleMicros) {
+      nextSampleMicros = nowMicros + SAMPLE_INTERVAL_MICROS;
+      samples.addReceipt(receipt);
+    }
+  }
+
+  /** {@code proof} must be verified. */
+  void recordReversal(ReversalProof proof) {
+    if (proof.getDisposition() == Disposition.REVERTED) {
+      EntryContent content = proof.displacedReceipt().content();
+      revertedCount.increment();
+      samples.addReversal(proof);
+      writer.writeRecord(new GatewayRecord.Reversed(
+          WallClock.getMicros(), shape.toGatewayNumber(content.gatewayId()), content.sequence(), findCulprits(proof.proofs())));
+    }
+  }
+
+  /** Counts the first receipt of a transfer. */
+  void recordLatency(long scheduledMicros) {
+    savedCount.increment();
+    if (scheduledMicros >= warmupEndMicros) {
+      latencies.recordValue(Math.max(0, WallClock.getMicros() - scheduledMicros));
+    }
+  }
+
+  long getHighestHeight(int epoch) {
+    return highestHeightByEpoch.getOrDefault(epoch, 0L);
+  }
+
+  LoadGenerator.Counts getCounts() {
+    long saved = savedCount.sum();
+    return new LoadGenerator.Counts(submittedCount.sum(), saved, revertedCount.sum());
+  }
+
+  /** Writes the latencies after the warm-up, in microseconds, as an HdrHistogram log. */
+  Histogram writeLatencies(Path file) throws IOException {
+    Histogram histogram = latencies.getIntervalHistogram();
+    try (PrintStream output = new PrintStream(file.toFile(), StandardCharsets.US_ASCII)) {
+      new HistogramLogWriter(output).outputIntervalHistogram(histogram);
+    }
+    return histogram;
+  }
+
+  @Override
+  public void onReceipt(Submission submission, Receipt receipt, int bank) {
+    recordReceipt(receipt);
+  }
+
+  @Override
+  public void onFinal(Submission submission, Receipt receipt) {
+    // One record shows that a block was reported as final; the other receipts of it add nothing.
+    if (receipt.leafIndex() == 0) {
+      recordReceipt(receipt);
+    }
+  }
+
+  @Override
+  public void onReversal(Submission submission, ReversalProof proof) {
+    recordReversal(proof);
+  }
+
+  @Override
+  public void onRefusal(int bank, Wire.Refusal refusal) {
+    String stateName = refusal.getState().name();
+    for (ReplicaState state : ReplicaState.values()) {
+      if (stateName.equals("REPLICA_STATE_" + state.name())) {
+        writer.writeRecord(new GatewayRecord.Refused(WallClock.getMicros(), bank, state, refusal.getSequencesCount()));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    writer.close();
+  }
+
+  private GatewayRecord.CertifiedBlock describeBlock(BlockProof proof) {
+    BlockHeader header = proof.header();
+    int slot = (int) (header.height() % blockCache.length);
+    CachedBlock cached = blockCache[slot];
+    if (cached == null || cached.block.isFinal() != proof.isFinal() || (cached.header != header && !cached.header.equals(header))) {
+      cached = new CachedBlock(
+          header,
+          new GatewayRecord.CertifiedBlock(header.computeId(), header.epoch(), header.hasFlag(BlockHeader.REPLAY), proof.isFinal()));
+      blockCache[slot] = cached;
+      highestHeightByEpoch.merge(header.epoch(), header.height(), Math::max);
+    }
+    return cached.block;
+  }
+
+  private BankSet findCulprits(List<Proof> proofs) {
+    CachedCulprits cached = culpritCache;
+    if (cached.proofs != proofs) {
+      cached = new CachedCulprits(proofs, firstCommittee.findBanks(Proof.collectKeys(proofs)));
+      culpritCache = cached;
+    }
+    return cached.banks;
+  }
+}

@@ -1,0 +1,229 @@
+package org.zinnia.testbed.load;
+
+import java.util.UUID;
+import org.zinnia.testbed.record.BlockingTask;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.ClientStatus;
+import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.cluster.ClusterSpecification;
+import java.util.stream.Collectors;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.testbed.scenario.Event;
+import org.zinnia.testbed.scenario.EventPlayer;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.ledger.GatewayRecord;
+import java.util.HashMap;
+import java.io.IOException;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import java.util.List;
+import org.zinnia.testbed.scenario.LoadProfile;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.testbed.record.ProcessUsage;
+import java.util.random.RandomGenerator;
+import org.zinnia.testbed.scenario.Scenario;
+import java.util.SplittableRandom;
+import org.zinnia.client.Submission;
+import org.zinnia.testbed.scenario.TransferRequest;
+import org.zinnia.testbed.record.WallClock;
+
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.HdrHistogram.Histogram;
+
+/**
+ * One shard of a scenario's load. It sends each transfer at its scheduled time, whatever became of
+ * the earlier ones, and applies the scenario's events to its own links.
+ */
+public final class LoadGenerator implements Closeable {
+  private static final int RATE_PER_THREAD = 8_000;
+  private static final long READ_INTERVAL_MILLIS = 25;
+  private static final long PACING_MICROS = 1000;
+
+  /** Checkpoints stop while many replicas are down, so the drain waits only this long for them. */
+  private static final long FINALITY_TIMEOUT_MICROS = 20_000_000;
+
+  private final ClusterDirectory cluster;
+  private final Scenario scenario;
+  private final Shard shard;
+  private final GatewayLinks links;
+  private final GatewayPool pool;
+  private final ReceiptSamples samples;
+  private final Map<Integer, GatewayClient> clients = new HashMap<>();
+  private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().name("load-", 0).daemon().factory());
+  private final List<Future<?>> tasks = new CopyOnWriteArrayList<>();
+  private @Nullable Session session;
+  private volatile long cpuMicros;
+  private long unsettledMicros;
+
+  public record Counts(long submittedCount, long savedCount, long revertedCount) {
+    public long getPendingCount() {
+      return submittedCount - savedCount;
+    }
+  }
+
+  /** {@code latencies} are in microseconds and exclude the warm-up, as does {@code cpuMicros}. */
+  public record Summary(Counts counts, Histogram latencies, long cpuMicros) {}
+
+  private record Session(String name, GatewayRecorder recorder, EventPlayer player) {}
+
+  /** {@code threadCount} is the number of client event loops; 0 derives it from the rate. */
+  public LoadGenerator(ClusterDirectory cluster, Scenario scenario, Shard shard, int threadCount) throws IOException {
+    this.cluster = cluster;
+    this.scenario = scenario;
+    this.shard = shard;
+    ClusterSpecification specification = cluster.readSpecification();
+    specification.requireShape(scenario.shape());
+    int[] gateways = shard.listGateways(scenario.shape());
+    int loopCount = threadCount > 0 ? threadCount
+        : Math.min(2 + (int) (scenario.load().rate() / shard.count() / RATE_PER_THREAD), Runtime.getRuntime().availableProcessors());
+    links = new GatewayLinks(specification.wan());
+    samples = new ReceiptSamples(shard);
+    EpochHistory history = new EpochHistory(cluster.readGenesis(), LibraryVerifier.INSTANCE);
+    pool = new GatewayPool(specification, gateways, new ClientRuntime(history, loopCount, links));
+  }
+
+  /** Requires a cluster that answers reads. */
+  public void prepareGateways() throws InterruptedException, ExecutionException {
+    pool.loadIdentities();
+  }
+
+  /** Returns at once. */
+  public void startLoad(long startMicros) throws IOException {
+    LoadProfile profile = scenario.load();
+    String name = startMicros / 1000 + "-" + shard.index();
+    GatewayRecord.Started started =
+        new GatewayRecord.Started(startMicros, startMicros + profile.getWarmupMicros(), startMicros + profile.getEndMicros());
+    GatewayRecorder recorder = new GatewayRecorder(
+        scenario.shape(), pool.getHistory().getCommittee(0), cluster.getRecords().getGatewayFile(name), samples, started);
+    Duration receiptTimeout = Duration.ofMillis(Math.round(3000 * scenario.timingScale()));
+    for (int gateway : pool.getGateways()) {
+      clients.put(gateway, pool.createClientBuilder(gateway).setListener(recorder).setReceiptTimeout(receiptTimeout).open());
+    }
+    session = new Session(name, recorder, new EventPlayer(scenario, startMicros, event -> applyEvent(event, recorder)));
+    tasks.add(startTask(() -> sendTransfers(startMicros, recorder)));
+    tasks.add(startTask(() -> measureCpu(started)));
+    long readIntervalMillis = Math.round((double) (READ_INTERVAL_MILLIS * shard.count()) * scenario.timingScale());
+    startTask(() -> new ReadProbe(scenario.shape(), pool, recorder).runReads(readIntervalMillis));
+  }
+
+  public Counts getCounts() {
+    return getSession().recorder.getCounts();
+  }
+
+  /** Returns the highest block of the newest epoch for which a gateway holds a receipt. */
+  public long getHighestReceiptHeight() {
+    return getSession().recorder.getHighestHeight(getEpoch());
+  }
+
+  /** Returns the newest epoch that the gateways have verified. */
+  public int getEpoch() {
+    return pool.getHistory().getEpoch();
+  }
+
+  /**
+   * Returns whether the load and the events are over and every transfer has a receipt whose fate is
+   * known. Throws the failure of any of the generator's threads.
+   */
+  public boolean isDrained() throws InterruptedException, ExecutionException {
+    boolean isSent = getSession().player.isFinished();
+    for (Future<?> task : tasks) {
+      if (task.isDone()) {
+        task.get();
+      } else {
+        isSent = false;
+      }
+    }
+    int epoch = getEpoch();
+    List<ClientStatus> statuses = clients.values().stream().map(GatewayClient::getStatus).toList();
+    boolean isSettled =
+        isSent
+            && getCounts().getPendingCount() == 0
+            && (epoch > 0 || !scenario.hasFork())
+            && statuses.stream().allMatch(status -> status.epoch() == epoch && status.pendingCount() + status.unaccountedCount() == 0);
+    long nowMicros = WallClock.getMicros();
+    unsettledMicros = isSettled ? unsettledMicros : nowMicros;
+    return isSettled
+        && (statuses.stream().allMatch(status -> status.nonFinalCount() == 0) || nowMicros - unsettledMicros > FINALITY_TIMEOUT_MICROS);
+  }
+
+  /** Returns the most common reason why gateways have pending transfers, or an empty string. */
+  public String findCommonError() {
+    return clients.values().stream().map(GatewayClient::getStatus)
+        .filter(status -> status.pendingCount() > 0)
+        .collect(Collectors.groupingBy(ClientStatus::lastError, Collectors.counting()))
+        .entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey).orElse("");
+  }
+
+  /** Completes the records, and writes the latency histogram and the sample files. */
+  public Summary finishLoad() throws IOException {
+    Session current = getSession();
+    threads.shutdownNow();
+    current.recorder.writeRecord(new GatewayRecord.Finished(WallClock.getMicros(), cpuMicros));
+    current.recorder.close();
+    samples.writeFiles(cluster.directory(), pool.getHistory());
+    return new Summary(getCounts(), current.recorder.writeLatencies(cluster.getRecords().getLatencyFile(current.name)), cpuMicros);
+  }
+
+  @Override
+  public void close() throws IOException {
+    threads.shutdownNow();
+    clients.values().forEach(GatewayClient::close);
+    clients.clear();
+    pool.close();
+    if (session != null) {
+      session.player.close();
+      session.recorder.close();
+    }
+  }
+
+  private void applyEvent(Event event, GatewayRecorder recorder) {
+    links.applyEvent(event);
+    if (event instanceof Event.Reveal) {
+      tasks.add(startTask(new HiddenReceiptHolder(cluster.getHiddenReceiptFile(), pool, recorder)::revealReceipt));
+    }
+  }
+
+  private void sendTransfers(long startMicros, GatewayRecorder recorder) throws IOException, InterruptedException {
+    ClusterShape shape = scenario.shape();
+    RandomGenerator references = new SplittableRandom(startMicros + shard.index());
+    try (Workload workload = Workload.open(shape, scenario.load(), pool.getGateways())) {
+      for (TransferRequest request = workload.createNextRequest(); request != null; request = workload.createNextRequest()) {
+        long scheduledMicros = startMicros + request.offsetMicros();
+        // Waking once a millisecond costs half a millisecond of latency and saves most system calls.
+        WallClock.sleepUntil(Math.ceilDiv(scheduledMicros, PACING_MICROS) * PACING_MICROS);
+        Submission submission = Objects.requireNonNull(clients.get(request.gateway())).submit(new Operation.Transfer(
+            shape.toAccountId(request.debitAccount()), shape.toAccountId(request.creditAccount()), request.amount(),
+            new UUID(references.nextLong(), references.nextLong())));
+        recorder.recordSubmission(scheduledMicros, request, submission.getSequence());
+        submission.getSaved().thenRun(() -> recorder.recordLatency(scheduledMicros));
+      }
+    }
+  }
+
+  private void measureCpu(GatewayRecord.Started started) throws InterruptedException {
+    WallClock.sleepUntil(started.warmupEndMicros());
+    long firstMicros = ProcessUsage.getCpuMicros();
+    WallClock.sleepUntil(started.loadEndMicros());
+    cpuMicros = ProcessUsage.getCpuMicros() - firstMicros;
+  }
+
+  private Future<?> startTask(BlockingTask task) {
+    return threads.submit(() -> {
+      task.run();
+      return true;
+    });
+  }
+
+  private Session getSession() {
+    return Objects.requireNonNull(session, "the load has not started");
+  }
+}

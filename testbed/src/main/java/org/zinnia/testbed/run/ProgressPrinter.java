@@ -1,0 +1,41 @@
+package org.zinnia.testbed.run;
+
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import org.zinnia.testbed.scenario.Event;
+import org.zinnia.consensus.ReplicaState;
+import java.util.Set;
+import org.zinnia.testbed.record.StatusSample;
+
+/** Prints each phase and event, and a status line every five seconds or when the states change. */
+public final class ProgressPrinter implements RunObserver {
+  private static final double INTERVAL_SECONDS = 4.5;
+
+  private final Consumer<String> output;
+  private double lastSeconds = Double.NEGATIVE_INFINITY;
+  private Set<ReplicaState> lastStates = Set.of();
+
+  public ProgressPrinter(Consumer<String> output) {
+    this.output = output;
+  }
+
+  @Override
+  public void onPhase(String description) {
+    output.accept(description + ".");
+  }
+
+  @Override
+  public void onEvent(Event event) {
+    output.accept("Event: " + event.formatDescription());
+  }
+
+  @Override
+  public void onProgress(RunProgress progress) {
+    Set<ReplicaState> states = progress.statuses().stream().map(StatusSample::state).collect(Collectors.toSet());
+    if (progress.seconds() - lastSeconds >= INTERVAL_SECONDS || !states.equals(lastStates)) {
+      lastSeconds = progress.seconds();
+      lastStates = states;
+      output.accept(progress.formatLine() + (progress.commonError().isEmpty() ? "" : "  [" + progress.commonError() + "]"));
+    }
+  }
+}

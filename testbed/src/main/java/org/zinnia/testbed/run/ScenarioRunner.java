@@ -1,0 +1,175 @@
+package org.zinnia.testbed.run;
+
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.check.CheckResult;
+import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.cluster.ClusterInitializer;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.cluster.ClusterSpecification;
+import org.zinnia.testbed.scenario.EventPlayer;
+import org.zinnia.testbed.cluster.FileTrees;
+import org.zinnia.testbed.cluster.HistoryExporter;
+import java.io.IOException;
+import java.util.List;
+import org.zinnia.testbed.load.LoadGenerator;
+import java.util.Locale;
+import java.util.Map;
+import java.nio.file.Path;
+import org.zinnia.testbed.cluster.PortRanges;
+import org.zinnia.testbed.check.Promise;
+import org.zinnia.testbed.check.PromiseChecker;
+import org.zinnia.testbed.cluster.ReplicaGroup;
+import org.zinnia.testbed.cluster.ReplicaLauncher;
+import org.zinnia.testbed.report.ReportWriter;
+import org.zinnia.testbed.scenario.Scenario;
+import org.zinnia.testbed.load.Shard;
+import java.util.SplittableRandom;
+import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.record.WallClock;
+
+import java.io.UncheckedIOException;
+import java.util.concurrent.ExecutionException;
+
+/** Plays a scenario on this machine, from an empty directory to the reports. */
+public final class ScenarioRunner {
+  private static final long STARTUP_TIMEOUT_MICROS = 180_000_000;
+  private static final long POLL_MILLIS = 200;
+
+  /** Time to open the clients before the first transfer is due. */
+  private static final long START_DELAY_MICROS = 1_000_000;
+
+  /** Time for each replica to write a status sample after the load has finished. */
+  private static final long FINAL_SAMPLE_MILLIS = 1_500;
+
+  private final Scenario scenario;
+  private final ClusterDirectory cluster;
+  private final Options options;
+  private final RunObserver observer;
+
+  /** {@code loadThreadCount} 0 derives the count from the rate. {@code nodeOptions} are keys of node.toml. */
+  public record Options(boolean keepsData, int loadThreadCount, Map<String, Object> nodeOptions) {
+    public static final Options DEFAULT = new Options(false, 0, Map.of());
+  }
+
+  public ScenarioRunner(Scenario scenario, Path outputDirectory, Options options, RunObserver observer) {
+    this.scenario = scenario;
+    this.cluster = new ClusterDirectory(outputDirectory);
+    this.options = options;
+    this.observer = observer;
+  }
+
+  public CheckResult runScenario() throws IOException, InterruptedException, ExecutionException {
+    ClusterSpecification specification = createCluster();
+    ReplicaGroup replicas = new ReplicaGroup(
+        new ReplicaLauncher(cluster, specification), scenario.shape().getAllBanks(), scenario.getMaliciousReplicas());
+    Thread cleanup = new Thread(() -> removeCluster(replicas));
+    Runtime.getRuntime().addShutdownHook(cleanup);
+    List<String> crashes;
+    try {
+      playScenario(replicas);
+      crashes = replicas.listCrashes();
+      BankSet running = replicas.getRunningHonestReplicas();
+      replicas.close();
+      observer.onPhase("Exporting the histories and checking every promise");
+      new HistoryExporter(cluster, scenario.shape()).exportHistories(running, true);
+    } finally {
+      removeCluster(replicas);
+      Runtime.getRuntime().removeShutdownHook(cleanup);
+    }
+    CheckResult result = PromiseChecker.checkRun(cluster.createCheckInput(scenario));
+    crashes.forEach(crash -> result.verdicts().addViolation(Promise.HONEST_REPLICAS_RECOVER, crash));
+    ReportWriter.writeFiles(result, cluster.directory());
+    return result;
+  }
+
+  private ClusterSpecification createCluster() throws IOException {
+    DiskBudget.requireFreeSpace(cluster.directory(), scenario);
+    ClusterShape shape = scenario.shape();
+    observer.onPhase(String.format(
+        Locale.ROOT, "Creating %d replicas, %,d gateways and %,d accounts", shape.replicaCount(), shape.gatewayCount(), shape.accountCount()));
+    ClusterSpecification specification = new ClusterSpecification(
+        ClusterSpecification.FORMAT_VERSION, shape, scenario.wan(), List.of(), PortRanges.findFreeBasePort(shape.replicaCount()),
+        new SplittableRandom().nextLong(1L << 53));
+    Map<String, Object> nodeOptions = ClusterInitializer.createTimingOptions(scenario.timingScale());
+    nodeOptions.putAll(options.nodeOptions);
+    new ClusterInitializer(specification).createFiles(cluster, nodeOptions);
+    return specification;
+  }
+
+  private void playScenario(ReplicaGroup replicas) throws IOException, InterruptedException, ExecutionException {
+    observer.onPhase("Starting one process for each replica");
+    replicas.startReplicas();
+    try (LoadGenerator load = new LoadGenerator(cluster, scenario, Shard.ALL, options.loadThreadCount)) {
+      waitUntilActive(replicas);
+      load.prepareGateways();
+      observer.onPhase(String.format(Locale.ROOT, "Sending %,.0f transfers a second", scenario.load().rate()));
+      long startMicros = WallClock.getMicros() + START_DELAY_MICROS;
+      try (EventPlayer player = new EventPlayer(scenario, startMicros, event -> {
+        observer.onEvent(event);
+        replicas.applyEvent(event);
+      })) {
+        new LoadSupervisor(scenario, load, observer).runLoad(startMicros, new LocalView(replicas, player, load));
+      }
+      Thread.sleep(Math.round(FINAL_SAMPLE_MILLIS * scenario.timingScale()));
+    }
+  }
+
+  private void waitUntilActive(ReplicaGroup replicas) throws IOException, InterruptedException {
+    long startMicros = WallClock.getMicros();
+    long timeoutMicros = Math.round(STARTUP_TIMEOUT_MICROS * scenario.timingScale());
+    for (int pollCount = 1; ; pollCount++) {
+      List<StatusSample> statuses = replicas.readStatuses(scenario.shape().getAllBanks());
+      long activeCount = statuses.stream().filter(status -> status.isHealthy() && status.height() > 0).count();
+      if (activeCount == scenario.shape().replicaCount()) {
+        return;
+      }
+      if (!replicas.listCrashes().isEmpty()) {
+        throw new IOException(replicas.listCrashes().getFirst());
+      }
+      if (WallClock.getMicros() - startMicros > timeoutMicros) {
+        throw new IOException("after " + timeoutMicros / 1_000_000 + " s the replicas are " + RunProgress.formatStates(statuses));
+      }
+      if (pollCount % 50 == 0) {
+        observer.onPhase(statuses.size() + " replicas have started, and " + activeCount + " have committed a block");
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  private synchronized void removeCluster(ReplicaGroup replicas) {
+    try {
+      replicas.close();
+      if (!options.keepsData) {
+        FileTrees.deleteTree(cluster.getReplicaRoot());
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static final class LocalView implements LoadSupervisor.ClusterView {
+    private final ReplicaGroup replicas;
+    private final EventPlayer player;
+    private final LoadGenerator load;
+
+    LocalView(ReplicaGroup replicas, EventPlayer player, LoadGenerator load) {
+      this.replicas = replicas;
+      this.player = player;
+      this.load = load;
+    }
+
+    @Override
+    public List<StatusSample> readStatuses() throws IOException {
+      return replicas.readStatuses(replicas.getRunningHonestReplicas());
+    }
+
+    @Override
+    public boolean isSettled() throws IOException, InterruptedException, ExecutionException {
+      List<StatusSample> statuses = readStatuses();
+      long requiredHeight = load.getHighestReceiptHeight();
+      return player.isFinished()
+          && statuses.size() == replicas.getRunningHonestReplicas().size()
+          && statuses.stream().allMatch(status -> status.isHealthy() && status.epoch() == load.getEpoch() && status.height() >= requiredHeight);
+    }
+  }
+}
