@@ -1,12 +1,12 @@
 package org.zinnia.testbed;
 
 import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.testbed.command.CheckCommand;
 import org.zinnia.testbed.command.ClusterCommand;
-import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.testbed.command.LoadCommand;
 import org.zinnia.testbed.command.RunCommand;
-
+import org.zinnia.testbed.simulation.SimulateCommand;
 import picocli.CommandLine.Command;
 
 /** The {@code zinnia-testbed} executable. */
@@ -14,7 +14,13 @@ import picocli.CommandLine.Command;
     name = "zinnia-testbed",
     description = "Runs Zinnia clusters under load and attack, and checks every promise.",
     footer = "  zinnia-testbed run scenarios/fork.json --output-dir /tmp/fork",
-    subcommands = {RunCommand.class, ClusterCommand.class, LoadCommand.class, CheckCommand.class})
+    subcommands = {
+      RunCommand.class,
+      ClusterCommand.class,
+      LoadCommand.class,
+      CheckCommand.class,
+      SimulateCommand.class
+    })
 public final class TestbedCommand extends BaseCommand {
   public static void main(String[] arguments) {
     CommandRunner.runAndExit(new TestbedCommand(), arguments);

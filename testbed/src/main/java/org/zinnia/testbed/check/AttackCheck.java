@@ -1,28 +1,38 @@
 package org.zinnia.testbed.check;
 
 import java.util.Arrays;
-import org.zinnia.protocol.committee.BankSet;
 import java.util.Collection;
-import org.zinnia.testbed.scenario.Event;
 import java.util.List;
-import org.zinnia.testbed.adversary.MisbehaviorMode;
-import org.zinnia.protocol.evidence.Offense;
-import org.zinnia.testbed.scenario.Scenario;
-import org.zinnia.testbed.record.StatusSample;
 import java.util.stream.Stream;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.evidence.Offense;
+import org.zinnia.testbed.adversary.MisbehaviorMode;
+import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.scenario.Event;
+import org.zinnia.testbed.scenario.Scenario;
 
-/** Shows from the records that each attack took place, so that a run cannot pass by doing nothing. */
+/**
+ * Shows from the records that each attack took place, so that a run cannot pass by doing nothing.
+ */
 record AttackCheck(
-    CheckInput input, RunWindow window, List<StatusTimeline> timelines, ExclusionCheck exclusions,
-    ReceiptCheck receipts, Verdicts verdicts) {
+    CheckInput input,
+    RunWindow window,
+    List<StatusTimeline> timelines,
+    ExclusionCheck exclusions,
+    ReceiptCheck receipts,
+    Verdicts verdicts) {
 
   void checkEvents(List<Scenario.TimedEvent> events) {
     for (Scenario.TimedEvent timed : events) {
       if (timed.event() instanceof Event.Fork fork) {
         checkFork(fork, events);
-      } else if (timed.event() instanceof Event.Misbehave misbehave && misbehave.mode() != MisbehaviorMode.NONE) {
+      } else if (timed.event() instanceof Event.Misbehave misbehave
+          && misbehave.mode() != MisbehaviorMode.NONE) {
         long flag = StatusSample.getModeFlag(misbehave.mode());
-        checkAttack(misbehave, hasFlag(misbehave.replicas(), flag), "no message was dropped, changed or injected");
+        checkAttack(
+            misbehave,
+            hasFlag(misbehave.replicas(), flag),
+            "no message was dropped, changed or injected");
       }
     }
   }
@@ -30,21 +40,35 @@ record AttackCheck(
   private void checkFork(Event.Fork fork, List<Scenario.TimedEvent> events) {
     checkAttack(
         fork,
-        hasFlag(fork.malicious(), StatusSample.getSideFlag(0)) && hasFlag(fork.malicious(), StatusSample.getSideFlag(1)),
+        hasFlag(fork.malicious(), StatusSample.getSideFlag(0))
+            && hasFlag(fork.malicious(), StatusSample.getSideFlag(1)),
         "the malicious replicas did not sign both sides");
     checkAttack(fork, receipts.hasConflictingReceipts(), "gateways hold no conflicting receipts");
     BankSet excluded = exclusions.getExcludedReplicas();
     verdicts.checkCase(
-        Promise.HONEST_REPLICAS_RECOVER, excluded.size() > input.getFaultBound(),
+        Promise.HONEST_REPLICAS_RECOVER,
+        excluded.size() > input.getFaultBound(),
         () -> "only replicas " + excluded + " were excluded after the fork");
     Collection<Offense> offenses = exclusions.getOffenses().values();
     switch (fork.mode()) {
-      case SAME_VIEW -> checkAttack(fork, offenses.contains(Offense.EQUIVOCATION), "no proof shows an equivocation");
-      case CROSS_VIEW -> checkAttack(fork, !offenses.contains(Offense.EQUIVOCATION), "a proof shows a double vote in one view");
-      case HIDDEN_CERTIFICATE -> events.stream()
-          .filter(timed -> timed.event() instanceof Event.Reveal)
-          .findFirst()
-          .ifPresent(reveal -> checkAttack(fork, !isProvenBefore(window.toMicros(reveal)), "a proof existed before the reveal"));
+      case SAME_VIEW ->
+          checkAttack(
+              fork, offenses.contains(Offense.EQUIVOCATION), "no proof shows an equivocation");
+      case CROSS_VIEW ->
+          checkAttack(
+              fork,
+              !offenses.contains(Offense.EQUIVOCATION),
+              "a proof shows a double vote in one view");
+      case HIDDEN_CERTIFICATE ->
+          events.stream()
+              .filter(timed -> timed.event() instanceof Event.Reveal)
+              .findFirst()
+              .ifPresent(
+                  reveal ->
+                      checkAttack(
+                          fork,
+                          !isProvenBefore(window.toMicros(reveal)),
+                          "a proof existed before the reveal"));
     }
   }
 
@@ -58,10 +82,13 @@ record AttackCheck(
   }
 
   private Stream<StatusSample> streamSamples(BankSet replicas) {
-    return Arrays.stream(replicas.toArray()).boxed().flatMap(replica -> timelines.get(replica).getSamples().stream());
+    return Arrays.stream(replicas.toArray())
+        .boxed()
+        .flatMap(replica -> timelines.get(replica).getSamples().stream());
   }
 
   private void checkAttack(Event event, boolean hasHappened, String problem) {
-    verdicts.checkCase(Promise.ATTACKS_HAPPENED, hasHappened, () -> event.formatDescription() + ": " + problem);
+    verdicts.checkCase(
+        Promise.ATTACKS_HAPPENED, hasHappened, () -> event.formatDescription() + ": " + problem);
   }
 }

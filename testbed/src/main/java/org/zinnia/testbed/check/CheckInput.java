@@ -1,12 +1,12 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.scenario.ClusterShape;
-import org.zinnia.protocol.epoch.EpochHistory;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.testbed.record.RecordDirectory;
-import org.zinnia.testbed.scenario.Scenario;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.testbed.record.RecordDirectory;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Scenario;
 
 /**
  * Everything that the checker reads.
@@ -15,7 +15,10 @@ import org.zinnia.protocol.committee.Thresholds;
  * @param scenario the events that were played, or null if there were no attacks
  */
 public record CheckInput(
-    ClusterShape shape, EpochHistory genesisHistory, @Nullable Scenario scenario, RecordDirectory records) {
+    ClusterShape shape,
+    EpochHistory genesisHistory,
+    @Nullable Scenario scenario,
+    RecordDirectory records) {
   public BankSet getMaliciousReplicas() {
     return scenario == null ? BankSet.EMPTY : scenario.getMaliciousReplicas();
   }

@@ -1,11 +1,11 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.epoch.EpochHistory;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.consensus.ReplicaState;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
 
 /**
  * The verdicts and figures of one run.
@@ -16,16 +16,31 @@ import org.zinnia.consensus.ReplicaState;
  * @param timelines one for each replica
  */
 public record CheckResult(
-    CheckInput input, RunWindow window, Verdicts verdicts, TrafficFigures traffic, RecoveryFigures recovery,
-    Cost cost, Reconciliation reconciliation, BankSet excludedReplicas, BankSet stoppedReplicas,
-    Map<ReplicaState, Long> refusalCounts, long tipHeight, EpochHistory history, List<Proof> proofs,
+    CheckInput input,
+    RunWindow window,
+    Verdicts verdicts,
+    TrafficFigures traffic,
+    RecoveryFigures recovery,
+    Cost cost,
+    Reconciliation reconciliation,
+    BankSet excludedReplicas,
+    BankSet stoppedReplicas,
+    Map<ReplicaState, Long> refusalCounts,
+    long tipHeight,
+    EpochHistory history,
+    List<Proof> proofs,
     List<StatusTimeline> timelines) {
 
   /** CPU and evidence cover the time after the warm-up. Replica figures are of honest replicas. */
-  public record Cost(double meanReplicaCpuMicros, long loadCpuMicros, long peakResidentBytes, long evidenceBytes) {}
+  public record Cost(
+      double meanReplicaCpuMicros,
+      long loadCpuMicros,
+      long peakResidentBytes,
+      long evidenceBytes) {}
 
   /** The transfers for which a gateway holds a receipt of a displaced block. */
-  public record Reconciliation(boolean hasConflictingReceipts, long keptCount, long replayedCount, long revertedCount) {}
+  public record Reconciliation(
+      boolean hasConflictingReceipts, long keptCount, long replayedCount, long revertedCount) {}
 
   public boolean isPassed() {
     return verdicts.getViolations().isEmpty();

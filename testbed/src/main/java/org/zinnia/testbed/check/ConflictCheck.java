@@ -1,10 +1,10 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.testbed.record.GatewayRecord;
 import java.util.List;
 import org.zinnia.consensus.ReplicaState;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.record.StatusSample;
 
 /** Checks what honest replicas did while their status showed a conflict. */
@@ -29,23 +29,34 @@ final class ConflictCheck {
   void checkAcceptance(TransferTable.Row transfer, int origin, BlockHeader header) {
     long sentMicros = transfer.getSentMicros();
     StatusTimeline.Freeze freeze =
-        honestReplicas.contains(origin) ? timelines.get(origin).findFreeze(sentMicros, sentMicros) : null;
+        honestReplicas.contains(origin)
+            ? timelines.get(origin).findFreeze(sentMicros, sentMicros)
+            : null;
     if (freeze != null) {
-      boolean isInFrozenEpoch = freeze.first().state() == ReplicaState.CONFLICT && header.epoch() <= freeze.first().epoch();
-      boolean isSavedDuringFreeze = transfer.getSavedMicros() != 0 && freeze.contains(sentMicros, transfer.getSavedMicros());
+      boolean isInFrozenEpoch =
+          freeze.first().state() == ReplicaState.CONFLICT
+              && header.epoch() <= freeze.first().epoch();
+      boolean isSavedDuringFreeze =
+          transfer.getSavedMicros() != 0 && freeze.contains(sentMicros, transfer.getSavedMicros());
       verdicts.checkCase(
-          Promise.CONFLICT_REFUSES_WRITES, !isInFrozenEpoch && !isSavedDuringFreeze,
-          () -> "replica %d accepted %s during a conflict; it is at height %d".formatted(origin, transfer, header.height()));
+          Promise.CONFLICT_REFUSES_WRITES,
+          !isInFrozenEpoch && !isSavedDuringFreeze,
+          () ->
+              "replica %d accepted %s during a conflict; it is at height %d"
+                  .formatted(origin, transfer, header.height()));
     }
   }
 
   void checkRead(GatewayRecord.BalanceRead read) {
-    StatusTimeline.Freeze freeze = timelines.get(read.replica()).findFreeze(read.requestMicros(), read.timeMicros());
+    StatusTimeline.Freeze freeze =
+        timelines.get(read.replica()).findFreeze(read.requestMicros(), read.timeMicros());
     if (freeze != null) {
       verdicts.checkCase(
           Promise.CONFLICT_READS_ARE_STALE,
           read.isStale() && read.height() >= freeze.first().checkpointHeight(),
-          () -> "%s came during a conflict with the checkpoint at height %d".formatted(read, freeze.first().checkpointHeight()));
+          () ->
+              "%s came during a conflict with the checkpoint at height %d"
+                  .formatted(read, freeze.first().checkpointHeight()));
     }
   }
 
@@ -57,13 +68,20 @@ final class ConflictCheck {
       }
       if (sample.isFrozen()) {
         verdicts.checkCase(
-            Promise.CONFLICT_READS_ARE_STALE, sample.isStale(),
+            Promise.CONFLICT_READS_ARE_STALE,
+            sample.isStale(),
             () -> "replica " + replica + " is in state " + sample.state() + " and not stale");
       }
       if (sample.epoch() == conflictEpoch) {
         verdicts.checkCase(
-            Promise.CONFLICT_REFUSES_WRITES, sample.state() != ReplicaState.ACTIVE,
-            () -> "replica " + replica + " is writable in epoch " + sample.epoch() + " after a conflict in that epoch");
+            Promise.CONFLICT_REFUSES_WRITES,
+            sample.state() != ReplicaState.ACTIVE,
+            () ->
+                "replica "
+                    + replica
+                    + " is writable in epoch "
+                    + sample.epoch()
+                    + " after a conflict in that epoch");
       }
     }
   }

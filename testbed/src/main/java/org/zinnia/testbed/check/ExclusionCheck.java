@@ -1,17 +1,19 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.document.Documents;
-import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.codec.InvalidDataException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Offense;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.testbed.record.StatusSample;
 
-/** Verifies all evidence that honest replicas hold, and compares it with who was really malicious. */
+/**
+ * Verifies all evidence that honest replicas hold, and compares it with who was really malicious.
+ */
 final class ExclusionCheck {
   private final CheckInput input;
   private final Verdicts verdicts;
@@ -19,22 +21,29 @@ final class ExclusionCheck {
   private EpochHistory history;
   private BankSet provenReplicas = BankSet.EMPTY;
 
-  ExclusionCheck(CheckInput input, HistoryCheck histories, List<StatusTimeline> timelines, Verdicts verdicts) {
+  ExclusionCheck(
+      CheckInput input, HistoryCheck histories, List<StatusTimeline> timelines, Verdicts verdicts) {
     this.input = input;
     this.verdicts = verdicts;
     history = input.genesisHistory();
     try {
       history = Documents.appendRecords(history, histories.getReferenceChain().epochRecords());
     } catch (InvalidDataException exception) {
-      verdicts.addViolation(Promise.EXCLUSION_HAS_PROOF, "an epoch record is invalid: " + exception.getMessage());
+      verdicts.addViolation(
+          Promise.EXCLUSION_HAS_PROOF, "an epoch record is invalid: " + exception.getMessage());
     }
     histories.getChains().values().stream()
-        .flatMap(chain -> chain.getAllProofs().stream()).distinct().forEach(this::checkProof);
+        .flatMap(chain -> chain.getAllProofs().stream())
+        .distinct()
+        .forEach(this::checkProof);
     checkAccused("the epoch records exclude", getExcludedReplicas());
     for (int replica : input.getHonestReplicas().toArray()) {
       BankSet accused = BankSet.EMPTY;
       for (StatusSample sample : timelines.get(replica).getSamples()) {
-        accused = accused.union(sample.provenFaulty()).union(input.shape().getAllBanks().subtract(sample.members()));
+        accused =
+            accused
+                .union(sample.provenFaulty())
+                .union(input.shape().getAllBanks().subtract(sample.members()));
       }
       checkAccused("the status of replica " + replica + " accuses or excludes", accused);
     }
@@ -57,7 +66,9 @@ final class ExclusionCheck {
     try {
       offenses.put(proof, proof.verify(history.getVerifier()));
     } catch (InvalidDataException exception) {
-      verdicts.addViolation(Promise.EXCLUSION_HAS_PROOF, "an honest replica holds an invalid proof: " + exception.getMessage());
+      verdicts.addViolation(
+          Promise.EXCLUSION_HAS_PROOF,
+          "an honest replica holds an invalid proof: " + exception.getMessage());
       return;
     }
     BankSet culprits = history.getCommittee(0).findBanks(Proof.collectKeys(List.of(proof)));
@@ -67,9 +78,14 @@ final class ExclusionCheck {
 
   private void checkAccused(String accusation, BankSet accused) {
     BankSet honest = accused.intersect(input.getHonestReplicas());
-    verdicts.checkCase(Promise.EXCLUSION_HAS_PROOF, honest.isEmpty(), () -> accusation + " the honest replicas " + honest);
+    verdicts.checkCase(
+        Promise.EXCLUSION_HAS_PROOF,
+        honest.isEmpty(),
+        () -> accusation + " the honest replicas " + honest);
     BankSet unproven = accused.subtract(honest).subtract(provenReplicas);
     verdicts.checkCase(
-        Promise.EXCLUSION_HAS_PROOF, unproven.isEmpty(), () -> accusation + " replicas " + unproven + " without a proof");
+        Promise.EXCLUSION_HAS_PROOF,
+        unproven.isEmpty(),
+        () -> accusation + " replicas " + unproven + " without a proof");
   }
 }

@@ -1,16 +1,16 @@
 package org.zinnia.testbed.check;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.EnumMap;
-import org.zinnia.testbed.record.GatewayRecord;
-import org.zinnia.testbed.record.GatewayRecordReader;
 import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.zinnia.consensus.ReplicaState;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.GatewayRecordReader;
 
 /** The merged gateway records, except for the receipts, which are streamed. */
 final class GatewayLog {
@@ -29,7 +29,8 @@ final class GatewayLog {
   GatewayLog(CheckInput input, Verdicts verdicts) throws IOException {
     this.verdicts = verdicts;
     files = input.records().listGatewayFiles();
-    InvalidDataException.require(!files.isEmpty(), "%s has no gateway records", input.records().directory());
+    InvalidDataException.require(
+        !files.isEmpty(), "%s has no gateway records", input.records().directory());
     transfers = new TransferTable(input.shape().gatewayCount());
     for (Path file : files) {
       GatewayRecordReader.readRecords(file, this::addRecord);
@@ -38,11 +39,13 @@ final class GatewayLog {
 
   void visitReceipts(Consumer<GatewayRecord.Saved> visitor) throws IOException {
     for (Path file : files) {
-      GatewayRecordReader.readRecords(file, record -> {
-        if (record instanceof GatewayRecord.Saved saved) {
-          visitor.accept(saved);
-        }
-      });
+      GatewayRecordReader.readRecords(
+          file,
+          record -> {
+            if (record instanceof GatewayRecord.Saved saved) {
+              visitor.accept(saved);
+            }
+          });
     }
   }
 
@@ -79,11 +82,13 @@ final class GatewayLog {
       }
       case GatewayRecord.Sent sent -> {
         if (!transfers.addTransfer(sent)) {
-          verdicts.addViolation(Promise.LEDGER_IS_CORRECT, "the sequence number of " + sent + " was used twice");
+          verdicts.addViolation(
+              Promise.LEDGER_IS_CORRECT, "the sequence number of " + sent + " was used twice");
         }
       }
       case GatewayRecord.Saved _ -> {}
-      case GatewayRecord.Refused refused -> refusalCounts.merge(refused.state(), (long) refused.transferCount(), Long::sum);
+      case GatewayRecord.Refused refused ->
+          refusalCounts.merge(refused.state(), (long) refused.transferCount(), Long::sum);
       case GatewayRecord.Reversed reversed -> reversals.add(reversed);
       case GatewayRecord.BalanceRead read -> reads.add(read);
       case GatewayRecord.Finished finished -> {

@@ -1,21 +1,21 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.testbed.record.ChainExport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
-import org.zinnia.protocol.hash.Digest;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.TreeMap;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testbed.record.ChainExport;
 
 /** Compares the chains of the running honest replicas by block id. */
 final class HistoryCheck {
@@ -30,19 +30,26 @@ final class HistoryCheck {
       if (Files.exists(file)) {
         chains.put(replica, ChainExport.readFile(file));
       } else {
-        verdicts.addViolation(Promise.HISTORY_IS_IDENTICAL, "replica " + replica + " exported no history");
+        verdicts.addViolation(
+            Promise.HISTORY_IS_IDENTICAL, "replica " + replica + " exported no history");
       }
     }
-    referenceReplica = chains.keySet().stream()
-        .filter(replica -> Files.exists(input.records().getBlockFile(replica)))
-        .findFirst()
-        .orElseThrow(() -> new InvalidDataException(
-            input.records().directory() + " has no block export of a running honest replica; running: " + runningReplicas));
+    referenceReplica =
+        chains.keySet().stream()
+            .filter(replica -> Files.exists(input.records().getBlockFile(replica)))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new InvalidDataException(
+                        input.records().directory()
+                            + " has no block export of a running honest replica; running: "
+                            + runningReplicas));
     BlockId genesisId = input.genesisHistory().getStartHeader(0).computeId();
-    chains.forEach((replica, chain) -> {
-      checkLinks(replica, chain, genesisId);
-      checkAgreement(replica, chain);
-    });
+    chains.forEach(
+        (replica, chain) -> {
+          checkLinks(replica, chain, genesisId);
+          checkAgreement(replica, chain);
+        });
   }
 
   /** Returns the replica whose entries are replayed. */
@@ -60,10 +67,14 @@ final class HistoryCheck {
 
   /** Tips differ by the empty blocks that were in flight, but each must cover the last transfer. */
   void checkTips(long lastTransferHeight) {
-    chains.forEach((replica, chain) -> verdicts.checkCase(
-        Promise.HISTORY_IS_IDENTICAL, chain.getTipHeight() >= lastTransferHeight,
-        () -> "replica %d ends at height %d, below the last transfer at height %d"
-            .formatted(replica, chain.getTipHeight(), lastTransferHeight)));
+    chains.forEach(
+        (replica, chain) ->
+            verdicts.checkCase(
+                Promise.HISTORY_IS_IDENTICAL,
+                chain.getTipHeight() >= lastTransferHeight,
+                () ->
+                    "replica %d ends at height %d, below the last transfer at height %d"
+                        .formatted(replica, chain.getTipHeight(), lastTransferHeight)));
   }
 
   private void checkLinks(int replica, ChainExport chain, BlockId genesisId) {
@@ -77,7 +88,8 @@ final class HistoryCheck {
     }
     int gapHeight = linkedCount;
     verdicts.checkCase(
-        Promise.HISTORY_IS_IDENTICAL, gapHeight > 0 && gapHeight == links.size(),
+        Promise.HISTORY_IS_IDENTICAL,
+        gapHeight > 0 && gapHeight == links.size(),
         () -> "the history of replica " + replica + " has a gap at height " + gapHeight);
   }
 
@@ -85,12 +97,19 @@ final class HistoryCheck {
     ChainExport longest =
         Collections.max(chains.values(), Comparator.comparingLong(ChainExport::getTipHeight));
     Optional<BlockId> difference =
-        chain.links().stream().map(ChainExport.Link::id).filter(id -> !longest.containsBlock(id)).findFirst();
+        chain.links().stream()
+            .map(ChainExport.Link::id)
+            .filter(id -> !longest.containsBlock(id))
+            .findFirst();
     verdicts.checkCase(
-        Promise.HISTORY_IS_IDENTICAL, difference.isEmpty(),
-        () -> "replica %d differs from the longest history at height %d".formatted(replica, difference.orElseThrow().height()));
+        Promise.HISTORY_IS_IDENTICAL,
+        difference.isEmpty(),
+        () ->
+            "replica %d differs from the longest history at height %d"
+                .formatted(replica, difference.orElseThrow().height()));
     verdicts.checkCase(
-        Promise.HISTORY_IS_IDENTICAL, listDecisions(chain).equals(listDecisions(getReferenceChain())),
+        Promise.HISTORY_IS_IDENTICAL,
+        listDecisions(chain).equals(listDecisions(getReferenceChain())),
         () -> "replicas " + replica + " and " + referenceReplica + " hold different epoch records");
   }
 

@@ -2,16 +2,16 @@ package org.zinnia.testbed.check;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.testbed.record.ChainExport;
-import org.zinnia.testbed.scenario.ClusterShape;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.GatewayRecord;
-import java.util.List;
-import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.testbed.scenario.ClusterShape;
 
 /**
  * Executes the exported history on an array of balances, and compares each outcome and each read
@@ -30,15 +30,21 @@ final class LedgerReplay {
 
   /** {@code reads} are the answers that claim a height of this history. */
   LedgerReplay(
-      ClusterShape shape, TransferTable transfers, ChainExport chain, List<GatewayRecord.BalanceRead> reads,
-      ConflictCheck conflictCheck, Verdicts verdicts) {
+      ClusterShape shape,
+      TransferTable transfers,
+      ChainExport chain,
+      List<GatewayRecord.BalanceRead> reads,
+      ConflictCheck conflictCheck,
+      Verdicts verdicts) {
     this.shape = shape;
     this.transfers = transfers;
     this.chain = chain;
     this.conflictCheck = conflictCheck;
     this.verdicts = verdicts;
-    this.reads = reads.stream().sorted(Comparator.comparingLong(GatewayRecord.BalanceRead::height))
-        .collect(Collectors.toCollection(ArrayDeque::new));
+    this.reads =
+        reads.stream()
+            .sorted(Comparator.comparingLong(GatewayRecord.BalanceRead::height))
+            .collect(Collectors.toCollection(ArrayDeque::new));
     balances = new long[shape.accountCount()];
     Arrays.fill(balances, shape.openingBalance());
   }
@@ -50,7 +56,8 @@ final class LedgerReplay {
       return;
     }
     verdicts.checkCase(
-        Promise.HISTORY_IS_IDENTICAL, header.height() == height + 1 && chain.containsBlock(header.computeId()),
+        Promise.HISTORY_IS_IDENTICAL,
+        header.height() == height + 1 && chain.containsBlock(header.computeId()),
         () -> "the exported entries do not continue the chain at height " + header.height());
     height = header.height();
     for (ExportedBlock.Result result : block.results()) {
@@ -79,12 +86,15 @@ final class LedgerReplay {
   private void executeResult(BlockHeader header, ExportedBlock.Result result) {
     TransferTable.Row transfer = transfers.findTransfer(result.gateway(), result.sequence());
     if (transfer == null || !transfer.hasContent(result)) {
-      verdicts.addViolation(Promise.LEDGER_IS_CORRECT, "height " + height + " has " + result + ", which no gateway sent");
+      verdicts.addViolation(
+          Promise.LEDGER_IS_CORRECT,
+          "height " + height + " has " + result + ", which no gateway sent");
       return;
     }
     if (transfer.getHeight() != 0) {
       verdicts.addViolation(
-          Promise.LEDGER_IS_CORRECT, transfer + " executed at heights " + transfer.getHeight() + " and " + height);
+          Promise.LEDGER_IS_CORRECT,
+          transfer + " executed at heights " + transfer.getHeight() + " and " + height);
     }
     transfer.setExecution(height, result.outcome());
     conflictCheck.checkAcceptance(transfer, result.origin(), header);
@@ -94,8 +104,16 @@ final class LedgerReplay {
             && result.outcome() == Outcome.REJECTED_INSUFFICIENT_FUNDS;
     Outcome expected = staysRejected ? result.outcome() : computeOutcome(result);
     verdicts.checkCase(
-        Promise.LEDGER_IS_CORRECT, result.outcome() == expected,
-        () -> transfer + " has outcome " + result.outcome() + " at height " + height + ", expected " + expected);
+        Promise.LEDGER_IS_CORRECT,
+        result.outcome() == expected,
+        () ->
+            transfer
+                + " has outcome "
+                + result.outcome()
+                + " at height "
+                + height
+                + ", expected "
+                + expected);
     if (result.outcome() == Outcome.APPLIED) {
       balances[result.debitAccount()] -= result.amount();
       balances[result.creditAccount()] += result.amount();
@@ -106,17 +124,24 @@ final class LedgerReplay {
     if (shape.getBank(result.debitAccount()) != shape.getBank(result.gateway())) {
       return Outcome.REJECTED_NOT_AUTHORIZED;
     }
-    return balances[result.debitAccount()] >= result.amount() ? Outcome.APPLIED : Outcome.REJECTED_INSUFFICIENT_FUNDS;
+    return balances[result.debitAccount()] >= result.amount()
+        ? Outcome.APPLIED
+        : Outcome.REJECTED_INSUFFICIENT_FUNDS;
   }
 
   private void checkRead(GatewayRecord.BalanceRead read, BlockHeader header) {
     long expected = balances[read.account()];
     if (read.isStale()) {
       verdicts.checkCase(
-          Promise.CONFLICT_READS_ARE_STALE, (height == 0 || header.isCheckpoint()) && read.balance() == expected,
-          () -> read + " is not from a checkpoint of the history, where the balance is " + expected);
+          Promise.CONFLICT_READS_ARE_STALE,
+          (height == 0 || header.isCheckpoint()) && read.balance() == expected,
+          () ->
+              read + " is not from a checkpoint of the history, where the balance is " + expected);
     } else {
-      verdicts.checkCase(Promise.LEDGER_IS_CORRECT, read.balance() == expected, () -> read + " differs from the balance " + expected);
+      verdicts.checkCase(
+          Promise.LEDGER_IS_CORRECT,
+          read.balance() == expected,
+          () -> read + " differs from the balance " + expected);
     }
   }
 }

@@ -6,9 +6,12 @@ import java.util.Locale;
 public enum Promise {
   SAVED_TRANSFER_IS_NEVER_REVERTED(
       "While at most f replicas are faulty, every receipt names a block of the history, with the same outcome. A final receipt always does."),
-  REVERSAL_HAS_PROOF("Every reverted saved transfer comes with verified proof against more than f replicas."),
-  EXCLUSION_HAS_PROOF("No replica is accused or excluded without signed proof of its own misbehavior."),
-  CONFLICT_REFUSES_WRITES("While a conflict is unresolved, writes are refused with a visible status."),
+  REVERSAL_HAS_PROOF(
+      "Every reverted saved transfer comes with verified proof against more than f replicas."),
+  EXCLUSION_HAS_PROOF(
+      "No replica is accused or excluded without signed proof of its own misbehavior."),
+  CONFLICT_REFUSES_WRITES(
+      "While a conflict is unresolved, writes are refused with a visible status."),
   CONFLICT_READS_ARE_STALE(
       "While a conflict is unresolved, reads come from the last certified checkpoint and are marked stale."),
   HISTORY_IS_IDENTICAL("All running honest replicas expose one identical, gap-free history."),

@@ -1,18 +1,18 @@
 package org.zinnia.testbed.check;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.record.ChainExport;
-import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.testbed.record.ExportedBlock;
-import org.zinnia.testbed.record.GatewayRecord;
-import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
-import org.zinnia.testbed.record.StatusSample;
 import java.util.TreeMap;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.testbed.record.ChainExport;
+import org.zinnia.testbed.record.ExportedBlock;
+import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.StatusSample;
 
 /** Runs every check over the records of one run. */
 public final class PromiseChecker {
@@ -39,8 +39,12 @@ public final class PromiseChecker {
   }
 
   private CheckResult checkPromises() throws IOException {
-    BankSet running = input.getHonestReplicas()
-        .filter(replica -> !timelines.get(replica).listSamplesFrom(window.finishMicros()).isEmpty());
+    BankSet running =
+        input
+            .getHonestReplicas()
+            .filter(
+                replica ->
+                    !timelines.get(replica).listSamplesFrom(window.finishMicros()).isEmpty());
     HistoryCheck histories = new HistoryCheck(input, running, verdicts);
     ChainExport chain = histories.getReferenceChain();
     ExclusionCheck exclusions = new ExclusionCheck(input, histories, timelines, verdicts);
@@ -50,24 +54,35 @@ public final class PromiseChecker {
     log.visitReceipts(receipts::checkReceipt);
     checkLiveness(running);
     if (input.scenario() != null) {
-      new AttackCheck(input, window, timelines, exclusions, receipts, verdicts).checkEvents(input.scenario().events());
+      new AttackCheck(input, window, timelines, exclusions, receipts, verdicts)
+          .checkEvents(input.scenario().events());
     }
-    List<StatusTimeline> honestTimelines = Arrays.stream(input.getHonestReplicas().toArray()).mapToObj(timelines::get).toList();
+    List<StatusTimeline> honestTimelines =
+        Arrays.stream(input.getHonestReplicas().toArray()).mapToObj(timelines::get).toList();
     TrafficFigures traffic = new TrafficFigures(window, input.shape(), log.getTransfers());
     return new CheckResult(
-        input, window, verdicts, traffic,
+        input,
+        window,
+        verdicts,
+        traffic,
         RecoveryFigures.compute(input, window, honestTimelines, traffic, resumeMicrosByEpoch),
         computeCost(honestTimelines),
         new CheckResult.Reconciliation(
             receipts.hasConflictingReceipts(), receipts.getCount(Disposition.KEPT),
             receipts.getCount(Disposition.REPLAYED), receipts.getCount(Disposition.REVERTED)),
-        exclusions.getExcludedReplicas(), input.getHonestReplicas().subtract(running), log.getRefusalCounts(),
-        chain.getTipHeight(), exclusions.getHistory(), List.copyOf(exclusions.getOffenses().keySet()), timelines);
+        exclusions.getExcludedReplicas(),
+        input.getHonestReplicas().subtract(running),
+        log.getRefusalCounts(),
+        chain.getTipHeight(),
+        exclusions.getHistory(),
+        List.copyOf(exclusions.getOffenses().keySet()),
+        timelines);
   }
 
   private void noteReceiptTime(GatewayRecord.Saved saved) {
     TransferTable.Row transfer = log.getTransfers().findTransfer(saved.gateway(), saved.sequence());
-    if (transfer != null && (transfer.getSavedMicros() == 0 || saved.timeMicros() < transfer.getSavedMicros())) {
+    if (transfer != null
+        && (transfer.getSavedMicros() == 0 || saved.timeMicros() < transfer.getSavedMicros())) {
       transfer.setSavedMicros(saved.timeMicros());
       if (saved.block().epoch() > 0 && !saved.block().isReplay()) {
         resumeMicrosByEpoch.merge(saved.block().epoch(), saved.timeMicros(), Math::min);
@@ -79,15 +94,27 @@ public final class PromiseChecker {
     ChainExport chain = histories.getReferenceChain();
     ConflictCheck conflicts = new ConflictCheck(input.getHonestReplicas(), timelines, verdicts);
     List<GatewayRecord.BalanceRead> reads =
-        log.getReads().stream().filter(read -> input.getHonestReplicas().contains(read.replica())).toList();
+        log.getReads().stream()
+            .filter(read -> input.getHonestReplicas().contains(read.replica()))
+            .toList();
     reads.forEach(conflicts::checkRead);
-    LedgerReplay replay = new LedgerReplay(
-        input.shape(), log.getTransfers(), chain,
-        reads.stream().filter(read -> read.isStale() || !isInForkedRange(chain, read)).toList(), conflicts, verdicts);
-    ExportedBlock.readFile(input.records().getBlockFile(histories.getReferenceReplica()), block -> {
-      replay.executeBlock(block);
-      evidenceBytes += window.isMeasured(block.header().timestampMillis() * 1000) ? block.evidenceBytes() : 0;
-    });
+    LedgerReplay replay =
+        new LedgerReplay(
+            input.shape(),
+            log.getTransfers(),
+            chain,
+            reads.stream().filter(read -> read.isStale() || !isInForkedRange(chain, read)).toList(),
+            conflicts,
+            verdicts);
+    ExportedBlock.readFile(
+        input.records().getBlockFile(histories.getReferenceReplica()),
+        block -> {
+          replay.executeBlock(block);
+          evidenceBytes +=
+              window.isMeasured(block.header().timestampMillis() * 1000)
+                  ? block.evidenceBytes()
+                  : 0;
+        });
     evidenceBytes += chain.getAllProofs().stream().mapToInt(proof -> proof.encode().length).sum();
     histories.checkTips(replay.getLastTransferHeight());
   }
@@ -96,34 +123,58 @@ public final class PromiseChecker {
   private static boolean isInForkedRange(ChainExport chain, GatewayRecord.BalanceRead read) {
     return read.epoch() < chain.epochRecords().size()
         && chain.epochRecords().get(read.epoch()).decision().displaced().stream()
-            .anyMatch(segment -> read.height() > segment.forkHeight() && read.height() <= segment.tip().height());
+            .anyMatch(
+                segment ->
+                    read.height() > segment.forkHeight()
+                        && read.height() <= segment.tip().height());
   }
 
   private void checkLiveness(BankSet running) {
-    log.getTransfers().visitTransfers(transfer -> verdicts.checkCase(
-        Promise.EVERY_TRANSFER_IS_SAVED, transfer.getSavedMicros() != 0,
-        () -> String.format(
-            Locale.ROOT, "%s, sent at %.3f s, has no receipt; %s", transfer, window.toEventSeconds(transfer.getSentMicros()),
-            transfer.getHeight() == 0 ? "it is not in the history" : "it is at height " + transfer.getHeight())));
+    log.getTransfers()
+        .visitTransfers(
+            transfer ->
+                verdicts.checkCase(
+                    Promise.EVERY_TRANSFER_IS_SAVED,
+                    transfer.getSavedMicros() != 0,
+                    () ->
+                        String.format(
+                            Locale.ROOT,
+                            "%s, sent at %.3f s, has no receipt; %s",
+                            transfer,
+                            window.toEventSeconds(transfer.getSentMicros()),
+                            transfer.getHeight() == 0
+                                ? "it is not in the history"
+                                : "it is at height " + transfer.getHeight())));
     for (int replica : running.toArray()) {
       List<StatusSample> samples = timelines.get(replica).listSamplesFrom(window.finishMicros());
       StatusSample first = samples.getFirst();
       verdicts.checkCase(
-          Promise.HONEST_REPLICAS_RECOVER, samples.stream().anyMatch(StatusSample::isHealthy),
-          () -> "replica %d ends with state=%s, signing=%s, lowestHeight=%d"
-              .formatted(replica, first.state(), first.isSigning(), first.lowestHeight()));
+          Promise.HONEST_REPLICAS_RECOVER,
+          samples.stream().anyMatch(StatusSample::isHealthy),
+          () ->
+              "replica %d ends with state=%s, signing=%s, lowestHeight=%d"
+                  .formatted(replica, first.state(), first.isSigning(), first.lowestHeight()));
     }
   }
 
   private CheckResult.Cost computeCost(List<StatusTimeline> honestTimelines) {
     return new CheckResult.Cost(
         honestTimelines.stream()
-            .mapToLong(timeline ->
-                timeline.sumIncrease(sample -> sample.usage().cpuMicros(), window.warmupEndMicros(), window.loadEndMicros()))
-            .filter(cpuMicros -> cpuMicros > 0).average().orElse(0),
+            .mapToLong(
+                timeline ->
+                    timeline.sumIncrease(
+                        sample -> sample.usage().cpuMicros(),
+                        window.warmupEndMicros(),
+                        window.loadEndMicros()))
+            .filter(cpuMicros -> cpuMicros > 0)
+            .average()
+            .orElse(0),
         log.getCpuMicros(),
-        honestTimelines.stream().flatMap(timeline -> timeline.getSamples().stream())
-            .mapToLong(sample -> sample.usage().peakResidentBytes()).max().orElse(0),
+        honestTimelines.stream()
+            .flatMap(timeline -> timeline.getSamples().stream())
+            .mapToLong(sample -> sample.usage().peakResidentBytes())
+            .max()
+            .orElse(0),
         evidenceBytes);
   }
 }

@@ -1,13 +1,15 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.testbed.record.ChainExport;
-import org.zinnia.protocol.entry.Disposition;
 import java.util.EnumMap;
-import org.zinnia.testbed.record.GatewayRecord;
 import java.util.HashMap;
 import java.util.Map;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.testbed.record.ChainExport;
+import org.zinnia.testbed.record.GatewayRecord;
 
-/** Accounts for every receipt: it is in the history, or it is kept, replayed or reverted with proof. */
+/**
+ * Accounts for every receipt: it is in the history, or it is kept, replayed or reverted with proof.
+ */
 final class ReceiptCheck {
   private final CheckInput input;
   private final TransferTable transfers;
@@ -52,18 +54,23 @@ final class ReceiptCheck {
   /** Returns whether gateways hold receipts of one epoch for blocks that are not on one chain. */
   boolean hasConflictingReceipts() {
     return lowestDisplacedHeightByEpoch.entrySet().stream()
-        .anyMatch(entry -> highestSurvivingHeightByEpoch.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
+        .anyMatch(
+            entry ->
+                highestSurvivingHeightByEpoch.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
   }
 
   private void checkDisplacedReceipt(TransferTable.Row transfer, GatewayRecord.Saved saved) {
     verdicts.checkCase(
         Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
-        isBeyondFaultBound && !saved.block().isFinal() && saved.block().epoch() < chain.epochRecords().size(),
+        isBeyondFaultBound
+            && !saved.block().isFinal()
+            && saved.block().epoch() < chain.epochRecords().size(),
         () -> "the history lacks the block of a receipt: " + describeChange(transfer, saved));
     Disposition disposition = findDisposition(transfer, saved);
     if (disposition == Disposition.REVERTED) {
       verdicts.checkCase(
-          Promise.REVERSAL_HAS_PROOF, transfer.hasFlag(TransferTable.Flag.HAS_REVERSAL_PROOF),
+          Promise.REVERSAL_HAS_PROOF,
+          transfer.hasFlag(TransferTable.Flag.HAS_REVERSAL_PROOF),
           () -> "its gateway got no reversal proof: " + describeChange(transfer, saved));
     }
     if (!transfer.hasFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT)) {
@@ -85,10 +92,16 @@ final class ReceiptCheck {
 
   private void checkReversal(GatewayRecord.Reversed reversed) {
     boolean isProven =
-        reversed.culprits().size() > input.getFaultBound() && input.getMaliciousReplicas().containsAll(reversed.culprits());
+        reversed.culprits().size() > input.getFaultBound()
+            && input.getMaliciousReplicas().containsAll(reversed.culprits());
     verdicts.checkCase(
-        Promise.REVERSAL_HAS_PROOF, isProven,
-        () -> reversed + " must name more than " + input.getFaultBound() + " replicas, all of them malicious");
+        Promise.REVERSAL_HAS_PROOF,
+        isProven,
+        () ->
+            reversed
+                + " must name more than "
+                + input.getFaultBound()
+                + " replicas, all of them malicious");
     TransferTable.Row transfer = transfers.findTransfer(reversed.gateway(), reversed.sequence());
     if (isProven && transfer != null) {
       transfer.setFlag(TransferTable.Flag.HAS_REVERSAL_PROOF);
@@ -96,7 +109,10 @@ final class ReceiptCheck {
   }
 
   private static String describeChange(TransferTable.Row transfer, GatewayRecord.Saved saved) {
-    String current = transfer.getHeight() == 0 ? "absent" : transfer.getOutcome() + " at height " + transfer.getHeight();
+    String current =
+        transfer.getHeight() == 0
+            ? "absent"
+            : transfer.getOutcome() + " at height " + transfer.getHeight();
     return "%s was saved as %s at height %d, and is now %s"
         .formatted(transfer, saved.outcome(), saved.block().id().height(), current);
   }

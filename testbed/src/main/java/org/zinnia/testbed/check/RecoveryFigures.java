@@ -1,15 +1,15 @@
 package org.zinnia.testbed.check;
 
 import java.util.Comparator;
-import org.zinnia.testbed.scenario.Event;
-import org.zinnia.testbed.adversary.ForkMode;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import org.zinnia.testbed.scenario.Scenario;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.testbed.adversary.ForkMode;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.scenario.Event;
+import org.zinnia.testbed.scenario.Scenario;
 
 /**
  * Seconds from the event that exposes the first fork: {@code reveal} for a hidden certificate, and
@@ -19,38 +19,57 @@ import org.zinnia.testbed.record.StatusSample;
  *     start of the load, to the end
  */
 public record RecoveryFigures(
-    @Nullable Double detectionSeconds, @Nullable Double recoverySeconds, @Nullable Double backlogClearedSeconds,
+    @Nullable Double detectionSeconds,
+    @Nullable Double recoverySeconds,
+    @Nullable Double backlogClearedSeconds,
     long resyncBytes) {
 
   /** {@code resumeMicrosByEpoch} has the time of each epoch's first receipt for a new transfer. */
   static RecoveryFigures compute(
-      CheckInput input, RunWindow window, List<StatusTimeline> honestTimelines, TrafficFigures traffic,
+      CheckInput input,
+      RunWindow window,
+      List<StatusTimeline> honestTimelines,
+      TrafficFigures traffic,
       NavigableMap<Integer, Long> resumeMicrosByEpoch) {
-    Scenario.TimedEvent exposure = input.scenario() == null ? null : findExposure(input.scenario().events());
+    Scenario.TimedEvent exposure =
+        input.scenario() == null ? null : findExposure(input.scenario().events());
     long originMicros = exposure == null ? window.startMicros() : window.toMicros(exposure);
-    long resyncBytes = honestTimelines.stream()
-        .mapToLong(timeline -> timeline.sumIncrease(StatusSample::fetchedBytes, originMicros, Long.MAX_VALUE))
-        .max().orElse(0);
+    long resyncBytes =
+        honestTimelines.stream()
+            .mapToLong(
+                timeline ->
+                    timeline.sumIncrease(StatusSample::fetchedBytes, originMicros, Long.MAX_VALUE))
+            .max()
+            .orElse(0);
     if (exposure == null) {
       return new RecoveryFigures(null, null, null, resyncBytes);
     }
-    Long detectionMicros = honestTimelines.stream()
-        .flatMap(timeline -> findDetectionMicros(timeline, originMicros).stream())
-        .max(Comparator.naturalOrder()).orElse(null);
-    Long resumeMicros = resumeMicrosByEpoch.entrySet().stream()
-        .filter(entry -> entry.getKey() > 0 && entry.getValue() >= originMicros)
-        .map(Map.Entry::getValue).findFirst().orElse(null);
-    Long backlogEndMicros = resumeMicros == null ? null : traffic.findBacklogEndMicros(resumeMicros);
+    Long detectionMicros =
+        honestTimelines.stream()
+            .flatMap(timeline -> findDetectionMicros(timeline, originMicros).stream())
+            .max(Comparator.naturalOrder())
+            .orElse(null);
+    Long resumeMicros =
+        resumeMicrosByEpoch.entrySet().stream()
+            .filter(entry -> entry.getKey() > 0 && entry.getValue() >= originMicros)
+            .map(Map.Entry::getValue)
+            .findFirst()
+            .orElse(null);
+    Long backlogEndMicros =
+        resumeMicros == null ? null : traffic.findBacklogEndMicros(resumeMicros);
     return new RecoveryFigures(
-        toSeconds(detectionMicros, originMicros), toSeconds(resumeMicros, originMicros),
-        toSeconds(backlogEndMicros, originMicros), resyncBytes);
+        toSeconds(detectionMicros, originMicros),
+        toSeconds(resumeMicros, originMicros),
+        toSeconds(backlogEndMicros, originMicros),
+        resyncBytes);
   }
 
   private static Scenario.@Nullable TimedEvent findExposure(List<Scenario.TimedEvent> events) {
     Class<? extends Event> exposingType = null;
     for (Scenario.TimedEvent timed : events) {
       if (exposingType == null && timed.event() instanceof Event.Fork fork) {
-        exposingType = fork.mode() == ForkMode.HIDDEN_CERTIFICATE ? Event.Reveal.class : Event.Heal.class;
+        exposingType =
+            fork.mode() == ForkMode.HIDDEN_CERTIFICATE ? Event.Reveal.class : Event.Heal.class;
       } else if (exposingType != null && exposingType.isInstance(timed.event())) {
         return timed;
       }
@@ -63,11 +82,13 @@ public record RecoveryFigures(
     return timeline.getSamples().stream()
         .filter(sample -> sample.timeMicros() < originMicros)
         .reduce((_, second) -> second)
-        .flatMap(before -> timeline.listSamplesFrom(originMicros).stream()
-            .filter(sample -> sample.processId() == before.processId())
-            .filter(sample -> sample.isFrozen() || sample.epoch() > before.epoch())
-            .map(StatusSample::timeMicros)
-            .findFirst());
+        .flatMap(
+            before ->
+                timeline.listSamplesFrom(originMicros).stream()
+                    .filter(sample -> sample.processId() == before.processId())
+                    .filter(sample -> sample.isFrozen() || sample.epoch() > before.epoch())
+                    .map(StatusSample::timeMicros)
+                    .findFirst());
   }
 
   private static @Nullable Double toSeconds(@Nullable Long timeMicros, long originMicros) {

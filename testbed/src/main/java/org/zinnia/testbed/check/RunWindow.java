@@ -3,7 +3,8 @@ package org.zinnia.testbed.check;
 import org.zinnia.testbed.scenario.Scenario;
 
 /** The phases of a run: warm-up, the measured load, and the drain. */
-public record RunWindow(long startMicros, long warmupEndMicros, long loadEndMicros, long finishMicros) {
+public record RunWindow(
+    long startMicros, long warmupEndMicros, long loadEndMicros, long finishMicros) {
   public boolean isMeasured(long timeMicros) {
     return timeMicros >= warmupEndMicros && timeMicros < loadEndMicros;
   }

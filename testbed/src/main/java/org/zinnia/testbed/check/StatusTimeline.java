@@ -17,7 +17,8 @@ public final class StatusTimeline {
     static final long MARGIN_MICROS = 100_000;
 
     boolean contains(long fromMicros, long toMicros) {
-      return fromMicros >= first.timeMicros() + MARGIN_MICROS && toMicros <= last.timeMicros() - MARGIN_MICROS;
+      return fromMicros >= first.timeMicros() + MARGIN_MICROS
+          && toMicros <= last.timeMicros() - MARGIN_MICROS;
     }
   }
 
@@ -27,7 +28,9 @@ public final class StatusTimeline {
       StatusSample sample = samples.get(index);
       if (sample.isFrozen()) {
         boolean isContinued =
-            index > 0 && samples.get(index - 1).isFrozen() && samples.get(index - 1).processId() == sample.processId();
+            index > 0
+                && samples.get(index - 1).isFrozen()
+                && samples.get(index - 1).processId() == sample.processId();
         freezes.add(new Freeze(isContinued ? freezes.removeLast().first : sample, sample));
       }
     }
@@ -57,10 +60,12 @@ public final class StatusTimeline {
     for (int index = 1; index < samples.size(); index++) {
       StatusSample previous = samples.get(index - 1);
       StatusSample sample = samples.get(index);
-      long overlapMicros = Math.min(sample.timeMicros(), toMicros) - Math.max(previous.timeMicros(), fromMicros);
+      long overlapMicros =
+          Math.min(sample.timeMicros(), toMicros) - Math.max(previous.timeMicros(), fromMicros);
       if (overlapMicros > 0) {
         long base = previous.processId() == sample.processId() ? counter.applyAsLong(previous) : 0;
-        double share = (double) overlapMicros / (double) (sample.timeMicros() - previous.timeMicros());
+        double share =
+            (double) overlapMicros / (double) (sample.timeMicros() - previous.timeMicros());
         sum += (double) Math.max(0, counter.applyAsLong(sample) - base) * share;
       }
     }

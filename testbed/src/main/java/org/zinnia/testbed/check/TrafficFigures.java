@@ -1,13 +1,12 @@
 package org.zinnia.testbed.check;
 
 import java.util.Arrays;
-import org.zinnia.testbed.scenario.ClusterShape;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.testbed.scenario.ClusterShape;
 
 /** Throughput and latency. Latency counts from the scheduled send time to the first receipt. */
 public final class TrafficFigures {
@@ -30,7 +29,12 @@ public final class TrafficFigures {
   private long measuredSavedCount;
 
   /** One interval of the run. The latencies are those of the transfers sent in it; 0 if none. */
-  public record Point(double atSeconds, double sentPerSecond, double savedPerSecond, double p50Millis, double p99Millis) {}
+  public record Point(
+      double atSeconds,
+      double sentPerSecond,
+      double savedPerSecond,
+      double p50Millis,
+      double p99Millis) {}
 
   TrafficFigures(RunWindow window, ClusterShape shape, TransferTable transfers) {
     this.window = window;
@@ -41,7 +45,10 @@ public final class TrafficFigures {
     latestSaveBySentMillis = new int[lengthMillis];
     pointMillis = 1000 * Math.ceilDiv(lengthMillis, 1000 * MAXIMUM_POINT_COUNT);
     latenciesByBank = Stream.generate(() -> new Histogram(3)).limit(shape.replicaCount()).toList();
-    latenciesByPoint = Stream.generate(() -> new Histogram(2)).limit(Math.ceilDiv(lengthMillis, pointMillis)).toList();
+    latenciesByPoint =
+        Stream.generate(() -> new Histogram(2))
+            .limit(Math.ceilDiv(lengthMillis, pointMillis))
+            .toList();
     transfers.visitTransfers(this::addTransfer);
     latenciesByBank.forEach(latencies::add);
   }
@@ -64,10 +71,15 @@ public final class TrafficFigures {
   }
 
   public double getWorstBankLatencyMillis(double percentile) {
-    return latenciesByBank.stream().mapToDouble(histogram -> getMillis(histogram, percentile)).max().orElse(0);
+    return latenciesByBank.stream()
+        .mapToDouble(histogram -> getMillis(histogram, percentile))
+        .max()
+        .orElse(0);
   }
 
-  /** Returns the longest time after the warm-up in which transfers were pending and none was saved. */
+  /**
+   * Returns the longest time after the warm-up in which transfers were pending and none was saved.
+   */
   public double getLongestStallSeconds() {
     int warmupMillis = toMillis(window.warmupEndMicros());
     long pendingCount = 0;
@@ -75,7 +87,8 @@ public final class TrafficFigures {
     int longestMillis = 0;
     for (int millis = 0; millis < sentCountByMillis.length; millis++) {
       pendingCount += sentCountByMillis[millis] - savedCountByMillis[millis];
-      boolean isStalled = millis >= warmupMillis && pendingCount > 0 && savedCountByMillis[millis] == 0;
+      boolean isStalled =
+          millis >= warmupMillis && pendingCount > 0 && savedCountByMillis[millis] == 0;
       stallMillis = isStalled ? stallMillis + 1 : 0;
       longestMillis = Math.max(longestMillis, stallMillis);
     }
@@ -97,10 +110,15 @@ public final class TrafficFigures {
 
   public List<Point> listPoints() {
     return IntStream.range(0, sentCountByMillis.length / pointMillis)
-        .mapToObj(index -> new Point(
-            window.toEventSeconds(window.startMicros() + 1000L * pointMillis * index + 500L * pointMillis),
-            computeRate(sentCountByMillis, index), computeRate(savedCountByMillis, index),
-            getMillis(latenciesByPoint.get(index), 50), getMillis(latenciesByPoint.get(index), 99)))
+        .mapToObj(
+            index ->
+                new Point(
+                    window.toEventSeconds(
+                        window.startMicros() + 1000L * pointMillis * index + 500L * pointMillis),
+                    computeRate(sentCountByMillis, index),
+                    computeRate(savedCountByMillis, index),
+                    getMillis(latenciesByPoint.get(index), 50),
+                    getMillis(latenciesByPoint.get(index), 99)))
         .toList();
   }
 
@@ -125,7 +143,10 @@ public final class TrafficFigures {
   }
 
   private double computeRate(int[] countByMillis, int pointIndex) {
-    return Arrays.stream(countByMillis, pointIndex * pointMillis, (pointIndex + 1) * pointMillis).sum() * 1e3 / pointMillis;
+    return Arrays.stream(countByMillis, pointIndex * pointMillis, (pointIndex + 1) * pointMillis)
+            .sum()
+        * 1e3
+        / pointMillis;
   }
 
   private int toMillis(long timeMicros) {

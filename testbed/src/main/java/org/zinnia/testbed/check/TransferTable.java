@@ -2,11 +2,11 @@ package org.zinnia.testbed.check;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.GatewayRecord;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.Outcome;
 
 /** Every sent transfer by gateway and sequence number, in 40 bytes each. */
 final class TransferTable {
@@ -38,8 +38,12 @@ final class TransferTable {
   /** Returns false, and changes nothing, if the sequence number was sent before. */
   boolean addTransfer(GatewayRecord.Sent sent) {
     InvalidDataException.require(
-        sent.gateway() >= 0 && sent.gateway() < rowsByGateway.length && sent.sequence() >= 0 && sent.sequence() < MAXIMUM_SEQUENCE,
-        "record %s is outside the cluster", sent);
+        sent.gateway() >= 0
+            && sent.gateway() < rowsByGateway.length
+            && sent.sequence() >= 0
+            && sent.sequence() < MAXIMUM_SEQUENCE,
+        "record %s is outside the cluster",
+        sent);
     int offset = (int) sent.sequence() * ROW_LENGTH;
     long[] rows = rowsByGateway[sent.gateway()];
     if (offset >= rows.length) {
@@ -61,7 +65,8 @@ final class TransferTable {
       return null;
     }
     long[] rows = rowsByGateway[gateway];
-    boolean wasSent = sequence < rows.length / ROW_LENGTH && rows[(int) sequence * ROW_LENGTH + SENT_MICROS] != 0;
+    boolean wasSent =
+        sequence < rows.length / ROW_LENGTH && rows[(int) sequence * ROW_LENGTH + SENT_MICROS] != 0;
     return wasSent ? new Row(gateway, (int) sequence, rows) : null;
   }
 
@@ -110,7 +115,8 @@ final class TransferTable {
     }
 
     void setExecution(long height, Outcome outcome) {
-      setField(EXECUTION, height << 16 | (long) outcome.ordinal() << 8 | getField(EXECUTION) & 0xff);
+      setField(
+          EXECUTION, height << 16 | (long) outcome.ordinal() << 8 | getField(EXECUTION) & 0xff);
     }
 
     boolean hasFlag(Flag flag) {

@@ -36,7 +36,9 @@ public final class Verdicts {
 
   /** Returns "failed", "passed", or "unused" if the run never tested {@code promise}. */
   public String formatVerdict(Promise promise) {
-    return getViolationCount(promise) > 0 ? "failed" : getCaseCount(promise) > 0 ? "passed" : "unused";
+    return getViolationCount(promise) > 0
+        ? "failed"
+        : getCaseCount(promise) > 0 ? "passed" : "unused";
   }
 
   public List<Violation> getViolations() {

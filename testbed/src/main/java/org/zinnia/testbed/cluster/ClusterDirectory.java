@@ -1,19 +1,18 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.testbed.check.CheckInput;
-import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.crypto.LibraryVerifier;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.testbed.scenario.Scenario;
-
-import org.zinnia.protocol.document.Documents;
-import java.nio.file.Files;
-import org.zinnia.protocol.committee.Genesis;
 import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.node.NodeLayout;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.node.NodeLayout;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.testbed.check.CheckInput;
 import org.zinnia.testbed.record.RecordDirectory;
+import org.zinnia.testbed.scenario.Scenario;
 
 /** The layout of a cluster's directory, which is also the output directory of a run. */
 public record ClusterDirectory(Path directory) {
@@ -23,7 +22,9 @@ public record ClusterDirectory(Path directory) {
 
   public ClusterSpecification readSpecification() throws IOException {
     InvalidDataException.require(
-        Files.exists(getSpecificationFile()), "%s is no cluster directory; create one with 'cluster init'", directory);
+        Files.exists(getSpecificationFile()),
+        "%s is no cluster directory; create one with 'cluster init'",
+        directory);
     return ClusterSpecification.readFile(getSpecificationFile());
   }
 
@@ -36,7 +37,11 @@ public record ClusterDirectory(Path directory) {
     if (scenario != null) {
       specification.requireShape(scenario.shape());
     }
-    return new CheckInput(specification.shape(), new EpochHistory(readGenesis(), LibraryVerifier.INSTANCE), scenario, getRecords());
+    return new CheckInput(
+        specification.shape(),
+        new EpochHistory(readGenesis(), LibraryVerifier.INSTANCE),
+        scenario,
+        getRecords());
   }
 
   public Path getGenesisFile() {

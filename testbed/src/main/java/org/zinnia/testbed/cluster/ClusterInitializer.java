@@ -1,28 +1,27 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.testbed.scenario.ClusterShape;
-import java.util.Comparator;
-import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.document.Documents;
-import org.zinnia.testbed.scenario.Event;
-import java.nio.file.Files;
-import org.zinnia.protocol.committee.Genesis;
 import java.io.IOException;
-import org.zinnia.protocol.entry.Ids;
-import java.util.stream.IntStream;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.document.KeyFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.zinnia.protocol.committee.Member;
-import org.zinnia.node.NodeConfig;
-import org.zinnia.node.NodeLayout;
-import java.nio.file.Path;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.ReplicaConfig;
-import org.zinnia.protocol.committee.ReplicaIdentity;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.node.NodeLayout;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Event;
 
 /** Creates the genesis, the keys and the node directories of a test cluster. */
 public final class ClusterInitializer {
@@ -41,7 +40,10 @@ public final class ClusterInitializer {
     keys = new TestKeys(specification.keySeed());
   }
 
-  /** Returns the node options for replicas whose intervals and timeouts are {@code scale} times longer. */
+  /**
+   * Returns the node options for replicas whose intervals and timeouts are {@code scale} times
+   * longer.
+   */
   public static Map<String, Object> createTimingOptions(double scale) {
     ReplicaConfig defaults = ReplicaConfig.DEFAULT;
     Map<String, Object> options = new TreeMap<>();
@@ -59,18 +61,26 @@ public final class ClusterInitializer {
   }
 
   /** {@code nodeOptions} are keys of node.toml for every replica. */
-  public void createFiles(ClusterDirectory cluster, Map<String, Object> nodeOptions) throws IOException {
-    for (Path path : List.of(
-        cluster.getSpecificationFile(), cluster.getGenesisFile(), cluster.getReplicaRoot(), cluster.getRecords().directory())) {
-      InvalidDataException.require(!Files.exists(path), "%s already exists; choose a new directory", path);
+  public void createFiles(ClusterDirectory cluster, Map<String, Object> nodeOptions)
+      throws IOException {
+    for (Path path :
+        List.of(
+            cluster.getSpecificationFile(),
+            cluster.getGenesisFile(),
+            cluster.getReplicaRoot(),
+            cluster.getRecords().directory())) {
+      InvalidDataException.require(
+          !Files.exists(path), "%s already exists; choose a new directory", path);
     }
     Files.createDirectories(cluster.getRecords().directory());
     Files.createDirectories(cluster.getLogDirectory());
     Documents.writeGenesis(cluster.getGenesisFile(), createGenesis());
     for (int replica = 0; replica < shape.replicaCount(); replica++) {
       NodeLayout.initialize(
-          cluster.getReplicaDirectory(replica), cluster.getGenesisFile(),
-          keys.deriveKey(TestKeys.Role.TRANSPORT, replica), keys.deriveKey(TestKeys.Role.REPLICA, replica),
+          cluster.getReplicaDirectory(replica),
+          cluster.getGenesisFile(),
+          keys.deriveKey(TestKeys.Role.TRANSPORT, replica),
+          keys.deriveKey(TestKeys.Role.REPLICA, replica),
           createNodeOptions(replica, nodeOptions));
     }
     Files.write(cluster.getSpecificationFile(), specification.formatJson());
@@ -80,30 +90,51 @@ public final class ClusterInitializer {
   public void writeClientKeys(ClusterDirectory cluster) throws IOException {
     Path directory = Files.createDirectories(cluster.getKeyDirectory());
     for (int bank = 0; bank < shape.replicaCount(); bank++) {
-      KeyFiles.write(directory.resolve("admin-" + bank + ".key"), keys.deriveKey(TestKeys.Role.ADMIN, bank));
+      KeyFiles.write(
+          directory.resolve("admin-" + bank + ".key"), keys.deriveKey(TestKeys.Role.ADMIN, bank));
       if (bank < shape.gatewayCount()) {
-        KeyFiles.write(directory.resolve("gateway-" + bank + "-1.key"), keys.deriveKey(TestKeys.Role.GATEWAY, bank));
+        KeyFiles.write(
+            directory.resolve("gateway-" + bank + "-1.key"),
+            keys.deriveKey(TestKeys.Role.GATEWAY, bank));
       }
     }
   }
 
   Genesis createGenesis() {
-    List<Genesis.Gateway> gateways = IntStream.range(0, shape.gatewayCount()).parallel()
-        .mapToObj(gateway -> new Genesis.Gateway(shape.toGatewayId(gateway), getPublicKey(TestKeys.Role.GATEWAY, gateway)))
-        .sorted(Comparator.comparingInt(Genesis.Gateway::gatewayId)).toList();
-    List<Genesis.AccountRange> accounts = IntStream.range(0, shape.replicaCount())
-        .mapToObj(bank -> new Genesis.AccountRange(
-            Ids.createAccountId(bank, 0), shape.countAccounts(bank), CURRENCY, shape.openingBalance(), 0))
-        .toList();
+    List<Genesis.Gateway> gateways =
+        IntStream.range(0, shape.gatewayCount())
+            .parallel()
+            .mapToObj(
+                gateway ->
+                    new Genesis.Gateway(
+                        shape.toGatewayId(gateway), getPublicKey(TestKeys.Role.GATEWAY, gateway)))
+            .sorted(Comparator.comparingInt(Genesis.Gateway::gatewayId))
+            .toList();
+    List<Genesis.AccountRange> accounts =
+        IntStream.range(0, shape.replicaCount())
+            .mapToObj(
+                bank ->
+                    new Genesis.AccountRange(
+                        Ids.createAccountId(bank, 0),
+                        shape.countAccounts(bank),
+                        CURRENCY,
+                        shape.openingBalance(),
+                        0))
+            .toList();
     return new Genesis(
-        "Zinnia test cluster", IntStream.range(0, shape.replicaCount()).mapToObj(this::createMember).toList(), gateways, accounts);
+        "Zinnia test cluster",
+        IntStream.range(0, shape.replicaCount()).mapToObj(this::createMember).toList(),
+        gateways,
+        accounts);
   }
 
   private Member createMember(int bank) {
-    ReplicaIdentity identity = new ReplicaIdentity(
-        getPublicKey(TestKeys.Role.REPLICA, bank), getPublicKey(TestKeys.Role.TRANSPORT, bank),
-        specification.getAddress(bank, ClusterSpecification.Endpoint.PEER),
-        specification.getAddress(bank, ClusterSpecification.Endpoint.GATEWAY));
+    ReplicaIdentity identity =
+        new ReplicaIdentity(
+            getPublicKey(TestKeys.Role.REPLICA, bank),
+            getPublicKey(TestKeys.Role.TRANSPORT, bank),
+            specification.getAddress(bank, ClusterSpecification.Endpoint.PEER),
+            specification.getAddress(bank, ClusterSpecification.Endpoint.GATEWAY));
     // A location code that ends in 0 marks a test BIC.
     String bic = String.format(Locale.ROOT, "TESTZZZ0%03d", bank);
     return new Member("Test Bank " + bank, bic, getPublicKey(TestKeys.Role.ADMIN, bank), identity);
@@ -112,7 +143,9 @@ public final class ClusterInitializer {
   private Map<String, Object> createNodeOptions(int replica, Map<String, Object> overrides) {
     Map<String, Object> options = new TreeMap<>();
     for (ClusterSpecification.Endpoint endpoint : ClusterSpecification.Endpoint.values()) {
-      options.put(Event.formatName(endpoint) + "_listen_address", specification.getListenAddress(replica, endpoint));
+      options.put(
+          Event.formatName(endpoint) + "_listen_address",
+          specification.getListenAddress(replica, endpoint));
     }
     options.put("minimum_free_bytes", MINIMUM_FREE_BYTES);
     if (specification.countColocatedReplicas(replica) > 1) {

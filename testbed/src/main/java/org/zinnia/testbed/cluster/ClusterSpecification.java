@@ -1,15 +1,14 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.scenario.ClusterShape;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.WanProfile;
-
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
@@ -23,24 +22,46 @@ import tools.jackson.databind.json.JsonMapper;
  * @param keySeed determines every private key, so the keys protect nothing
  */
 public record ClusterSpecification(
-    int formatVersion, ClusterShape shape, WanProfile wan, List<String> hosts, int basePort, long keySeed) {
+    int formatVersion,
+    ClusterShape shape,
+    WanProfile wan,
+    List<String> hosts,
+    int basePort,
+    long keySeed) {
   public static final int FORMAT_VERSION = 1;
   public static final int PORTS_PER_REPLICA = 3;
   private static final String LOOPBACK = "127.0.0.1";
-  private static final JsonMapper MAPPER = JsonMapper.builder()
-      .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-      .enable(SerializationFeature.INDENT_OUTPUT).build();
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .build();
 
   /** Ordinals are port offsets. */
-  public enum Endpoint { PEER, GATEWAY, OPERATOR }
+  public enum Endpoint {
+    PEER,
+    GATEWAY,
+    OPERATOR
+  }
 
   public ClusterSpecification {
-    InvalidDataException.require(formatVersion == FORMAT_VERSION, "format_version is %d, expected %d", formatVersion, FORMAT_VERSION);
+    InvalidDataException.require(
+        formatVersion == FORMAT_VERSION,
+        "format_version is %d, expected %d",
+        formatVersion,
+        FORMAT_VERSION);
     int maximumBasePort = 65_536 - PORTS_PER_REPLICA * shape.replicaCount();
     InvalidDataException.require(
-        basePort >= 1024 && basePort <= maximumBasePort, "base port is %d; expected 1024 to %d", basePort, maximumBasePort);
-    hosts.forEach(host ->
-        InvalidDataException.require(host.matches("[A-Za-z0-9._-]+"), "host \"%s\" is no host name or IPv4 address", host));
+        basePort >= 1024 && basePort <= maximumBasePort,
+        "base port is %d; expected 1024 to %d",
+        basePort,
+        maximumBasePort);
+    hosts.forEach(
+        host ->
+            InvalidDataException.require(
+                host.matches("[A-Za-z0-9._-]+"),
+                "host \"%s\" is no host name or IPv4 address",
+                host));
   }
 
   static ClusterSpecification readFile(Path file) throws IOException {
@@ -56,7 +77,11 @@ public record ClusterSpecification(
   }
 
   public void requireShape(ClusterShape scenarioShape) {
-    InvalidDataException.require(shape.equals(scenarioShape), "the scenario has %s, but the cluster has %s", scenarioShape, shape);
+    InvalidDataException.require(
+        shape.equals(scenarioShape),
+        "the scenario has %s, but the cluster has %s",
+        scenarioShape,
+        shape);
   }
 
   public String getHost(int replica) {
@@ -66,20 +91,26 @@ public record ClusterSpecification(
   /** Returns the replicas of {@code host}, which must be null exactly for a one-machine cluster. */
   public BankSet findReplicas(@Nullable String host) {
     if (hosts.isEmpty()) {
-      InvalidDataException.require(host == null, "--host is %s, but the cluster was created without --hosts", String.valueOf(host));
+      InvalidDataException.require(
+          host == null,
+          "--host is %s, but the cluster was created without --hosts",
+          String.valueOf(host));
       return shape.getAllBanks();
     }
-    InvalidDataException.require(host != null && hosts.contains(host), "--host must be one of %s", hosts);
+    InvalidDataException.require(
+        host != null && hosts.contains(host), "--host must be one of %s", hosts);
     return shape.getAllBanks().filter(replica -> getHost(replica).equals(host));
   }
 
   public String getAddress(int replica, Endpoint endpoint) {
-    return formatAddress(endpoint == Endpoint.OPERATOR ? LOOPBACK : getHost(replica), replica, endpoint);
+    return formatAddress(
+        endpoint == Endpoint.OPERATOR ? LOOPBACK : getHost(replica), replica, endpoint);
   }
 
   /** A machine's own name can resolve to a loopback address, so replicas on hosts bind to all. */
   String getListenAddress(int replica, Endpoint endpoint) {
-    return formatAddress(hosts.isEmpty() || endpoint == Endpoint.OPERATOR ? LOOPBACK : "0.0.0.0", replica, endpoint);
+    return formatAddress(
+        hosts.isEmpty() || endpoint == Endpoint.OPERATOR ? LOOPBACK : "0.0.0.0", replica, endpoint);
   }
 
   /** Returns how many replicas share the machine of {@code replica}. */

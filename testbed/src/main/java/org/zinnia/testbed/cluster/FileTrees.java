@@ -1,9 +1,9 @@
 package org.zinnia.testbed.cluster;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Copies and deletes directory trees. Symbolic links are not followed. */

@@ -1,52 +1,58 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.testbed.record.StatusSample;
-
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.zinnia.protocol.committee.BankSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.node.NodeConfig;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.testbed.record.ChainExport;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.testbed.record.ExportedBlock;
-import java.nio.file.Files;
-import org.zinnia.protocol.chain.FullBlock;
-import java.io.IOException;
-import java.util.List;
-import org.zinnia.node.NodeConfig;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.evidence.Proof;
-import java.util.stream.Stream;
-
-import java.io.UncheckedIOException;
-import java.util.stream.LongStream;
+import org.zinnia.storage.FileChainStore;
+import org.zinnia.testbed.record.ChainExport;
+import org.zinnia.testbed.record.ExportedBlock;
+import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.scenario.ClusterShape;
 
 /** Copies what the checker needs from replicas' stores, which it opens read-only. */
 public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
   /** Exports the chain of each of {@code replicas}, and on request the entries of one of them. */
   public void exportHistories(BankSet replicas, boolean includesEntries) throws IOException {
     int entryReplica = includesEntries ? findNewestReplica(replicas) : -1;
-    Arrays.stream(replicas.toArray()).parallel().forEach(replica -> {
-      try (FileChainStore store = FileChainStore.openReadOnly(NodeConfig.read(cluster.getConfigFile(replica)).dataDirectory())) {
-        ChainExport chain = readChain(store);
-        chain.writeFile(cluster.getRecords().getChainFile(replica));
-        Files.deleteIfExists(cluster.getRecords().getBlockFile(replica));
-        if (replica == entryReplica) {
-          ExportedBlock.writeFile(cluster.getRecords().getBlockFile(replica), streamBlocks(store, chain));
-        }
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
-      }
-    });
+    Arrays.stream(replicas.toArray())
+        .parallel()
+        .forEach(
+            replica -> {
+              try (FileChainStore store =
+                  FileChainStore.openReadOnly(
+                      NodeConfig.read(cluster.getConfigFile(replica)).dataDirectory())) {
+                ChainExport chain = readChain(store);
+                chain.writeFile(cluster.getRecords().getChainFile(replica));
+                Files.deleteIfExists(cluster.getRecords().getBlockFile(replica));
+                if (replica == entryReplica) {
+                  ExportedBlock.writeFile(
+                      cluster.getRecords().getBlockFile(replica), streamBlocks(store, chain));
+                }
+              } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+              }
+            });
   }
 
-  /** Returns the replica that ran last, because one that stopped early lacks part of the history. */
+  /**
+   * Returns the replica that ran last, because one that stopped early lacks part of the history.
+   */
   private int findNewestReplica(BankSet replicas) throws IOException {
     int newestReplica = -1;
     long newestMicros = -1;
@@ -76,8 +82,12 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
     }
     byte[] proofs = store.getDocument("proofs");
     return new ChainExport(
-        links, records,
-        proofs == null ? List.of() : ByteReader.decode(proofs, reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read)));
+        links,
+        records,
+        proofs == null
+            ? List.of()
+            : ByteReader.decode(
+                proofs, reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read)));
   }
 
   /** A block that cannot be read is left out, which the checker reports as a gap. */
@@ -93,21 +103,38 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
       }
     }
     return Stream.concat(
-        convertBlocks(store, displacedIds, true), convertBlocks(store, chain.links().stream().map(ChainExport.Link::id).toList(), false));
+        convertBlocks(store, displacedIds, true),
+        convertBlocks(store, chain.links().stream().map(ChainExport.Link::id).toList(), false));
   }
 
-  private Stream<ExportedBlock> convertBlocks(ChainStore store, List<BlockId> ids, boolean isDisplaced) {
-    return ids.stream().flatMap(id -> Stream.ofNullable(store.getBlock(id))).map(block -> convertBlock(block, isDisplaced));
+  private Stream<ExportedBlock> convertBlocks(
+      ChainStore store, List<BlockId> ids, boolean isDisplaced) {
+    return ids.stream()
+        .flatMap(id -> Stream.ofNullable(store.getBlock(id)))
+        .map(block -> convertBlock(block, isDisplaced));
   }
 
   private ExportedBlock convertBlock(FullBlock block, boolean isDisplaced) {
     block.verifyStructure();
     List<ExportedBlock.Result> results = new ArrayList<>();
-    block.visitResults((batch, index, outcome, _) -> results.add(new ExportedBlock.Result(
-        batch.getOperationKind(index) == Operation.TRANSFER ? shape.toGatewayNumber(batch.getGatewayId(index)) : -1,
-        batch.getSequence(index), shape.toAccountNumber(batch.getDebitAccount(index)),
-        shape.toAccountNumber(batch.getCreditAccount(index)), batch.getAmount(index), outcome, batch.getOrigin())));
-    int evidenceBytes = new ByteWriter().write(block.getHeader()).writeOptional(block.block().justify()).getLength();
+    block.visitResults(
+        (batch, index, outcome, _) ->
+            results.add(
+                new ExportedBlock.Result(
+                    batch.getOperationKind(index) == Operation.TRANSFER
+                        ? shape.toGatewayNumber(batch.getGatewayId(index))
+                        : -1,
+                    batch.getSequence(index),
+                    shape.toAccountNumber(batch.getDebitAccount(index)),
+                    shape.toAccountNumber(batch.getCreditAccount(index)),
+                    batch.getAmount(index),
+                    outcome,
+                    batch.getOrigin())));
+    int evidenceBytes =
+        new ByteWriter()
+            .write(block.getHeader())
+            .writeOptional(block.block().justify())
+            .getLength();
     return new ExportedBlock(block.getHeader(), isDisplaced, evidenceBytes, results);
   }
 }

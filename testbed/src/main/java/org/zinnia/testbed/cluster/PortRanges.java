@@ -1,17 +1,18 @@
 package org.zinnia.testbed.cluster;
 
 import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Finds listen ports for a cluster on this machine. */
 public final class PortRanges {
   private static final int FIRST_PORT = 10_000;
 
-  /** From here on the kernel assigns ports to outbound connections, which could take one of ours. */
+  /**
+   * From here on the kernel assigns ports to outbound connections, which could take one of ours.
+   */
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
   private static final int ATTEMPT_COUNT = 100;
@@ -27,7 +28,13 @@ public final class PortRanges {
         return basePort;
       }
     }
-    throw new IOException("found no " + portCount + " consecutive free ports from " + FIRST_PORT + " to " + FIRST_EPHEMERAL_PORT);
+    throw new IOException(
+        "found no "
+            + portCount
+            + " consecutive free ports from "
+            + FIRST_PORT
+            + " to "
+            + FIRST_EPHEMERAL_PORT);
   }
 
   private static boolean isFree(int port) {

@@ -1,27 +1,26 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.testbed.adversary.AdversaryCommand;
+import java.io.Closeable;
+import java.io.IOException;
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
 import java.util.Collections;
 import java.util.Comparator;
-import org.zinnia.testbed.replica.ControlMessage;
-import org.zinnia.testbed.scenario.Event;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.zinnia.testbed.wan.NetworkState;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import org.zinnia.testbed.replica.ReplicaMain;
-import org.zinnia.testbed.record.StatusSample;
 import java.util.TreeMap;
-
-import java.io.Closeable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.adversary.AdversaryCommand;
+import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.replica.ControlMessage;
+import org.zinnia.testbed.replica.ReplicaMain;
+import org.zinnia.testbed.scenario.Event;
+import org.zinnia.testbed.wan.NetworkState;
 
 /**
  * The replicas of this machine as child processes, and the part of each event that concerns them.
@@ -38,7 +37,10 @@ public final class ReplicaGroup implements Closeable {
     this.replicas = replicas;
     this.maliciousReplicas = maliciousReplicas;
     for (int replica : replicas.toArray()) {
-      ReplicaMain.Role role = maliciousReplicas.contains(replica) ? ReplicaMain.Role.MALICIOUS : ReplicaMain.Role.HONEST;
+      ReplicaMain.Role role =
+          maliciousReplicas.contains(replica)
+              ? ReplicaMain.Role.MALICIOUS
+              : ReplicaMain.Role.HONEST;
       processes.put(replica, new ReplicaProcess(launcher, replica, role));
     }
   }
@@ -70,7 +72,9 @@ public final class ReplicaGroup implements Closeable {
     return getRunningReplicas().subtract(maliciousReplicas);
   }
 
-  /** Returns the newest sample of each of {@code selection} whose current process has written one. */
+  /**
+   * Returns the newest sample of each of {@code selection} whose current process has written one.
+   */
   public List<StatusSample> readStatuses(BankSet selection) throws IOException {
     List<StatusSample> samples = new ArrayList<>();
     for (int replica : selection.toArray()) {
@@ -92,20 +96,29 @@ public final class ReplicaGroup implements Closeable {
   private @Nullable AdversaryCommand createAttack(Event event, int replica) {
     return switch (event) {
       case Event.Fork fork when fork.malicious().contains(replica) ->
-          new AdversaryCommand.Fork(fork.mode(), fork.malicious(), fork.sides().get(0), fork.sides().get(1), fork.oneSideOnly());
-      case Event.Misbehave misbehave when misbehave.replicas().contains(replica) -> new AdversaryCommand.Misbehave(misbehave.mode());
+          new AdversaryCommand.Fork(
+              fork.mode(),
+              fork.malicious(),
+              fork.sides().get(0),
+              fork.sides().get(1),
+              fork.oneSideOnly());
+      case Event.Misbehave misbehave when misbehave.replicas().contains(replica) ->
+          new AdversaryCommand.Misbehave(misbehave.mode());
       case Event.Heal _ when maliciousReplicas.contains(replica) -> new AdversaryCommand.Heal();
       default -> null;
     };
   }
 
   private void applyProcessFault(Event.ProcessFault fault) throws IOException {
-    BankSet targets = replicas.intersect(fault.replicas() == null ? findLeader() : fault.replicas());
+    BankSet targets =
+        replicas.intersect(fault.replicas() == null ? findLeader() : fault.replicas());
     for (int replica : targets.toArray()) {
       ReplicaProcess process = getProcess(replica);
       switch (fault.action()) {
         case KILL -> killReplicas(targets);
-        case START -> process.startProcess(ControlMessage.create(network, replica, misbehaviors.get(replica)));
+        case START ->
+            process.startProcess(
+                ControlMessage.create(network, replica, misbehaviors.get(replica)));
         case PAUSE -> process.pauseProcess();
         case RESUME -> process.resumeProcess();
         case WIPE -> process.wipeDisk(fault.keepsSignerState());
@@ -127,11 +140,16 @@ public final class ReplicaGroup implements Closeable {
   /** Returns the leader that most running replicas report. */
   private BankSet findLeader() throws IOException {
     List<Integer> leaders =
-        readStatuses(getRunningReplicas()).stream().map(StatusSample::leader).filter(leader -> leader >= 0).toList();
+        readStatuses(getRunningReplicas()).stream()
+            .map(StatusSample::leader)
+            .filter(leader -> leader >= 0)
+            .toList();
     if (leaders.isEmpty()) {
       throw new IOException("an event names the leader, but no running replica reports one");
     }
-    return BankSet.of(Collections.max(leaders, Comparator.comparingInt(leader -> Collections.frequency(leaders, leader))));
+    return BankSet.of(
+        Collections.max(
+            leaders, Comparator.comparingInt(leader -> Collections.frequency(leaders, leader))));
   }
 
   private ReplicaProcess getProcess(int replica) {

@@ -1,10 +1,10 @@
 package org.zinnia.testbed.cluster;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.io.IOException;
 import java.util.List;
-import java.nio.file.Path;
 import org.zinnia.testbed.record.ProcessUsage;
 import org.zinnia.testbed.replica.ReplicaMain;
 
@@ -18,15 +18,24 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
   public Process startProcess(int replica, ReplicaMain.Role role) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of(
-        "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-XX:+ExitOnOutOfMemoryError",
-        "-XX:ErrorFile=" + cluster.getLogFile(replica) + ".crash"));
+    command.addAll(
+        List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:ErrorFile=" + cluster.getLogFile(replica) + ".crash"));
     command.addAll(createSizingOptions(specification.countColocatedReplicas(replica)));
     Arrays.stream(System.getenv().getOrDefault(OPTIONS_VARIABLE, "").split("\\s+"))
-        .filter(option -> !option.isEmpty()).forEach(command::add);
-    command.addAll(List.of(
-        "-cp", System.getProperty("java.class.path"), ReplicaMain.class.getName(), cluster.directory().toString(),
-        Integer.toString(replica), role.name()));
+        .filter(option -> !option.isEmpty())
+        .forEach(command::add);
+    command.addAll(
+        List.of(
+            "-cp",
+            System.getProperty("java.class.path"),
+            ReplicaMain.class.getName(),
+            cluster.directory().toString(),
+            Integer.toString(replica),
+            role.name()));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(cluster.getLogFile(replica).toFile()))
@@ -38,9 +47,14 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
     if (colocatedCount == 1) {
       return List.of("--add-modules=jdk.incubator.vector", "-Xmx" + memoryShare + "m");
     }
-    long heapMebibytes = Math.min(memoryShare, 1024 + 64L * specification.shape().accountCount() / MEBIBYTE);
+    long heapMebibytes =
+        Math.min(memoryShare, 1024 + 64L * specification.shape().accountCount() / MEBIBYTE);
     return List.of(
-        "--add-modules=jdk.incubator.vector", "-Xmx" + heapMebibytes + "m", "-Xms" + heapMebibytes + "m",
-        "-Xmn" + Math.min(192, heapMebibytes / 4) + "m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2");
+        "--add-modules=jdk.incubator.vector",
+        "-Xmx" + heapMebibytes + "m",
+        "-Xms" + heapMebibytes + "m",
+        "-Xmn" + Math.min(192, heapMebibytes / 4) + "m",
+        "-XX:+UseSerialGC",
+        "-XX:ActiveProcessorCount=2");
   }
 }

@@ -1,19 +1,19 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.testbed.replica.ControlMessage;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.node.NodeConfig;
 import org.zinnia.node.NodeLayout;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.zinnia.testbed.replica.ReplicaMain;
-import java.nio.charset.StandardCharsets;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.replica.ControlMessage;
+import org.zinnia.testbed.replica.ReplicaMain;
 
 /** One replica as a child process, across its restarts, and the faults of its process and disk. */
 final class ReplicaProcess {
@@ -21,7 +21,8 @@ final class ReplicaProcess {
    * A stopped process cannot notice that its parent has died, so a shell holds the pause, and ends
    * it when its own input closes.
    */
-  private static final String PAUSE_SCRIPT = "trap '' INT HUP TERM; kill -STOP \"$1\"; echo; read -r line; kill -CONT \"$1\"";
+  private static final String PAUSE_SCRIPT =
+      "trap '' INT HUP TERM; kill -STOP \"$1\"; echo; read -r line; kill -CONT \"$1\"";
 
   private final ReplicaLauncher launcher;
   private final int replica;
@@ -46,8 +47,9 @@ final class ReplicaProcess {
     Process current = process;
     return current == null || current.isAlive()
         ? Optional.empty()
-        : Optional.of("replica %d exited with code %d; see %s"
-            .formatted(replica, current.exitValue(), launcher.cluster().getLogFile(replica)));
+        : Optional.of(
+            "replica %d exited with code %d; see %s"
+                .formatted(replica, current.exitValue(), launcher.cluster().getLogFile(replica)));
   }
 
   /** Returns the newest sample of the current process, or null. */
@@ -78,7 +80,9 @@ final class ReplicaProcess {
     Process current = process;
     process = null;
     CompletableFuture<?> exit =
-        current == null ? CompletableFuture.completedFuture(null) : current.destroyForcibly().onExit();
+        current == null
+            ? CompletableFuture.completedFuture(null)
+            : current.destroyForcibly().onExit();
     resumeProcess();
     return exit;
   }
@@ -86,7 +90,8 @@ final class ReplicaProcess {
   void pauseProcess() throws IOException {
     Process current = process;
     if (current != null && pauseHolder == null) {
-      Process holder = new ProcessBuilder("sh", "-c", PAUSE_SCRIPT, "sh", Long.toString(current.pid())).start();
+      Process holder =
+          new ProcessBuilder("sh", "-c", PAUSE_SCRIPT, "sh", Long.toString(current.pid())).start();
       pauseHolder = holder;
       if (holder.getInputStream().read() < 0) {
         throw new IOException("cannot pause replica " + replica);
@@ -119,7 +124,10 @@ final class ReplicaProcess {
   void restoreDisk(boolean keepsSignerState) throws IOException {
     killProcess().join();
     for (Path directory : listDiskDirectories(keepsSignerState)) {
-      InvalidDataException.require(Files.exists(getCopy(directory)), "restore-disk of replica %d has no earlier copy-disk", replica);
+      InvalidDataException.require(
+          Files.exists(getCopy(directory)),
+          "restore-disk of replica %d has no earlier copy-disk",
+          replica);
       FileTrees.copyTree(getCopy(directory), directory);
     }
   }
@@ -135,7 +143,9 @@ final class ReplicaProcess {
 
   private List<Path> listDiskDirectories(boolean keepsSignerState) throws IOException {
     NodeConfig config = readConfig();
-    return keepsSignerState ? List.of(config.dataDirectory()) : List.of(config.dataDirectory(), config.signerDirectory());
+    return keepsSignerState
+        ? List.of(config.dataDirectory())
+        : List.of(config.dataDirectory(), config.signerDirectory());
   }
 
   private NodeConfig readConfig() throws IOException {

@@ -1,18 +1,17 @@
 package org.zinnia.testbed.command;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.testbed.check.CheckInput;
 import org.zinnia.testbed.check.CheckResult;
+import org.zinnia.testbed.check.PromiseChecker;
 import org.zinnia.testbed.cluster.ClusterDirectory;
 import org.zinnia.testbed.cluster.ClusterSpecification;
-import java.nio.file.Files;
 import org.zinnia.testbed.cluster.HistoryExporter;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import org.zinnia.testbed.check.PromiseChecker;
 import org.zinnia.testbed.report.ReportWriter;
 import org.zinnia.testbed.scenario.ScenarioParser;
-
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,7 +27,8 @@ public final class CheckCommand extends ReportingCommand {
   @Mixin private ClusterOption clusterOption;
 
   @Option(
-      names = "--scenario", paramLabel = "FILE",
+      names = "--scenario",
+      paramLabel = "FILE",
       description = "The scenario that was played. Without it, every replica counts as honest.")
   private @Nullable Path scenarioFile;
 
@@ -36,10 +36,13 @@ public final class CheckCommand extends ReportingCommand {
   public Integer call() throws IOException {
     ClusterDirectory cluster = clusterOption.getCluster();
     ClusterSpecification specification = cluster.readSpecification();
-    CheckInput input = cluster.createCheckInput(scenarioFile == null ? null : ScenarioParser.parseFile(scenarioFile));
+    CheckInput input =
+        cluster.createCheckInput(
+            scenarioFile == null ? null : ScenarioParser.parseFile(scenarioFile));
     if (specification.hosts().isEmpty() && Files.exists(cluster.getReplicaRoot())) {
       printProgress("Exporting the histories.");
-      new HistoryExporter(cluster, specification.shape()).exportHistories(input.getHonestReplicas(), true);
+      new HistoryExporter(cluster, specification.shape())
+          .exportHistories(input.getHonestReplicas(), true);
     }
     printProgress("Checking every promise.");
     CheckResult result = PromiseChecker.checkRun(input);

@@ -1,21 +1,20 @@
 package org.zinnia.testbed.command;
 
-import picocli.CommandLine.Help.Visibility;
-import java.util.ArrayList;
-import org.zinnia.cli.base.BaseCommand;
-import org.zinnia.testbed.cluster.ClusterDirectory;
-import org.zinnia.testbed.cluster.ClusterInitializer;
-import org.zinnia.testbed.scenario.ClusterShape;
-import org.zinnia.testbed.cluster.ClusterSpecification;
-import org.zinnia.cli.base.ExitCodes;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.cluster.ClusterInitializer;
+import org.zinnia.testbed.cluster.ClusterSpecification;
 import org.zinnia.testbed.cluster.PortRanges;
+import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.WanProfile;
-
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -34,29 +33,49 @@ final class ClusterInitCommand extends BaseCommand {
 
   @Mixin private ClusterOption clusterOption;
 
-  @Option(names = "--replicas", paramLabel = "COUNT", description = "The number of banks, each with one replica.")
+  @Option(
+      names = "--replicas",
+      paramLabel = "COUNT",
+      description = "The number of banks, each with one replica.")
   private int replicaCount = 4;
 
-  @Option(names = "--gateways", paramLabel = "COUNT", description = "The number of gateways over all banks.")
+  @Option(
+      names = "--gateways",
+      paramLabel = "COUNT",
+      description = "The number of gateways over all banks.")
   private int gatewayCount = 128;
 
-  @Option(names = "--accounts", paramLabel = "COUNT", description = "The number of accounts over all banks.")
+  @Option(
+      names = "--accounts",
+      paramLabel = "COUNT",
+      description = "The number of accounts over all banks.")
   private int accountCount = 10_000;
 
-  @Option(names = "--opening-balance", paramLabel = "AMOUNT", description = "Each account's balance, in cents.")
+  @Option(
+      names = "--opening-balance",
+      paramLabel = "AMOUNT",
+      description = "Each account's balance, in cents.")
   private long openingBalance = 1_000_000;
 
-  @Option(names = "--wan", paramLabel = "PROFILE", description = "The emulated network: none, reference, harsh or a file.")
+  @Option(
+      names = "--wan",
+      paramLabel = "PROFILE",
+      description = "The emulated network: none, reference, harsh or a file.")
   private String wan = "none";
 
   @Option(
-      names = "--hosts", split = ",", paramLabel = "NAME", showDefaultValue = Visibility.NEVER,
+      names = "--hosts",
+      split = ",",
+      paramLabel = "NAME",
+      showDefaultValue = Visibility.NEVER,
       description = "The machines. Replica r runs on host r modulo their number.")
   private List<String> hosts = new ArrayList<>();
 
   @Option(
-      names = "--base-port", paramLabel = "PORT",
-      description = "The first of three ports for each replica. Default: a free range, or 7500 with --hosts.")
+      names = "--base-port",
+      paramLabel = "PORT",
+      description =
+          "The first of three ports for each replica. Default: a free range, or 7500 with --hosts.")
   private @Nullable Integer basePort;
 
   @Option(names = "--seed", paramLabel = "NUMBER", description = "Determines every private key.")
@@ -67,21 +86,37 @@ final class ClusterInitCommand extends BaseCommand {
   @Override
   public Integer call() throws IOException {
     ClusterShape shape = new ClusterShape(replicaCount, gatewayCount, accountCount, openingBalance);
-    int firstPort = basePort != null ? basePort : hosts.isEmpty() ? PortRanges.findFreeBasePort(replicaCount) : DEFAULT_HOST_BASE_PORT;
-    ClusterSpecification specification = new ClusterSpecification(
-        ClusterSpecification.FORMAT_VERSION, shape, WanProfile.load(wan, Path.of("")), hosts, firstPort, keySeed);
+    int firstPort =
+        basePort != null
+            ? basePort
+            : hosts.isEmpty() ? PortRanges.findFreeBasePort(replicaCount) : DEFAULT_HOST_BASE_PORT;
+    ClusterSpecification specification =
+        new ClusterSpecification(
+            ClusterSpecification.FORMAT_VERSION,
+            shape,
+            WanProfile.load(wan, Path.of("")),
+            hosts,
+            firstPort,
+            keySeed);
     ClusterDirectory cluster = clusterOption.getCluster();
     ClusterInitializer initializer = new ClusterInitializer(specification);
     initializer.createFiles(cluster, nodeOptions.getValues());
     initializer.writeClientKeys(cluster);
     String chainId = cluster.readGenesis().computeChainId().toHex();
     printResult(
-        createObject().put("chain_id", chainId).put("genesis", cluster.getGenesisFile().toString())
-            .put("key_directory", cluster.getKeyDirectory().toString()).put("base_port", firstPort),
+        createObject()
+            .put("chain_id", chainId)
+            .put("genesis", cluster.getGenesisFile().toString())
+            .put("key_directory", cluster.getKeyDirectory().toString())
+            .put("base_port", firstPort),
         "Created " + replicaCount + " replicas of chain " + chainId + ".",
         "Genesis: " + cluster.getGenesisFile(),
-        "Keys:    " + cluster.getKeyDirectory() + " (admin-B.key of bank B, gateway-B-1.key of gateway B:1)",
-        "Next:    zinnia-testbed cluster start --dir " + cluster.directory() + (hosts.isEmpty() ? "" : " --host NAME"));
+        "Keys:    "
+            + cluster.getKeyDirectory()
+            + " (admin-B.key of bank B, gateway-B-1.key of gateway B:1)",
+        "Next:    zinnia-testbed cluster start --dir "
+            + cluster.directory()
+            + (hosts.isEmpty() ? "" : " --host NAME"));
     return ExitCodes.SUCCESS;
   }
 }

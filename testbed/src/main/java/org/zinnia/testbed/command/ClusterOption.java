@@ -1,13 +1,16 @@
 package org.zinnia.testbed.command;
 
-import org.zinnia.testbed.cluster.ClusterDirectory;
 import java.nio.file.Path;
-
+import org.zinnia.testbed.cluster.ClusterDirectory;
 import picocli.CommandLine.Option;
 
 /** The option that names a cluster. */
 final class ClusterOption {
-  @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = "The cluster's directory.")
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "The cluster's directory.")
   private Path directory;
 
   ClusterDirectory getCluster() {

@@ -1,27 +1,25 @@
 package org.zinnia.testbed.command;
 
-import picocli.CommandLine.Help.Visibility;
-import org.zinnia.protocol.committee.BankSet;
+import java.nio.file.Path;
+import java.util.List;
 import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.cluster.ClusterDirectory;
 import org.zinnia.testbed.cluster.ClusterSpecification;
-import org.zinnia.cli.base.CommandException;
-import org.zinnia.testbed.scenario.EventPlayer;
-import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.testbed.cluster.HistoryExporter;
-import java.util.List;
-import java.nio.file.Path;
 import org.zinnia.testbed.cluster.ReplicaGroup;
 import org.zinnia.testbed.cluster.ReplicaLauncher;
+import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.run.RunProgress;
+import org.zinnia.testbed.scenario.EventPlayer;
 import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.scenario.ScenarioParser;
-import org.zinnia.testbed.record.WallClock;
-
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "play",
@@ -29,7 +27,8 @@ import tools.jackson.databind.node.ObjectNode;
       "Start this machine's replicas and play their part of a scenario's events.",
       "When the scenario's drain_s is over, stop them and export their histories."
     },
-    footer = "  zinnia-testbed cluster play --dir cluster --host a --scenario fork.json --start-time T")
+    footer =
+        "  zinnia-testbed cluster play --dir cluster --host a --scenario fork.json --start-time T")
 final class ClusterPlayCommand extends BaseCommand {
   /** The checker needs a status sample from after the last load shard has finished. */
   private static final long FINAL_SAMPLE_MICROS = 5_000_000;
@@ -40,7 +39,11 @@ final class ClusterPlayCommand extends BaseCommand {
   @Option(names = "--scenario", required = true, paramLabel = "FILE", description = "The scenario.")
   private Path scenarioFile;
 
-  @Option(names = "--start-time", required = true, paramLabel = "TIME", description = StartTime.DESCRIPTION,
+  @Option(
+      names = "--start-time",
+      required = true,
+      paramLabel = "TIME",
+      description = StartTime.DESCRIPTION,
       showDefaultValue = Visibility.NEVER)
   private long startSeconds;
 
@@ -53,32 +56,45 @@ final class ClusterPlayCommand extends BaseCommand {
     long startMicros = StartTime.toMicros(startSeconds);
     BankSet running;
     List<String> crashes;
-    try (ReplicaGroup replicas = new ReplicaGroup(
-        new ReplicaLauncher(cluster, specification), hostOption.findReplicas(specification), scenario.getMaliciousReplicas())) {
+    try (ReplicaGroup replicas =
+        new ReplicaGroup(
+            new ReplicaLauncher(cluster, specification),
+            hostOption.findReplicas(specification),
+            scenario.getMaliciousReplicas())) {
       playEvents(scenario, startMicros, replicas);
       running = replicas.getRunningHonestReplicas();
       crashes = replicas.listCrashes();
     }
-    int firstHonestReplica = specification.shape().getAllBanks().subtract(scenario.getMaliciousReplicas()).toArray()[0];
+    int firstHonestReplica =
+        specification.shape().getAllBanks().subtract(scenario.getMaliciousReplicas()).toArray()[0];
     new HistoryExporter(cluster, specification.shape())
-        .exportHistories(running, hostOption.findReplicas(specification).contains(firstHonestReplica));
+        .exportHistories(
+            running, hostOption.findReplicas(specification).contains(firstHonestReplica));
     if (!crashes.isEmpty()) {
       throw new CommandException(ExitCodes.INVALID, String.join("; ", crashes));
     }
-    printResult(createObject().put("exported_count", running.size()), "Exported the histories of replicas " + running + ".");
+    printResult(
+        createObject().put("exported_count", running.size()),
+        "Exported the histories of replicas " + running + ".");
     return ExitCodes.SUCCESS;
   }
 
-  private void playEvents(Scenario scenario, long startMicros, ReplicaGroup replicas) throws Exception {
+  private void playEvents(Scenario scenario, long startMicros, ReplicaGroup replicas)
+      throws Exception {
     replicas.startReplicas();
-    try (EventPlayer player = new EventPlayer(scenario, startMicros, event -> {
-      printProgress("Event: " + event.formatDescription());
-      replicas.applyEvent(event);
-    })) {
+    try (EventPlayer player =
+        new EventPlayer(
+            scenario,
+            startMicros,
+            event -> {
+              printProgress("Event: " + event.formatDescription());
+              replicas.applyEvent(event);
+            })) {
       long endMicros = startMicros + scenario.getDeadlineOffsetMicros() + FINAL_SAMPLE_MICROS;
       while (!player.isFinished() || WallClock.getMicros() < endMicros) {
         WallClock.sleepUntil(WallClock.getMicros() + FINAL_SAMPLE_MICROS);
-        printProgress(RunProgress.formatStates(replicas.readStatuses(replicas.getRunningReplicas())));
+        printProgress(
+            RunProgress.formatStates(replicas.readStatuses(replicas.getRunningReplicas())));
       }
     }
   }

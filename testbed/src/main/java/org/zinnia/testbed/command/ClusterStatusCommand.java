@@ -1,8 +1,7 @@
 package org.zinnia.testbed.command;
 
-import org.zinnia.cli.base.ExitCodes;
 import java.io.IOException;
-
+import org.zinnia.cli.base.ExitCodes;
 import picocli.CommandLine.Command;
 
 @Command(

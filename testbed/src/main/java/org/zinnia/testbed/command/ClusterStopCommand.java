@@ -1,11 +1,9 @@
 package org.zinnia.testbed.command;
 
-import org.zinnia.cli.base.ExitCodes;
 import java.io.IOException;
 import java.util.Optional;
+import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.testbed.record.WallClock;
-
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -20,18 +18,27 @@ final class ClusterStopCommand extends DetachedClusterCommand {
     int[] replicas = listReplicas();
     int stoppedCount = 0;
     for (int replica : replicas) {
-      stoppedCount += getCluster().getProcessFile(replica).findProcess().map(ProcessHandle::destroy).isPresent() ? 1 : 0;
+      stoppedCount +=
+          getCluster().getProcessFile(replica).findProcess().map(ProcessHandle::destroy).isPresent()
+              ? 1
+              : 0;
     }
     long deadlineMicros = WallClock.getMicros() + GRACE_MICROS;
     for (int replica : replicas) {
-      for (Optional<ProcessHandle> process; (process = getCluster().getProcessFile(replica).findProcess()).isPresent(); ) {
-        if (WallClock.getMicros() > deadlineMicros && !process.get().destroyForcibly() && process.get().isAlive()) {
-          throw new IOException("cannot stop process " + process.get().pid() + " of replica " + replica);
+      for (Optional<ProcessHandle> process;
+          (process = getCluster().getProcessFile(replica).findProcess()).isPresent(); ) {
+        if (WallClock.getMicros() > deadlineMicros
+            && !process.get().destroyForcibly()
+            && process.get().isAlive()) {
+          throw new IOException(
+              "cannot stop process " + process.get().pid() + " of replica " + replica);
         }
         Thread.sleep(50);
       }
     }
-    printResult(createObject().put("stopped_count", stoppedCount), "Stopped " + stoppedCount + " replicas.");
+    printResult(
+        createObject().put("stopped_count", stoppedCount),
+        "Stopped " + stoppedCount + " replicas.");
     return ExitCodes.SUCCESS;
   }
 }

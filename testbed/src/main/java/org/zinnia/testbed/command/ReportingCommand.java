@@ -1,10 +1,10 @@
 package org.zinnia.testbed.command;
 
-import org.zinnia.cli.base.BaseCommand;
-import org.zinnia.testbed.check.CheckResult;
-import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.testbed.report.JsonReport;
 import java.nio.file.Path;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.testbed.check.CheckResult;
+import org.zinnia.testbed.report.JsonReport;
 import org.zinnia.testbed.report.TextReport;
 
 /** A command that ends with the checker's verdict. */

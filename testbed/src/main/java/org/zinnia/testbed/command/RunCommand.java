@@ -2,9 +2,8 @@ package org.zinnia.testbed.command;
 
 import java.nio.file.Path;
 import org.zinnia.testbed.run.ProgressPrinter;
-import org.zinnia.testbed.scenario.ScenarioParser;
 import org.zinnia.testbed.run.ScenarioRunner;
-
+import org.zinnia.testbed.scenario.ScenarioParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,23 +18,31 @@ public final class RunCommand extends ReportingCommand {
   private Path scenarioFile;
 
   @Option(
-      names = "--output-dir", required = true, paramLabel = "DIRECTORY",
+      names = "--output-dir",
+      required = true,
+      paramLabel = "DIRECTORY",
       description = "For the reports, records and logs, and for the replicas' data during the run.")
   private Path outputDirectory;
 
   @Option(names = "--keep-data", description = "Keep the replicas' data afterwards.")
   private boolean keepsData;
 
-  @Option(names = "--load-threads", paramLabel = "COUNT", description = LoadCommand.THREADS_DESCRIPTION)
+  @Option(
+      names = "--load-threads",
+      paramLabel = "COUNT",
+      description = LoadCommand.THREADS_DESCRIPTION)
   private int loadThreadCount;
 
   @Mixin private NodeOptions nodeOptions;
 
   @Override
   public Integer call() throws Exception {
-    ScenarioRunner runner = new ScenarioRunner(
-        ScenarioParser.parseFile(scenarioFile), outputDirectory,
-        new ScenarioRunner.Options(keepsData, loadThreadCount, nodeOptions.getValues()), new ProgressPrinter(this::printProgress));
+    ScenarioRunner runner =
+        new ScenarioRunner(
+            ScenarioParser.parseFile(scenarioFile),
+            outputDirectory,
+            new ScenarioRunner.Options(keepsData, loadThreadCount, nodeOptions.getValues()),
+            new ProgressPrinter(this::printProgress));
     return printReport(runner.runScenario(), outputDirectory);
   }
 }

@@ -1,14 +1,13 @@
 package org.zinnia.testbed.load;
 
-import org.zinnia.testbed.scenario.Event;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.testbed.wan.NetworkState;
-import java.util.random.RandomGenerator;
-import org.zinnia.testbed.wan.WanModel;
-import org.zinnia.testbed.scenario.WanProfile;
-
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import org.zinnia.client.LinkShaper;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.testbed.scenario.Event;
+import org.zinnia.testbed.scenario.WanProfile;
+import org.zinnia.testbed.wan.NetworkState;
+import org.zinnia.testbed.wan.WanModel;
 
 /** Applies the WAN profile, extra delays and a fork's split to the links of gateways. */
 final class GatewayLinks implements LinkShaper {
@@ -37,9 +36,11 @@ final class GatewayLinks implements LinkShaper {
       return CUT;
     }
     RandomGenerator random = ThreadLocalRandom.current();
-    long delayMicros = isOutbound
-        ? model.sampleDelayMicros(bank, replica, WanModel.PACKET_BYTES, random)
-        : model.sampleDelayMicros(replica, bank, RESPONSE_BYTES, random) + 1000L * current.getExtraDelayMillis(replica);
+    long delayMicros =
+        isOutbound
+            ? model.sampleDelayMicros(bank, replica, WanModel.PACKET_BYTES, random)
+            : model.sampleDelayMicros(replica, bank, RESPONSE_BYTES, random)
+                + 1000L * current.getExtraDelayMillis(replica);
     return (int) ((delayMicros + 500) / 1000);
   }
 }

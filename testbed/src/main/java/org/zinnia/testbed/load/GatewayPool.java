@@ -1,25 +1,23 @@
 package org.zinnia.testbed.load;
 
 import java.util.Arrays;
-import org.zinnia.client.ClientRuntime;
-import org.zinnia.testbed.scenario.ClusterShape;
-import org.zinnia.testbed.cluster.ClusterSpecification;
-import org.zinnia.client.Credentials;
-import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.client.GatewayClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.zinnia.client.QueryClient;
-import org.zinnia.testbed.cluster.TestKeys;
-
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.testbed.cluster.ClusterSpecification;
+import org.zinnia.testbed.cluster.TestKeys;
+import org.zinnia.testbed.scenario.ClusterShape;
 
 /** The credentials of one shard's gateways, and the client runtime that they share. */
 final class GatewayPool implements AutoCloseable {
@@ -42,10 +40,13 @@ final class GatewayPool implements AutoCloseable {
 
   /** Derives the keys and asks the cluster for each gateway's next sequence number. */
   void loadIdentities() throws InterruptedException, ExecutionException {
-    ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_QUERY_COUNT, Thread.ofVirtual().factory());
+    ExecutorService executor =
+        Executors.newFixedThreadPool(CONCURRENT_QUERY_COUNT, Thread.ofVirtual().factory());
     try {
       List<Future<Identity>> results =
-          Arrays.stream(gateways).mapToObj(gateway -> executor.submit(() -> loadIdentity(gateway))).toList();
+          Arrays.stream(gateways)
+              .mapToObj(gateway -> executor.submit(() -> loadIdentity(gateway)))
+              .toList();
       for (Future<Identity> result : results) {
         identities.put(result.get().gateway, result.get());
       }
@@ -64,7 +65,8 @@ final class GatewayPool implements AutoCloseable {
 
   GatewayClient.Builder createClientBuilder(int gateway) {
     Identity identity = Objects.requireNonNull(identities.get(gateway));
-    return GatewayClient.builder(runtime, identity.credentials).setFirstSequence(identity.firstSequence);
+    return GatewayClient.builder(runtime, identity.credentials)
+        .setFirstSequence(identity.firstSequence);
   }
 
   QueryClient createQueryClient(int gateway) {
@@ -77,10 +79,15 @@ final class GatewayPool implements AutoCloseable {
   }
 
   private Identity loadIdentity(int gateway) {
-    Credentials credentials = new Credentials(shape.toGatewayId(gateway), keys.deriveKey(TestKeys.Role.GATEWAY, gateway));
-    long firstSequence = new QueryClient(runtime, credentials).getGateway(credentials.gatewayId()).getGatewaysList().stream()
-        .flatMap(state -> state.getUsedSequencesList().stream())
-        .mapToLong(Wire.Gateway.Interval::getEnd).max().orElse(0);
+    Credentials credentials =
+        new Credentials(shape.toGatewayId(gateway), keys.deriveKey(TestKeys.Role.GATEWAY, gateway));
+    long firstSequence =
+        new QueryClient(runtime, credentials)
+            .getGateway(credentials.gatewayId()).getGatewaysList().stream()
+                .flatMap(state -> state.getUsedSequencesList().stream())
+                .mapToLong(Wire.Gateway.Interval::getEnd)
+                .max()
+                .orElse(0);
     return new Identity(gateway, credentials, firstSequence);
   }
 }

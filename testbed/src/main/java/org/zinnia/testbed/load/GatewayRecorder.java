@@ -1,38 +1,36 @@
 package org.zinnia.testbed.load;
 
-import java.util.Map;
-
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.testbed.scenario.ClusterShape;
-import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.client.GatewayListener;
-import org.zinnia.ledger.GatewayRecord;
-import org.zinnia.testbed.record.GatewayRecordWriter;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.consensus.ReplicaState;
-import org.zinnia.protocol.receipt.ReversalProof;
-import java.nio.charset.StandardCharsets;
-import org.zinnia.client.Submission;
-import org.zinnia.testbed.scenario.TransferRequest;
-import org.zinnia.testbed.record.WallClock;
-
 import java.io.Closeable;
-import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramLogWriter;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.GatewayListener;
+import org.zinnia.client.Submission;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.GatewayRecordWriter;
+import org.zinnia.testbed.record.WallClock;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.TransferRequest;
 
 /** Records what the gateways of one shard send and receive. Thread-safe. */
 final class GatewayRecorder implements GatewayListener, Closeable {
@@ -59,7 +57,12 @@ final class GatewayRecorder implements GatewayListener, Closeable {
 
   private record CachedCulprits(List<Proof> proofs, BankSet banks) {}
 
-  GatewayRecorder(ClusterShape shape, Committee firstCommittee, Path file, ReceiptSamples samples, GatewayRecord.Started started)
+  GatewayRecorder(
+      ClusterShape shape,
+      Committee firstCommittee,
+      Path file,
+      ReceiptSamples samples,
+      GatewayRecord.Started started)
       throws IOException {
     this.shape = shape;
     this.firstCommittee = firstCommittee;
@@ -75,17 +78,27 @@ final class GatewayRecorder implements GatewayListener, Closeable {
 
   void recordSubmission(long scheduledMicros, TransferRequest request, long sequence) {
     submittedCount.increment();
-    writer.writeRecord(new GatewayRecord.Sent(
-        scheduledMicros, request.gateway(), sequence, request.debitAccount(), request.creditAccount(), request.amount()));
+    writer.writeRecord(
+        new GatewayRecord.Sent(
+            scheduledMicros,
+            request.gateway(),
+            sequence,
+            request.debitAccount(),
+            request.creditAccount(),
+            request.amount()));
   }
 
   /** {@code receipt} must be verified. */
   void recordReceipt(Receipt receipt) {
     long nowMicros = WallClock.getMicros();
     EntryContent content = receipt.content();
-    writer.writeRecord(new GatewayRecord.Saved(
-        nowMicros, shape.toGatewayNumber(content.gatewayId()), content.sequence(), describeBlock(receipt.blockProof()),
-        receipt.outcome()));
+    writer.writeRecord(
+        new GatewayRecord.Saved(
+            nowMicros,
+            shape.toGatewayNumber(content.gatewayId()),
+            content.sequence(),
+            describeBlock(receipt.blockProof()),
+            receipt.outcome()));
     if (nowMicros >= nextSampleMicros) {
       nextSampleMicros = nowMicros + SAMPLE_INTERVAL_MICROS;
       samples.addReceipt(receipt);
@@ -98,8 +111,12 @@ final class GatewayRecorder implements GatewayListener, Closeable {
       EntryContent content = proof.displacedReceipt().content();
       revertedCount.increment();
       samples.addReversal(proof);
-      writer.writeRecord(new GatewayRecord.Reversed(
-          WallClock.getMicros(), shape.toGatewayNumber(content.gatewayId()), content.sequence(), findCulprits(proof.proofs())));
+      writer.writeRecord(
+          new GatewayRecord.Reversed(
+              WallClock.getMicros(),
+              shape.toGatewayNumber(content.gatewayId()),
+              content.sequence(),
+              findCulprits(proof.proofs())));
     }
   }
 
@@ -152,7 +169,9 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     String stateName = refusal.getState().name();
     for (ReplicaState state : ReplicaState.values()) {
       if (stateName.equals("REPLICA_STATE_" + state.name())) {
-        writer.writeRecord(new GatewayRecord.Refused(WallClock.getMicros(), bank, state, refusal.getSequencesCount()));
+        writer.writeRecord(
+            new GatewayRecord.Refused(
+                WallClock.getMicros(), bank, state, refusal.getSequencesCount()));
       }
     }
   }
@@ -166,10 +185,17 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     BlockHeader header = proof.header();
     int slot = (int) (header.height() % blockCache.length);
     CachedBlock cached = blockCache[slot];
-    if (cached == null || cached.block.isFinal() != proof.isFinal() || (cached.header != header && !cached.header.equals(header))) {
-      cached = new CachedBlock(
-          header,
-          new GatewayRecord.CertifiedBlock(header.computeId(), header.epoch(), header.hasFlag(BlockHeader.REPLAY), proof.isFinal()));
+    if (cached == null
+        || cached.block.isFinal() != proof.isFinal()
+        || (cached.header != header && !cached.header.equals(header))) {
+      cached =
+          new CachedBlock(
+              header,
+              new GatewayRecord.CertifiedBlock(
+                  header.computeId(),
+                  header.epoch(),
+                  header.hasFlag(BlockHeader.REPLAY),
+                  proof.isFinal()));
       blockCache[slot] = cached;
       highestHeightByEpoch.merge(header.epoch(), header.height(), Math::max);
     }

@@ -1,13 +1,13 @@
 package org.zinnia.testbed.load;
 
 import java.util.Arrays;
-import org.zinnia.testbed.scenario.ClusterShape;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.zinnia.testbed.scenario.LoadProfile;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.LoadProfile;
 import org.zinnia.testbed.scenario.TransferRequest;
 
 /**
@@ -33,17 +33,24 @@ final class GeneratedWorkload implements Workload {
   GeneratedWorkload(ClusterShape shape, LoadProfile profile, int[] gateways) {
     this.shape = shape;
     this.profile = profile;
-    hotGateways = Arrays.stream(gateways).filter(gateway -> shape.getBank(gateway) == HOT_BANK).toArray();
-    otherGateways = Arrays.stream(gateways).filter(gateway -> shape.getBank(gateway) != HOT_BANK).toArray();
+    hotGateways =
+        Arrays.stream(gateways).filter(gateway -> shape.getBank(gateway) == HOT_BANK).toArray();
+    otherGateways =
+        Arrays.stream(gateways).filter(gateway -> shape.getBank(gateway) != HOT_BANK).toArray();
     int hotCount = Math.ceilDiv(shape.gatewayCount(), shape.replicaCount());
     int otherCount = shape.gatewayCount() - hotCount;
     double hotShare =
-        profile.hotBankShare() > 0 && otherCount > 0 ? profile.hotBankShare() : (double) hotCount / shape.gatewayCount();
+        profile.hotBankShare() > 0 && otherCount > 0
+            ? profile.hotBankShare()
+            : (double) hotCount / shape.gatewayCount();
     hotRate = profile.rate() * hotShare * hotGateways.length / hotCount;
-    totalRate = hotRate + profile.rate() * (1 - hotShare) * otherGateways.length / Math.max(1, otherCount);
+    totalRate =
+        hotRate + profile.rate() * (1 - hotShare) * otherGateways.length / Math.max(1, otherCount);
     creditSampler = new ZipfSampler(shape.accountCount(), profile.zipfExponent());
-    debitSamplers = IntStream.range(0, shape.replicaCount())
-        .mapToObj(bank -> new ZipfSampler(shape.countAccounts(bank), profile.zipfExponent())).toList();
+    debitSamplers =
+        IntStream.range(0, shape.replicaCount())
+            .mapToObj(bank -> new ZipfSampler(shape.countAccounts(bank), profile.zipfExponent()))
+            .toList();
     random = new SplittableRandom(new SplittableRandom(profile.seed()).nextLong() + gateways[0]);
   }
 
@@ -52,7 +59,10 @@ final class GeneratedWorkload implements Workload {
     smoothSeconds += random.nextExponential() / totalRate;
     LoadProfile.Burst burst = profile.burst();
     double phaseSeconds = smoothSeconds % burst.periodSeconds();
-    double micros = 1e6 * (smoothSeconds - phaseSeconds * (1 - burst.durationSeconds() / burst.periodSeconds()));
+    double micros =
+        1e6
+            * (smoothSeconds
+                - phaseSeconds * (1 - burst.durationSeconds() / burst.periodSeconds()));
     if (totalRate == 0 || micros >= (double) profile.getEndMicros()) {
       return null;
     }
@@ -68,6 +78,7 @@ final class GeneratedWorkload implements Workload {
     if (creditAccount == debitAccount) {
       creditAccount = (creditAccount + 1) % shape.accountCount();
     }
-    return new TransferRequest((long) micros, gateway, debitAccount, creditAccount, 1 + random.nextInt(MAXIMUM_AMOUNT));
+    return new TransferRequest(
+        (long) micros, gateway, debitAccount, creditAccount, 1 + random.nextInt(MAXIMUM_AMOUNT));
   }
 }

@@ -1,15 +1,15 @@
 package org.zinnia.testbed.load;
 
-import org.zinnia.protocol.document.Documents;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.Objects;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.zinnia.client.QueryClient;
-import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.document.ReceiptDocument;
-import org.zinnia.protocol.receipt.ReversalProof;
 import org.zinnia.client.UnavailableException;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
 
 /** The gateway that has withheld a receipt: it presents it, and asks until its fate is known. */
 record HiddenReceiptHolder(Path file, GatewayPool pool, GatewayRecorder recorder) {

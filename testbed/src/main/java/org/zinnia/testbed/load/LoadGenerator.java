@@ -1,43 +1,42 @@
 package org.zinnia.testbed.load;
 
-import java.util.UUID;
-import org.zinnia.testbed.record.BlockingTask;
-import org.zinnia.client.ClientRuntime;
-import org.zinnia.client.ClientStatus;
-import org.zinnia.testbed.cluster.ClusterDirectory;
-import org.zinnia.testbed.scenario.ClusterShape;
-import org.zinnia.testbed.cluster.ClusterSpecification;
-import java.util.stream.Collectors;
-import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.testbed.scenario.Event;
-import org.zinnia.testbed.scenario.EventPlayer;
-import org.zinnia.client.GatewayClient;
-import org.zinnia.ledger.GatewayRecord;
-import java.util.HashMap;
-import java.io.IOException;
-import org.zinnia.protocol.crypto.LibraryVerifier;
-import java.util.List;
-import org.zinnia.testbed.scenario.LoadProfile;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.testbed.record.ProcessUsage;
-import java.util.random.RandomGenerator;
-import org.zinnia.testbed.scenario.Scenario;
-import java.util.SplittableRandom;
-import org.zinnia.client.Submission;
-import org.zinnia.testbed.scenario.TransferRequest;
-import org.zinnia.testbed.record.WallClock;
-
 import java.io.Closeable;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.ClientStatus;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.Submission;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.cluster.ClusterSpecification;
+import org.zinnia.testbed.record.BlockingTask;
+import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.ProcessUsage;
+import org.zinnia.testbed.record.WallClock;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Event;
+import org.zinnia.testbed.scenario.EventPlayer;
+import org.zinnia.testbed.scenario.LoadProfile;
+import org.zinnia.testbed.scenario.Scenario;
+import org.zinnia.testbed.scenario.TransferRequest;
 
 /**
  * One shard of a scenario's load. It sends each transfer at its scheduled time, whatever became of
@@ -58,7 +57,8 @@ public final class LoadGenerator implements Closeable {
   private final GatewayPool pool;
   private final ReceiptSamples samples;
   private final Map<Integer, GatewayClient> clients = new HashMap<>();
-  private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().name("load-", 0).daemon().factory());
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("load-", 0).daemon().factory());
   private final List<Future<?>> tasks = new CopyOnWriteArrayList<>();
   private @Nullable Session session;
   private volatile long cpuMicros;
@@ -76,15 +76,20 @@ public final class LoadGenerator implements Closeable {
   private record Session(String name, GatewayRecorder recorder, EventPlayer player) {}
 
   /** {@code threadCount} is the number of client event loops; 0 derives it from the rate. */
-  public LoadGenerator(ClusterDirectory cluster, Scenario scenario, Shard shard, int threadCount) throws IOException {
+  public LoadGenerator(ClusterDirectory cluster, Scenario scenario, Shard shard, int threadCount)
+      throws IOException {
     this.cluster = cluster;
     this.scenario = scenario;
     this.shard = shard;
     ClusterSpecification specification = cluster.readSpecification();
     specification.requireShape(scenario.shape());
     int[] gateways = shard.listGateways(scenario.shape());
-    int loopCount = threadCount > 0 ? threadCount
-        : Math.min(2 + (int) (scenario.load().rate() / shard.count() / RATE_PER_THREAD), Runtime.getRuntime().availableProcessors());
+    int loopCount =
+        threadCount > 0
+            ? threadCount
+            : Math.min(
+                2 + (int) (scenario.load().rate() / shard.count() / RATE_PER_THREAD),
+                Runtime.getRuntime().availableProcessors());
     links = new GatewayLinks(specification.wan());
     samples = new ReceiptSamples(shard);
     EpochHistory history = new EpochHistory(cluster.readGenesis(), LibraryVerifier.INSTANCE);
@@ -101,17 +106,35 @@ public final class LoadGenerator implements Closeable {
     LoadProfile profile = scenario.load();
     String name = startMicros / 1000 + "-" + shard.index();
     GatewayRecord.Started started =
-        new GatewayRecord.Started(startMicros, startMicros + profile.getWarmupMicros(), startMicros + profile.getEndMicros());
-    GatewayRecorder recorder = new GatewayRecorder(
-        scenario.shape(), pool.getHistory().getCommittee(0), cluster.getRecords().getGatewayFile(name), samples, started);
+        new GatewayRecord.Started(
+            startMicros,
+            startMicros + profile.getWarmupMicros(),
+            startMicros + profile.getEndMicros());
+    GatewayRecorder recorder =
+        new GatewayRecorder(
+            scenario.shape(),
+            pool.getHistory().getCommittee(0),
+            cluster.getRecords().getGatewayFile(name),
+            samples,
+            started);
     Duration receiptTimeout = Duration.ofMillis(Math.round(3000 * scenario.timingScale()));
     for (int gateway : pool.getGateways()) {
-      clients.put(gateway, pool.createClientBuilder(gateway).setListener(recorder).setReceiptTimeout(receiptTimeout).open());
+      clients.put(
+          gateway,
+          pool.createClientBuilder(gateway)
+              .setListener(recorder)
+              .setReceiptTimeout(receiptTimeout)
+              .open());
     }
-    session = new Session(name, recorder, new EventPlayer(scenario, startMicros, event -> applyEvent(event, recorder)));
+    session =
+        new Session(
+            name,
+            recorder,
+            new EventPlayer(scenario, startMicros, event -> applyEvent(event, recorder)));
     tasks.add(startTask(() -> sendTransfers(startMicros, recorder)));
     tasks.add(startTask(() -> measureCpu(started)));
-    long readIntervalMillis = Math.round((double) (READ_INTERVAL_MILLIS * shard.count()) * scenario.timingScale());
+    long readIntervalMillis =
+        Math.round((double) (READ_INTERVAL_MILLIS * shard.count()) * scenario.timingScale());
     startTask(() -> new ReadProbe(scenario.shape(), pool, recorder).runReads(readIntervalMillis));
   }
 
@@ -148,19 +171,29 @@ public final class LoadGenerator implements Closeable {
         isSent
             && getCounts().getPendingCount() == 0
             && (epoch > 0 || !scenario.hasFork())
-            && statuses.stream().allMatch(status -> status.epoch() == epoch && status.pendingCount() + status.unaccountedCount() == 0);
+            && statuses.stream()
+                .allMatch(
+                    status ->
+                        status.epoch() == epoch
+                            && status.pendingCount() + status.unaccountedCount() == 0);
     long nowMicros = WallClock.getMicros();
     unsettledMicros = isSettled ? unsettledMicros : nowMicros;
     return isSettled
-        && (statuses.stream().allMatch(status -> status.nonFinalCount() == 0) || nowMicros - unsettledMicros > FINALITY_TIMEOUT_MICROS);
+        && (statuses.stream().allMatch(status -> status.nonFinalCount() == 0)
+            || nowMicros - unsettledMicros > FINALITY_TIMEOUT_MICROS);
   }
 
   /** Returns the most common reason why gateways have pending transfers, or an empty string. */
   public String findCommonError() {
-    return clients.values().stream().map(GatewayClient::getStatus)
+    return clients.values().stream()
+        .map(GatewayClient::getStatus)
         .filter(status -> status.pendingCount() > 0)
         .collect(Collectors.groupingBy(ClientStatus::lastError, Collectors.counting()))
-        .entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey).orElse("");
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse("");
   }
 
   /** Completes the records, and writes the latency histogram and the sample files. */
@@ -170,7 +203,10 @@ public final class LoadGenerator implements Closeable {
     current.recorder.writeRecord(new GatewayRecord.Finished(WallClock.getMicros(), cpuMicros));
     current.recorder.close();
     samples.writeFiles(cluster.directory(), pool.getHistory());
-    return new Summary(getCounts(), current.recorder.writeLatencies(cluster.getRecords().getLatencyFile(current.name)), cpuMicros);
+    return new Summary(
+        getCounts(),
+        current.recorder.writeLatencies(cluster.getRecords().getLatencyFile(current.name)),
+        cpuMicros);
   }
 
   @Override
@@ -188,21 +224,33 @@ public final class LoadGenerator implements Closeable {
   private void applyEvent(Event event, GatewayRecorder recorder) {
     links.applyEvent(event);
     if (event instanceof Event.Reveal) {
-      tasks.add(startTask(new HiddenReceiptHolder(cluster.getHiddenReceiptFile(), pool, recorder)::revealReceipt));
+      tasks.add(
+          startTask(
+              new HiddenReceiptHolder(cluster.getHiddenReceiptFile(), pool, recorder)
+                  ::revealReceipt));
     }
   }
 
-  private void sendTransfers(long startMicros, GatewayRecorder recorder) throws IOException, InterruptedException {
+  private void sendTransfers(long startMicros, GatewayRecorder recorder)
+      throws IOException, InterruptedException {
     ClusterShape shape = scenario.shape();
     RandomGenerator references = new SplittableRandom(startMicros + shard.index());
     try (Workload workload = Workload.open(shape, scenario.load(), pool.getGateways())) {
-      for (TransferRequest request = workload.createNextRequest(); request != null; request = workload.createNextRequest()) {
+      for (TransferRequest request = workload.createNextRequest();
+          request != null;
+          request = workload.createNextRequest()) {
         long scheduledMicros = startMicros + request.offsetMicros();
-        // Waking once a millisecond costs half a millisecond of latency and saves most system calls.
+        // Waking once a millisecond costs half a millisecond of latency and saves most system
+        // calls.
         WallClock.sleepUntil(Math.ceilDiv(scheduledMicros, PACING_MICROS) * PACING_MICROS);
-        Submission submission = Objects.requireNonNull(clients.get(request.gateway())).submit(new Operation.Transfer(
-            shape.toAccountId(request.debitAccount()), shape.toAccountId(request.creditAccount()), request.amount(),
-            new UUID(references.nextLong(), references.nextLong())));
+        Submission submission =
+            Objects.requireNonNull(clients.get(request.gateway()))
+                .submit(
+                    new Operation.Transfer(
+                        shape.toAccountId(request.debitAccount()),
+                        shape.toAccountId(request.creditAccount()),
+                        request.amount(),
+                        new UUID(references.nextLong(), references.nextLong())));
         recorder.recordSubmission(scheduledMicros, request, submission.getSequence());
         submission.getSaved().thenRun(() -> recorder.recordLatency(scheduledMicros));
       }
@@ -217,10 +265,11 @@ public final class LoadGenerator implements Closeable {
   }
 
   private Future<?> startTask(BlockingTask task) {
-    return threads.submit(() -> {
-      task.run();
-      return true;
-    });
+    return threads.submit(
+        () -> {
+          task.run();
+          return true;
+        });
   }
 
   private Session getSession() {

@@ -1,15 +1,14 @@
 package org.zinnia.testbed.load;
 
 import java.util.concurrent.RejectedExecutionException;
-import org.zinnia.testbed.scenario.ClusterShape;
-import org.zinnia.ledger.GatewayRecord;
-import org.zinnia.protocol.codec.InvalidDataException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import org.zinnia.client.UnavailableException;
-import org.zinnia.testbed.record.WallClock;
-
-import java.util.concurrent.ThreadLocalRandom;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.WallClock;
+import org.zinnia.testbed.scenario.ClusterShape;
 
 /** Reads the balances of busy accounts from random replicas, so that the checker can test reads. */
 record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder) {
@@ -27,19 +26,31 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
     RandomGenerator random = ThreadLocalRandom.current();
     int gateway = pool.getGateways()[random.nextInt(pool.getGateways().length)];
     int bank = shape.getBank(gateway);
-    int account = bank + shape.replicaCount() * random.nextInt(Math.min(BUSY_ACCOUNT_COUNT, shape.countAccounts(bank)));
+    int account =
+        bank
+            + shape.replicaCount()
+                * random.nextInt(Math.min(BUSY_ACCOUNT_COUNT, shape.countAccounts(bank)));
     int replica = random.nextInt(shape.replicaCount());
     long requestMicros = WallClock.getMicros();
     Wire.GetAccountResponse response;
     try {
-      response = pool.createQueryClient(gateway).atBank(replica).getAccount(shape.toAccountId(account));
+      response =
+          pool.createQueryClient(gateway).atBank(replica).getAccount(shape.toAccountId(account));
     } catch (UnavailableException | InvalidDataException | RejectedExecutionException exception) {
-      // The replica is down, cut off, syncing or malicious, or the load has ended. No promise covers that.
+      // The replica is down, cut off, syncing or malicious, or the load has ended. No promise
+      // covers that.
       return;
     }
     Wire.ReplicaView view = response.getView();
-    recorder.writeRecord(new GatewayRecord.BalanceRead(
-        WallClock.getMicros(), requestMicros, replica, account, response.hasAccount() ? response.getAccount().getBalance() : -1,
-        view.getEpoch(), view.getHeight(), view.getStale()));
+    recorder.writeRecord(
+        new GatewayRecord.BalanceRead(
+            WallClock.getMicros(),
+            requestMicros,
+            replica,
+            account,
+            response.hasAccount() ? response.getAccount().getBalance() : -1,
+            view.getEpoch(),
+            view.getHeight(),
+            view.getStale()));
   }
 }

@@ -1,17 +1,17 @@
 package org.zinnia.testbed.load;
 
-import java.util.ArrayList;
-import org.zinnia.protocol.document.Documents;
-import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.protocol.epoch.EpochHistory;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.zinnia.protocol.entry.Ids;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.zinnia.protocol.receipt.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.ReversalDocument;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /** A few receipts and reversal proofs of a run, as files that {@code zinnia verify} accepts. */
@@ -44,15 +44,22 @@ final class ReceiptSamples {
     Path receiptDirectory = Files.createDirectories(directory.resolve("receipts"));
     Path reversalDirectory = Files.createDirectories(directory.resolve("reversals"));
     for (Receipt receipt : receipts) {
-      Documents.write(receiptDirectory.resolve(formatFileName(receipt)), ReceiptDocument.of(receipt, history));
+      Documents.write(
+          receiptDirectory.resolve(formatFileName(receipt)), ReceiptDocument.of(receipt, history));
     }
     for (ReversalProof reversal : reversals) {
-      Documents.write(reversalDirectory.resolve(formatFileName(reversal.displacedReceipt())), ReversalDocument.of(reversal, history));
+      Documents.write(
+          reversalDirectory.resolve(formatFileName(reversal.displacedReceipt())),
+          ReversalDocument.of(reversal, history));
     }
   }
 
   private static String formatFileName(Receipt receipt) {
     EntryContent content = receipt.content();
-    return "transfer-" + Ids.formatGatewayId(content.gatewayId()).replace(':', '-') + "-" + content.sequence() + ".json";
+    return "transfer-"
+        + Ids.formatGatewayId(content.gatewayId()).replace(':', '-')
+        + "-"
+        + content.sequence()
+        + ".json";
   }
 }

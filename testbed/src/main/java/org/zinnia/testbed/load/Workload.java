@@ -1,14 +1,13 @@
 package org.zinnia.testbed.load;
 
-import java.util.Arrays;
-import org.zinnia.testbed.scenario.ClusterShape;
+import java.io.Closeable;
 import java.io.IOException;
-import org.zinnia.testbed.scenario.LoadProfile;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.LoadProfile;
 import org.zinnia.testbed.scenario.TraceReader;
 import org.zinnia.testbed.scenario.TransferRequest;
-
-import java.io.Closeable;
 
 /** The transfers of some gateways, in order of time. */
 interface Workload extends Closeable {

@@ -22,7 +22,8 @@ final class ZipfSampler {
   int sampleIndex(RandomGenerator random) {
     while (true) {
       double area = lowestArea + random.nextDouble() * (highestArea - lowestArea);
-      double position = exponent == 1 ? Math.exp(area) : Math.pow(1 + area * (1 - exponent), 1 / (1 - exponent));
+      double position =
+          exponent == 1 ? Math.exp(area) : Math.pow(1 + area * (1 - exponent), 1 / (1 - exponent));
       int rank = Math.clamp(Math.round(position), 1, size);
       // The rejected part of a rank's interval is at its lower end.
       if (position >= rank || area >= integrateDensity(rank + 0.5) - Math.pow(rank, -exponent)) {
@@ -32,6 +33,8 @@ final class ZipfSampler {
   }
 
   private double integrateDensity(double position) {
-    return exponent == 1 ? Math.log(position) : (Math.pow(position, 1 - exponent) - 1) / (1 - exponent);
+    return exponent == 1
+        ? Math.log(position)
+        : (Math.pow(position, 1 - exponent) - 1) / (1 - exponent);
   }
 }

@@ -1,14 +1,14 @@
 package org.zinnia.testbed.record;
 
-import java.util.ArrayList;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.epoch.EpochRecord;
 import java.io.IOException;
-import java.util.List;
 import java.nio.file.Path;
-import org.zinnia.protocol.evidence.Proof;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * One replica's committed chain without its entries, and the evidence that it holds.
@@ -29,7 +29,8 @@ public record ChainExport(List<Link> links, List<EpochRecord> epochRecords, List
       }
       return new ChainExport(
           links,
-          input.readValue(reader -> reader.readList("epochRecords", Integer.MAX_VALUE, EpochRecord::read)),
+          input.readValue(
+              reader -> reader.readList("epochRecords", Integer.MAX_VALUE, EpochRecord::read)),
           input.readValue(reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read)));
     }
   }
@@ -38,7 +39,9 @@ public record ChainExport(List<Link> links, List<EpochRecord> epochRecords, List
     try (VarintOutput output = new VarintOutput(file, FORMAT)) {
       output.writeNumber(links.size());
       links.forEach(link -> output.writeValue(link.id).writeValue(link.parentHash));
-      output.writeValue(writer -> writer.writeList(epochRecords)).writeValue(writer -> writer.writeList(proofs));
+      output
+          .writeValue(writer -> writer.writeList(epochRecords))
+          .writeValue(writer -> writer.writeList(proofs));
     }
   }
 
@@ -54,7 +57,10 @@ public record ChainExport(List<Link> links, List<EpochRecord> epochRecords, List
 
   /** Returns the proofs that the replica holds and those in its epoch records. */
   public List<Proof> getAllProofs() {
-    return Stream.concat(epochRecords.stream().flatMap(record -> record.getAllProofs().stream()), proofs.stream())
-        .distinct().toList();
+    return Stream.concat(
+            epochRecords.stream().flatMap(record -> record.getAllProofs().stream()),
+            proofs.stream())
+        .distinct()
+        .toList();
   }
 }

@@ -1,14 +1,14 @@
 package org.zinnia.testbed.record;
 
-import java.util.ArrayList;
-import org.zinnia.protocol.chain.BlockHeader;
-import java.util.function.Consumer;
-import org.zinnia.protocol.chain.EntryPayload;
 import java.io.IOException;
-import java.util.List;
-import org.zinnia.protocol.entry.Outcome;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.entry.Outcome;
 
 /**
  * A block with the entries that it did not skip. An export lists the displaced blocks first, then
@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  *
  * @param evidenceBytes the stored size of the header and its certificate
  */
-public record ExportedBlock(BlockHeader header, boolean isDisplaced, int evidenceBytes, List<Result> results) {
+public record ExportedBlock(
+    BlockHeader header, boolean isDisplaced, int evidenceBytes, List<Result> results) {
   private static final String FORMAT = "zinnia-block-export-1";
   private static final Outcome[] OUTCOMES = Outcome.values();
 
@@ -26,7 +27,13 @@ public record ExportedBlock(BlockHeader header, boolean isDisplaced, int evidenc
    * @param origin the replica that accepted the entry from its gateway
    */
   public record Result(
-      int gateway, long sequence, int debitAccount, int creditAccount, long amount, Outcome outcome, int origin) {}
+      int gateway,
+      long sequence,
+      int debitAccount,
+      int creditAccount,
+      long amount,
+      Outcome outcome,
+      int origin) {}
 
   public static void readFile(Path file, Consumer<ExportedBlock> consumer) throws IOException {
     try (VarintInput input = new VarintInput(file, FORMAT)) {
@@ -49,18 +56,33 @@ public record ExportedBlock(BlockHeader header, boolean isDisplaced, int evidenc
     int resultCount = input.readIndex(EntryPayload.MAXIMUM_ENTRY_COUNT + 1);
     List<Result> results = new ArrayList<>(resultCount);
     for (int index = 0; index < resultCount; index++) {
-      results.add(new Result(
-          input.readInt(), input.readNumber(), input.readInt(), input.readInt(), input.readNumber(),
-          input.readEnum(OUTCOMES), input.readInt()));
+      results.add(
+          new Result(
+              input.readInt(),
+              input.readNumber(),
+              input.readInt(),
+              input.readInt(),
+              input.readNumber(),
+              input.readEnum(OUTCOMES),
+              input.readInt()));
     }
     return new ExportedBlock(header, isDisplaced, evidenceBytes, results);
   }
 
   private void write(VarintOutput output) {
-    output.writeValue(header).writeBoolean(isDisplaced).writeNumber(evidenceBytes).writeNumber(results.size());
+    output
+        .writeValue(header)
+        .writeBoolean(isDisplaced)
+        .writeNumber(evidenceBytes)
+        .writeNumber(results.size());
     for (Result result : results) {
-      output.writeNumber(result.gateway).writeNumber(result.sequence).writeNumber(result.debitAccount)
-          .writeNumber(result.creditAccount).writeNumber(result.amount).writeNumber(result.outcome.ordinal())
+      output
+          .writeNumber(result.gateway)
+          .writeNumber(result.sequence)
+          .writeNumber(result.debitAccount)
+          .writeNumber(result.creditAccount)
+          .writeNumber(result.amount)
+          .writeNumber(result.outcome.ordinal())
           .writeNumber(result.origin);
     }
   }

@@ -1,9 +1,9 @@
 package org.zinnia.testbed.record;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.consensus.ReplicaState;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Outcome;
 
 /** One thing that a gateway sent or received. Gateways and accounts are testbed numbers. */
 public sealed interface GatewayRecord {
@@ -13,10 +13,12 @@ public sealed interface GatewayRecord {
   record CertifiedBlock(BlockId id, int epoch, boolean isReplay, boolean isFinal) {}
 
   /** The load starts at {@code timeMicros}; figures cover the time from {@code warmupEndMicros}. */
-  record Started(long timeMicros, long warmupEndMicros, long loadEndMicros) implements GatewayRecord {}
+  record Started(long timeMicros, long warmupEndMicros, long loadEndMicros)
+      implements GatewayRecord {}
 
   /** {@code timeMicros} is the scheduled time, however late the transfer really left. */
-  record Sent(long timeMicros, int gateway, long sequence, int debitAccount, int creditAccount, long amount)
+  record Sent(
+      long timeMicros, int gateway, long sequence, int debitAccount, int creditAccount, long amount)
       implements GatewayRecord {}
 
   /** A verified receipt. A transfer gets a second one if a recovery moves it to another block. */
@@ -24,15 +26,24 @@ public sealed interface GatewayRecord {
       implements GatewayRecord {}
 
   /** One replica refused {@code transferCount} transfers of one gateway. */
-  record Refused(long timeMicros, int replica, ReplicaState state, int transferCount) implements GatewayRecord {}
+  record Refused(long timeMicros, int replica, ReplicaState state, int transferCount)
+      implements GatewayRecord {}
 
   /** A reversal proof for a changed outcome, which verified against {@code culprits}. */
-  record Reversed(long timeMicros, int gateway, long sequence, BankSet culprits) implements GatewayRecord {}
+  record Reversed(long timeMicros, int gateway, long sequence, BankSet culprits)
+      implements GatewayRecord {}
 
   /** One replica's answer to a balance query that was sent at {@code requestMicros}. */
   record BalanceRead(
-      long timeMicros, long requestMicros, int replica, int account, long balance, int epoch, long height,
-      boolean isStale) implements GatewayRecord {}
+      long timeMicros,
+      long requestMicros,
+      int replica,
+      int account,
+      long balance,
+      int epoch,
+      long height,
+      boolean isStale)
+      implements GatewayRecord {}
 
   /** The drain is over. {@code cpuMicros} is the generator's CPU time after the warm-up. */
   record Finished(long timeMicros, long cpuMicros) implements GatewayRecord {}

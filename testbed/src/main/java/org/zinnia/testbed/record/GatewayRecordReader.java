@@ -1,15 +1,15 @@
 package org.zinnia.testbed.record;
 
-import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockId;
-import java.util.function.Consumer;
 import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import org.zinnia.protocol.entry.Outcome;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.zinnia.consensus.ReplicaState;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Outcome;
 
 /** Reads the files of {@link GatewayRecordWriter}. */
 public final class GatewayRecordReader {
@@ -44,21 +44,45 @@ public final class GatewayRecordReader {
     timeMicros += input.readNumber();
     return switch (tag) {
       case STARTED -> new GatewayRecord.Started(timeMicros, input.readNumber(), input.readNumber());
-      case SENT -> new GatewayRecord.Sent(
-          timeMicros, input.readInt(), input.readNumber(), input.readInt(), input.readInt(), input.readNumber());
-      case SAVED -> new GatewayRecord.Saved(
-          timeMicros, input.readInt(), input.readNumber(),
-          blocks.get(blocks.size() - 1 - input.readIndex(blocks.size())), input.readEnum(OUTCOMES));
-      case REFUSED -> new GatewayRecord.Refused(timeMicros, input.readInt(), input.readEnum(STATES), input.readInt());
-      case REVERSED -> new GatewayRecord.Reversed(
-          timeMicros, input.readInt(), input.readNumber(), input.readValue(BankSet::read));
-      case BALANCE_READ -> new GatewayRecord.BalanceRead(
-          timeMicros, input.readNumber(), input.readInt(), input.readInt(), input.readNumber(), input.readInt(),
-          input.readNumber(), input.readBoolean());
+      case SENT ->
+          new GatewayRecord.Sent(
+              timeMicros,
+              input.readInt(),
+              input.readNumber(),
+              input.readInt(),
+              input.readInt(),
+              input.readNumber());
+      case SAVED ->
+          new GatewayRecord.Saved(
+              timeMicros,
+              input.readInt(),
+              input.readNumber(),
+              blocks.get(blocks.size() - 1 - input.readIndex(blocks.size())),
+              input.readEnum(OUTCOMES));
+      case REFUSED ->
+          new GatewayRecord.Refused(
+              timeMicros, input.readInt(), input.readEnum(STATES), input.readInt());
+      case REVERSED ->
+          new GatewayRecord.Reversed(
+              timeMicros, input.readInt(), input.readNumber(), input.readValue(BankSet::read));
+      case BALANCE_READ ->
+          new GatewayRecord.BalanceRead(
+              timeMicros,
+              input.readNumber(),
+              input.readInt(),
+              input.readInt(),
+              input.readNumber(),
+              input.readInt(),
+              input.readNumber(),
+              input.readBoolean());
       case FINISHED -> new GatewayRecord.Finished(timeMicros, input.readNumber());
       case BLOCK -> {
-        blocks.add(new GatewayRecord.CertifiedBlock(
-            input.readValue(BlockId::read), input.readInt(), input.readBoolean(), input.readBoolean()));
+        blocks.add(
+            new GatewayRecord.CertifiedBlock(
+                input.readValue(BlockId::read),
+                input.readInt(),
+                input.readBoolean(),
+                input.readBoolean()));
         yield readRecord();
       }
     };

@@ -1,18 +1,26 @@
 package org.zinnia.testbed.record;
 
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.Map;
-import java.nio.file.Path;
-
 import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Writes about 26 bytes for a transfer with its receipt. Thread-safe. */
 public final class GatewayRecordWriter implements Closeable {
   static final String FORMAT = "zinnia-gateway-records-1";
 
   /** Ordinals are part of the format. {@code BLOCK} defines the next block index. */
-  enum Tag { STARTED, SENT, SAVED, REFUSED, REVERSED, BALANCE_READ, FINISHED, BLOCK }
+  enum Tag {
+    STARTED,
+    SENT,
+    SAVED,
+    REFUSED,
+    REVERSED,
+    BALANCE_READ,
+    FINISHED,
+    BLOCK
+  }
 
   private final VarintOutput output;
   private final Map<GatewayRecord.CertifiedBlock, Integer> blockIndexes = new HashMap<>();
@@ -30,23 +38,45 @@ public final class GatewayRecordWriter implements Closeable {
     }
     switch (record) {
       case GatewayRecord.Started started ->
-          writeTag(Tag.STARTED, record).writeNumber(started.warmupEndMicros()).writeNumber(started.loadEndMicros());
-      case GatewayRecord.Sent sent -> writeTag(Tag.SENT, record)
-          .writeNumber(sent.gateway()).writeNumber(sent.sequence())
-          .writeNumber(sent.debitAccount()).writeNumber(sent.creditAccount()).writeNumber(sent.amount());
+          writeTag(Tag.STARTED, record)
+              .writeNumber(started.warmupEndMicros())
+              .writeNumber(started.loadEndMicros());
+      case GatewayRecord.Sent sent ->
+          writeTag(Tag.SENT, record)
+              .writeNumber(sent.gateway())
+              .writeNumber(sent.sequence())
+              .writeNumber(sent.debitAccount())
+              .writeNumber(sent.creditAccount())
+              .writeNumber(sent.amount());
       case GatewayRecord.Saved saved -> {
         int blockIndex = defineBlock(saved);
-        writeTag(Tag.SAVED, record).writeNumber(saved.gateway()).writeNumber(saved.sequence())
-            .writeNumber(blockIndexes.size() - 1 - blockIndex).writeNumber(saved.outcome().ordinal());
+        writeTag(Tag.SAVED, record)
+            .writeNumber(saved.gateway())
+            .writeNumber(saved.sequence())
+            .writeNumber(blockIndexes.size() - 1 - blockIndex)
+            .writeNumber(saved.outcome().ordinal());
       }
-      case GatewayRecord.Refused refused -> writeTag(Tag.REFUSED, record)
-          .writeNumber(refused.replica()).writeNumber(refused.state().ordinal()).writeNumber(refused.transferCount());
-      case GatewayRecord.Reversed reversed -> writeTag(Tag.REVERSED, record)
-          .writeNumber(reversed.gateway()).writeNumber(reversed.sequence()).writeValue(reversed.culprits());
-      case GatewayRecord.BalanceRead read -> writeTag(Tag.BALANCE_READ, record)
-          .writeNumber(read.requestMicros()).writeNumber(read.replica()).writeNumber(read.account())
-          .writeNumber(read.balance()).writeNumber(read.epoch()).writeNumber(read.height()).writeBoolean(read.isStale());
-      case GatewayRecord.Finished finished -> writeTag(Tag.FINISHED, record).writeNumber(finished.cpuMicros());
+      case GatewayRecord.Refused refused ->
+          writeTag(Tag.REFUSED, record)
+              .writeNumber(refused.replica())
+              .writeNumber(refused.state().ordinal())
+              .writeNumber(refused.transferCount());
+      case GatewayRecord.Reversed reversed ->
+          writeTag(Tag.REVERSED, record)
+              .writeNumber(reversed.gateway())
+              .writeNumber(reversed.sequence())
+              .writeValue(reversed.culprits());
+      case GatewayRecord.BalanceRead read ->
+          writeTag(Tag.BALANCE_READ, record)
+              .writeNumber(read.requestMicros())
+              .writeNumber(read.replica())
+              .writeNumber(read.account())
+              .writeNumber(read.balance())
+              .writeNumber(read.epoch())
+              .writeNumber(read.height())
+              .writeBoolean(read.isStale());
+      case GatewayRecord.Finished finished ->
+          writeTag(Tag.FINISHED, record).writeNumber(finished.cpuMicros());
     }
   }
 
@@ -64,8 +94,11 @@ public final class GatewayRecordWriter implements Closeable {
     if (index != null) {
       return index;
     }
-    writeTag(Tag.BLOCK, saved).writeValue(block.id()).writeNumber(block.epoch())
-        .writeBoolean(block.isReplay()).writeBoolean(block.isFinal());
+    writeTag(Tag.BLOCK, saved)
+        .writeValue(block.id())
+        .writeNumber(block.epoch())
+        .writeBoolean(block.isReplay())
+        .writeBoolean(block.isFinal());
     blockIndexes.put(block, blockIndexes.size());
     return blockIndexes.size() - 1;
   }

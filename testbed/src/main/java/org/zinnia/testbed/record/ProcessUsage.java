@@ -1,15 +1,15 @@
 package org.zinnia.testbed.record;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** The resources of this process and its machine. */
 public final class ProcessUsage {
-  private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private static final Path STATUS_FILE = Path.of("/proc/self/status");
 
   private ProcessUsage() {}
@@ -30,7 +30,11 @@ public final class ProcessUsage {
     }
     return Files.readAllLines(STATUS_FILE).stream()
         .filter(line -> line.startsWith("VmHWM:"))
-        .mapToLong(line -> 1024 * Long.parseLong(line.substring("VmHWM:".length(), line.length() - "kB".length()).strip()))
+        .mapToLong(
+            line ->
+                1024
+                    * Long.parseLong(
+                        line.substring("VmHWM:".length(), line.length() - "kB".length()).strip()))
         .sum();
   }
 }

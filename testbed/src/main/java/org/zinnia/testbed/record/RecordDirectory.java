@@ -1,12 +1,14 @@
 package org.zinnia.testbed.record;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
-/** The files of a run. No two machines write the same name, so their directories merge by copying. */
+/**
+ * The files of a run. No two machines write the same name, so their directories merge by copying.
+ */
 public record RecordDirectory(Path directory) {
   public Path getGatewayFile(String shardName) {
     return directory.resolve("gateways-" + shardName + ".records");

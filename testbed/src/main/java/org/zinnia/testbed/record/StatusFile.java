@@ -1,17 +1,18 @@
 package org.zinnia.testbed.record;
 
-import java.nio.ByteBuffer;
-import org.zinnia.protocol.codec.ByteReader;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.ByteReader;
 
-/** One replica's samples, of fixed length, across all its restarts. A torn last sample is ignored. */
+/**
+ * One replica's samples, of fixed length, across all its restarts. A torn last sample is ignored.
+ */
 public record StatusFile(Path file) {
   public void appendSample(StatusSample sample) throws IOException {
     try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
@@ -23,7 +24,9 @@ public record StatusFile(Path file) {
   public List<StatusSample> readSamples() throws IOException {
     byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
     ByteReader reader = new ByteReader(ByteBuffer.wrap(bytes));
-    return Stream.generate(() -> StatusSample.read(reader)).limit(bytes.length / StatusSample.LENGTH).toList();
+    return Stream.generate(() -> StatusSample.read(reader))
+        .limit(bytes.length / StatusSample.LENGTH)
+        .toList();
   }
 
   public @Nullable StatusSample readLastSample() throws IOException {

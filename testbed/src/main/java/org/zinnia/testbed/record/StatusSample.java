@@ -1,13 +1,12 @@
 package org.zinnia.testbed.record;
 
-import org.zinnia.testbed.adversary.MisbehaviorMode;
-
-import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.consensus.ReplicaState;
-import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.adversary.MisbehaviorMode;
 
 /**
  * What one replica reported about itself at one time.
@@ -16,21 +15,48 @@ import org.zinnia.consensus.ReplicaStatus;
  * @param attackFlags the attacks that a malicious process has carried out, one bit for each
  */
 public record StatusSample(
-    long timeMicros, long processId, ReplicaState state, long sinceMillis, boolean isStale, boolean isSigning,
-    int epoch, int leader, long height, long lowestHeight, long checkpointHeight, BankSet members,
-    BankSet provenFaulty, long fetchedBytes, long attackFlags, Usage usage) implements Encodable {
+    long timeMicros,
+    long processId,
+    ReplicaState state,
+    long sinceMillis,
+    boolean isStale,
+    boolean isSigning,
+    int epoch,
+    int leader,
+    long height,
+    long lowestHeight,
+    long checkpointHeight,
+    BankSet members,
+    BankSet provenFaulty,
+    long fetchedBytes,
+    long attackFlags,
+    Usage usage)
+    implements Encodable {
   private static final int VERSION = 1;
   static final int LENGTH = 1 + 8 + 8 + 1 + 8 + 1 + 1 + 4 + 4 + 3 * 8 + 2 * 16 + 4 * 8;
 
   /** The process's totals since its start. */
   public record Usage(long cpuMicros, long peakResidentBytes) {}
 
-  public static StatusSample fromStatus(long timeMicros, ReplicaStatus status, long attackFlags, Usage usage) {
+  public static StatusSample fromStatus(
+      long timeMicros, ReplicaStatus status, long attackFlags, Usage usage) {
     return new StatusSample(
-        timeMicros, ProcessHandle.current().pid(), status.state(), status.sinceMillis(), status.isStale(),
-        status.isSigning(), status.epoch(), status.leader(), status.committedTip().height(), status.lowestHeight(),
-        status.checkpointHeight(), status.committee().getBanks(), status.provenFaulty(), status.fetchedBytes(),
-        attackFlags, usage);
+        timeMicros,
+        ProcessHandle.current().pid(),
+        status.state(),
+        status.sinceMillis(),
+        status.isStale(),
+        status.isSigning(),
+        status.epoch(),
+        status.leader(),
+        status.committedTip().height(),
+        status.lowestHeight(),
+        status.checkpointHeight(),
+        status.committee().getBanks(),
+        status.provenFaulty(),
+        status.fetchedBytes(),
+        attackFlags,
+        usage);
   }
 
   /** Returns the flag for a vote sent to side {@code sideIndex} of a fork. */
@@ -45,18 +71,45 @@ public record StatusSample(
   static StatusSample read(ByteReader reader) {
     reader.readVersion("status sample", VERSION);
     return new StatusSample(
-        reader.readLong(), reader.readLong(), reader.readEnum(ReplicaState.values()), reader.readLong(),
-        reader.readBoolean(), reader.readBoolean(), reader.readInt(), reader.readInt(), reader.readLong(),
-        reader.readLong(), reader.readLong(), BankSet.read(reader), BankSet.read(reader), reader.readLong(),
-        reader.readLong(), new Usage(reader.readLong(), reader.readLong()));
+        reader.readLong(),
+        reader.readLong(),
+        reader.readEnum(ReplicaState.values()),
+        reader.readLong(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readInt(),
+        reader.readInt(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        BankSet.read(reader),
+        BankSet.read(reader),
+        reader.readLong(),
+        reader.readLong(),
+        new Usage(reader.readLong(), reader.readLong()));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeByte(VERSION).writeLong(timeMicros).writeLong(processId).writeByte(state.ordinal())
-        .writeLong(sinceMillis).writeBoolean(isStale).writeBoolean(isSigning).writeInt(epoch).writeInt(leader)
-        .writeLong(height).writeLong(lowestHeight).writeLong(checkpointHeight).write(members).write(provenFaulty)
-        .writeLong(fetchedBytes).writeLong(attackFlags).writeLong(usage.cpuMicros).writeLong(usage.peakResidentBytes);
+    writer
+        .writeByte(VERSION)
+        .writeLong(timeMicros)
+        .writeLong(processId)
+        .writeByte(state.ordinal())
+        .writeLong(sinceMillis)
+        .writeBoolean(isStale)
+        .writeBoolean(isSigning)
+        .writeInt(epoch)
+        .writeInt(leader)
+        .writeLong(height)
+        .writeLong(lowestHeight)
+        .writeLong(checkpointHeight)
+        .write(members)
+        .write(provenFaulty)
+        .writeLong(fetchedBytes)
+        .writeLong(attackFlags)
+        .writeLong(usage.cpuMicros)
+        .writeLong(usage.peakResidentBytes);
   }
 
   /** Returns whether the replica reports an unresolved conflict. */

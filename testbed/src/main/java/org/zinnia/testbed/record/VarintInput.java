@@ -1,16 +1,15 @@
 package org.zinnia.testbed.record;
 
-import java.util.Arrays;
-import org.zinnia.protocol.codec.ByteReader;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-
 import java.io.Closeable;
+import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
 
 /** Reads a file of {@link VarintOutput}. A truncated file is an error. */
 final class VarintInput implements Closeable {
@@ -27,7 +26,8 @@ final class VarintInput implements Closeable {
     input = Files.newInputStream(file);
     if (!hasRemaining()
         || readNumber() != formatName.length()
-        || !Arrays.equals(readBytes(formatName.length()), formatName.getBytes(StandardCharsets.US_ASCII))) {
+        || !Arrays.equals(
+            readBytes(formatName.length()), formatName.getBytes(StandardCharsets.US_ASCII))) {
       input.close();
       throw new InvalidDataException(file + " does not have the format " + formatName);
     }
@@ -60,7 +60,8 @@ final class VarintInput implements Closeable {
   int readIndex(int size) throws IOException {
     long index = readNumber();
     if (index < 0 || index >= size) {
-      throw new InvalidDataException(file + " is corrupt: index=" + index + " is not below " + size);
+      throw new InvalidDataException(
+          file + " is corrupt: index=" + index + " is not below " + size);
     }
     return (int) index;
   }

@@ -1,14 +1,13 @@
 package org.zinnia.testbed.record;
 
-import org.zinnia.protocol.codec.Encodable;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-
 import java.io.Closeable;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.zinnia.protocol.codec.Encodable;
 
 /** A buffered file of zigzag varints and sized byte strings. Not thread-safe. */
 final class VarintOutput implements Closeable {

@@ -1,28 +1,27 @@
 package org.zinnia.testbed.replica;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.node.hook.MessageInterceptor;
+import org.zinnia.node.hook.PeerAccess;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.testbed.adversary.Adversary;
 import org.zinnia.testbed.adversary.AdversaryCommand;
 import org.zinnia.testbed.adversary.AdversaryEvent;
 import org.zinnia.testbed.adversary.AdversaryHost;
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.protocol.document.Documents;
-import java.io.IOException;
-import java.util.List;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.node.hook.MessageInterceptor;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import org.zinnia.node.hook.PeerAccess;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.document.ReceiptDocument;
-import org.zinnia.consensus.ReplicaConfig;
-import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.record.WallClock;
-
-import java.io.UncheckedIOException;
 
 /** Hosts an {@link Adversary} on the core thread of a malicious replica's node. */
 final class AdversaryInterceptor implements MessageInterceptor, AdversaryHost {
@@ -83,8 +82,10 @@ final class AdversaryInterceptor implements MessageInterceptor, AdversaryHost {
     switch (event) {
       // Every process derives the partition from the fork event itself.
       case AdversaryEvent.PartitionRequired _ -> {}
-      case AdversaryEvent.SideSigned signed -> setFlag(StatusSample.getSideFlag(signed.sideIndex()));
-      case AdversaryEvent.Misbehaved misbehaved -> setFlag(StatusSample.getModeFlag(misbehaved.mode()));
+      case AdversaryEvent.SideSigned signed ->
+          setFlag(StatusSample.getSideFlag(signed.sideIndex()));
+      case AdversaryEvent.Misbehaved misbehaved ->
+          setFlag(StatusSample.getModeFlag(misbehaved.mode()));
       case AdversaryEvent.HiddenReceipt hidden -> writeReceipt(hidden.receipt());
     }
   }

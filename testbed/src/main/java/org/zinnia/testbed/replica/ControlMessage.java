@@ -1,12 +1,12 @@
 package org.zinnia.testbed.replica;
 
-import org.zinnia.testbed.adversary.AdversaryCommand;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.document.Documents;
-import org.zinnia.testbed.wan.NetworkState;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.document.RecordMapper;
-import java.nio.charset.StandardCharsets;
+import org.zinnia.testbed.adversary.AdversaryCommand;
+import org.zinnia.testbed.wan.NetworkState;
 
 /**
  * One line on a replica's standard input. An honest replica gets link conditions only.
@@ -15,9 +15,13 @@ import java.nio.charset.StandardCharsets;
  * @param blockedPeers the peers to which outbound frames are dropped
  */
 public record ControlMessage(
-    BankSet unreachablePeers, BankSet blockedPeers, int extraDelayMillis, @Nullable AdversaryCommand attack) {
+    BankSet unreachablePeers,
+    BankSet blockedPeers,
+    int extraDelayMillis,
+    @Nullable AdversaryCommand attack) {
 
-  public static ControlMessage create(NetworkState network, int replica, @Nullable AdversaryCommand attack) {
+  public static ControlMessage create(
+      NetworkState network, int replica, @Nullable AdversaryCommand attack) {
     BankSet blocked = network.findBlockedPeers(replica);
     return new ControlMessage(
         blocked.filter(peer -> network.findBlockedPeers(peer).contains(replica)), blocked,
@@ -25,7 +29,8 @@ public record ControlMessage(
   }
 
   static ControlMessage parseLine(String line) {
-    return RecordMapper.fromJson(Documents.parseJson(line.getBytes(StandardCharsets.UTF_8)), ControlMessage.class);
+    return RecordMapper.fromJson(
+        Documents.parseJson(line.getBytes(StandardCharsets.UTF_8)), ControlMessage.class);
   }
 
   public String formatLine() {

@@ -1,23 +1,21 @@
 package org.zinnia.testbed.replica;
 
-import org.zinnia.testbed.record.BlockingTask;
-
-import org.zinnia.testbed.cluster.ClusterDirectory;
-import org.zinnia.protocol.document.Documents;
+import java.io.BufferedReader;
 import java.io.IOException;
-import org.zinnia.protocol.document.KeyFiles;
-import org.zinnia.node.hook.MessageInterceptor;
-import org.zinnia.testbed.wan.NetworkState;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.slf4j.LoggerFactory;
 import org.zinnia.node.Node;
 import org.zinnia.node.NodeConfig;
 import org.zinnia.node.NodeHooks;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
-import org.slf4j.LoggerFactory;
+import org.zinnia.node.hook.MessageInterceptor;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.record.BlockingTask;
+import org.zinnia.testbed.wan.NetworkState;
 
 /**
  * The main class of a test replica. The arguments are the cluster directory, the replica number and
@@ -25,11 +23,16 @@ import org.slf4j.LoggerFactory;
  * starts, and exits at the end of its standard input, which is also how it dies with its parent.
  */
 public final class ReplicaMain {
-  public enum Role { HONEST, MALICIOUS, DETACHED }
+  public enum Role {
+    HONEST,
+    MALICIOUS,
+    DETACHED
+  }
 
   private final ClusterDirectory cluster;
   private final int replica;
-  private final BufferedReader controlInput = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+  private final BufferedReader controlInput =
+      new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
 
   private ReplicaMain(ClusterDirectory cluster, int replica) {
     this.cluster = cluster;
@@ -37,25 +40,45 @@ public final class ReplicaMain {
   }
 
   public static void main(String[] arguments) {
-    ReplicaMain process = new ReplicaMain(new ClusterDirectory(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
+    ReplicaMain process =
+        new ReplicaMain(
+            new ClusterDirectory(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
     runOrHalt(() -> process.runReplica(Role.valueOf(arguments[2])));
   }
 
-
   private void runReplica(Role role) throws IOException, InterruptedException {
     cluster.getProcessFile(replica).lockForThisProcess();
-    ControlMessage first = role == Role.DETACHED ? ControlMessage.create(NetworkState.INITIAL, replica, null) : readControlMessage();
+    ControlMessage first =
+        role == Role.DETACHED
+            ? ControlMessage.create(NetworkState.INITIAL, replica, null)
+            : readControlMessage();
     NodeConfig config = NodeConfig.read(cluster.getConfigFile(replica));
-    WanShaper shaper = new WanShaper(cluster.readSpecification().wan(), Documents.readGenesis(config.genesisFile()), replica, first);
+    WanShaper shaper =
+        new WanShaper(
+            cluster.readSpecification().wan(),
+            Documents.readGenesis(config.genesisFile()),
+            replica,
+            first);
     AdversaryInterceptor adversary =
         role == Role.MALICIOUS
             ? new AdversaryInterceptor(
-                KeyFiles.read(config.replicaKeyFiles().getFirst()), config.replica(), cluster.getHiddenReceiptFile())
+                KeyFiles.read(config.replicaKeyFiles().getFirst()),
+                config.replica(),
+                cluster.getHiddenReceiptFile())
             : null;
-    Node node = Node.start(config, new NodeHooks(shaper, adversary == null ? MessageInterceptor.NONE : adversary, adversary != null));
+    Node node =
+        Node.start(
+            config,
+            new NodeHooks(
+                shaper,
+                adversary == null ? MessageInterceptor.NONE : adversary,
+                adversary != null));
     Runtime.getRuntime().addShutdownHook(new Thread(node::close));
-    StatusSampler sampler = new StatusSampler(
-        node.getHost(), adversary == null ? () -> 0 : adversary::getAttackFlags, cluster.getRecords().getStatusFile(replica));
+    StatusSampler sampler =
+        new StatusSampler(
+            node.getHost(),
+            adversary == null ? () -> 0 : adversary::getAttackFlags,
+            cluster.getRecords().getStatusFile(replica));
     Thread.ofPlatform().name("status-sampler").start(() -> runOrHalt(sampler::runForever));
     for (ControlMessage message = first; role != Role.DETACHED; message = readControlMessage()) {
       shaper.setConditions(message);
@@ -65,7 +88,9 @@ public final class ReplicaMain {
     }
   }
 
-  /** Halts at the end of the input: a shutdown hook that hangs must not leave the process behind. */
+  /**
+   * Halts at the end of the input: a shutdown hook that hangs must not leave the process behind.
+   */
   private ControlMessage readControlMessage() throws IOException {
     String line = controlInput.readLine();
     if (line == null) {

@@ -2,9 +2,9 @@ package org.zinnia.testbed.replica;
 
 import java.io.IOException;
 import java.util.function.LongSupplier;
-import org.zinnia.testbed.record.ProcessUsage;
-import org.zinnia.node.ReplicaHost;
 import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.testbed.record.ProcessUsage;
 import org.zinnia.testbed.record.StatusFile;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.record.WallClock;
@@ -24,7 +24,9 @@ record StatusSampler(ReplicaHost host, LongSupplier attackFlags, StatusFile file
           || status.state() != previous.state()
           || status.epoch() != previous.epoch()
           || status.leader() != previous.leader()) {
-        StatusSample.Usage usage = new StatusSample.Usage(ProcessUsage.getCpuMicros(), ProcessUsage.readPeakResidentBytes());
+        StatusSample.Usage usage =
+            new StatusSample.Usage(
+                ProcessUsage.getCpuMicros(), ProcessUsage.readPeakResidentBytes());
         previous = StatusSample.fromStatus(nowMicros, status, attackFlags.getAsLong(), usage);
         file.appendSample(previous);
       }

@@ -1,16 +1,15 @@
 package org.zinnia.testbed.replica;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.committee.Genesis;
 import java.util.HashMap;
 import java.util.Map;
-import org.zinnia.protocol.crypto.PublicKey;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
-import org.zinnia.testbed.wan.WanModel;
-import org.zinnia.testbed.scenario.WanProfile;
-
+import java.util.random.RandomGenerator;
 import org.zinnia.node.hook.LinkShaper;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.testbed.scenario.WanProfile;
+import org.zinnia.testbed.wan.WanModel;
 
 /** Applies the WAN profile and the current link conditions to one replica's outbound frames. */
 final class WanShaper implements LinkShaper {
@@ -24,7 +23,12 @@ final class WanShaper implements LinkShaper {
     model = new WanModel(profile);
     this.replica = replica;
     this.conditions = conditions;
-    genesis.members().forEach(member -> banksByTransportKey.put(member.replica().transportKey(), banksByTransportKey.size()));
+    genesis
+        .members()
+        .forEach(
+            member ->
+                banksByTransportKey.put(
+                    member.replica().transportKey(), banksByTransportKey.size()));
   }
 
   void setConditions(ControlMessage conditions) {
@@ -40,12 +44,14 @@ final class WanShaper implements LinkShaper {
     ControlMessage current = conditions;
     return current.blockedPeers().contains(bank)
         ? DROP
-        : model.sampleDelayMicros(replica, bank, frameLength, random) + 1000L * current.extraDelayMillis();
+        : model.sampleDelayMicros(replica, bank, frameLength, random)
+            + 1000L * current.extraDelayMillis();
   }
 
   @Override
   public boolean isReachable(PublicKey peer) {
     BankSet unreachable = conditions.unreachablePeers();
-    return unreachable.isEmpty() || !unreachable.contains(banksByTransportKey.getOrDefault(peer, -1));
+    return unreachable.isEmpty()
+        || !unreachable.contains(banksByTransportKey.getOrDefault(peer, -1));
   }
 }

@@ -1,4 +1,7 @@
-/** The process of one test replica: the production node with emulated links and, if malicious, an adversary. */
+/**
+ * The process of one test replica: the production node with emulated links and, if malicious, an
+ * adversary.
+ */
 @NullMarked
 package org.zinnia.testbed.replica;
 

@@ -1,19 +1,18 @@
 package org.zinnia.testbed.report;
 
-import org.zinnia.testbed.check.CheckResult;
-import org.zinnia.testbed.scenario.ClusterShape;
-import java.util.stream.Collectors;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import org.zinnia.testbed.check.Promise;
-import org.zinnia.testbed.scenario.Scenario;
 import java.util.Set;
-import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import org.zinnia.testbed.check.CheckResult;
+import org.zinnia.testbed.check.Promise;
 import org.zinnia.testbed.check.Verdicts;
-
-import java.io.InputStream;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Scenario;
 import tools.jackson.databind.JsonNode;
 
 /** Builds report.html, one file with no script and no external reference. */
@@ -25,44 +24,75 @@ final class HtmlReport {
     List<Scenario.TimedEvent> events = scenario == null ? List.of() : scenario.events();
     RunPlots plots = new RunPlots(result, events);
     ClusterShape shape = result.input().shape();
-    try (InputStream template = Objects.requireNonNull(HtmlReport.class.getResourceAsStream("/report.html"))) {
+    try (InputStream template =
+        Objects.requireNonNull(HtmlReport.class.getResourceAsStream("/report.html"))) {
       return String.format(
-          Locale.ROOT, new String(template.readAllBytes(), StandardCharsets.UTF_8),
-          result.isPassed() ? "passed" : "failed", shape.replicaCount(), shape.gatewayCount(), shape.accountCount(),
-          renderChecks(result.verdicts()), renderEvents(events), plots.renderThroughput(), plots.renderLatency(),
-          plots.renderStatus(), renderFigures(figures), JsonReport.METHOD);
+          Locale.ROOT,
+          new String(template.readAllBytes(), StandardCharsets.UTF_8),
+          result.isPassed() ? "passed" : "failed",
+          shape.replicaCount(),
+          shape.gatewayCount(),
+          shape.accountCount(),
+          renderChecks(result.verdicts()),
+          renderEvents(events),
+          plots.renderThroughput(),
+          plots.renderLatency(),
+          plots.renderStatus(),
+          renderFigures(figures),
+          JsonReport.METHOD);
     }
   }
 
   static String escapeText(String text) {
-    return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;").replace("'", "&#39;").replace("\"", "&quot;");
+    return text.replace("&", "&amp;")
+        .replace("<", "&lt;")
+        .replace(">", "&gt;")
+        .replace("'", "&#39;")
+        .replace("\"", "&quot;");
   }
 
   private static String renderChecks(Verdicts verdicts) {
     StringBuilder rows = new StringBuilder();
     for (Promise promise : Promise.values()) {
       String verdict = verdicts.formatVerdict(promise);
-      String messages = verdicts.getViolations().stream()
-          .filter(violation -> violation.promise() == promise)
-          .map(violation -> "<div class='failed'>" + escapeText(violation.message()) + "</div>")
-          .collect(Collectors.joining());
-      rows.append(String.format(
-          Locale.ROOT, "<tr><td class='%s'>%1$s<td><code>%s</code><td>%s%s<td class='number'>%,d\n",
-          verdict, promise.getName(), promise.getDescription(), messages, verdicts.getCaseCount(promise)));
+      String messages =
+          verdicts.getViolations().stream()
+              .filter(violation -> violation.promise() == promise)
+              .map(violation -> "<div class='failed'>" + escapeText(violation.message()) + "</div>")
+              .collect(Collectors.joining());
+      rows.append(
+          String.format(
+              Locale.ROOT,
+              "<tr><td class='%s'>%1$s<td><code>%s</code><td>%s%s<td class='number'>%,d\n",
+              verdict,
+              promise.getName(),
+              promise.getDescription(),
+              messages,
+              verdicts.getCaseCount(promise)));
     }
     return rows.toString();
   }
 
   private static String renderEvents(List<Scenario.TimedEvent> events) {
     return events.stream()
-        .map(timed -> "<li>" + timed.atSeconds() + " s: " + escapeText(timed.event().formatDescription()))
+        .map(
+            timed ->
+                "<li>" + timed.atSeconds() + " s: " + escapeText(timed.event().formatDescription()))
         .collect(Collectors.joining("\n"));
   }
 
   private static String renderFigures(JsonNode figures) {
     return figures.properties().stream()
-        .filter(figure -> !Set.of("format_version", "passed", "violations", "checks", "method").contains(figure.getKey()))
-        .map(figure -> "<tr><td><code>" + figure.getKey() + "</code><td>" + escapeText(figure.getValue().toString().replace(",", ", ")))
+        .filter(
+            figure ->
+                !Set.of("format_version", "passed", "violations", "checks", "method")
+                    .contains(figure.getKey()))
+        .map(
+            figure ->
+                "<tr><td><code>"
+                    + figure.getKey()
+                    + "</code><td>"
+                    + escapeText(figure.getValue().toString().replace(",", ", ")))
         .collect(Collectors.joining("\n"));
   }
 }

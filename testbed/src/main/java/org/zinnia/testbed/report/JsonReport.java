@@ -1,12 +1,11 @@
 package org.zinnia.testbed.report;
 
 import java.util.Arrays;
-import org.zinnia.testbed.check.CheckResult;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.testbed.check.CheckResult;
 import org.zinnia.testbed.check.Promise;
 import org.zinnia.testbed.check.RecoveryFigures;
 import org.zinnia.testbed.check.TrafficFigures;
-
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,11 +27,20 @@ public final class JsonReport {
     addCost(json, result);
     addRecovery(json, result);
     ArrayNode violations = json.putArray("violations");
-    result.verdicts().getViolations().forEach(violation ->
-        violations.addObject().put("check", violation.promise().getName()).put("message", violation.message()));
+    result
+        .verdicts()
+        .getViolations()
+        .forEach(
+            violation ->
+                violations
+                    .addObject()
+                    .put("check", violation.promise().getName())
+                    .put("message", violation.message()));
     ArrayNode checks = json.putArray("checks");
     for (Promise promise : Promise.values()) {
-      checks.addObject().put("check", promise.getName())
+      checks
+          .addObject()
+          .put("check", promise.getName())
           .put("case_count", result.verdicts().getCaseCount(promise))
           .put("violation_count", result.verdicts().getViolationCount(promise));
     }
@@ -44,7 +52,10 @@ public final class JsonReport {
     json.put("submitted_count", traffic.getSubmittedCount())
         .put("saved_count", traffic.getSavedCount())
         .put("pending_count", traffic.getSubmittedCount() - traffic.getSavedCount())
-        .put("saved_per_s", roundFigure((double) traffic.getMeasuredSavedCount() / result.window().getMeasuredSeconds()));
+        .put(
+            "saved_per_s",
+            roundFigure(
+                (double) traffic.getMeasuredSavedCount() / result.window().getMeasuredSeconds()));
     json.putObject("latency_ms")
         .put("p50", roundFigure(traffic.getLatencyMillis(50)))
         .put("p99", roundFigure(traffic.getLatencyMillis(99)))
@@ -73,7 +84,8 @@ public final class JsonReport {
     RecoveryFigures recovery = result.recovery();
     json.put("conflicting_receipts_observed", reconciliation.hasConflictingReceipts());
     Arrays.stream(result.excludedReplicas().toArray()).forEach(json.putArray("excluded")::add);
-    Arrays.stream(result.stoppedReplicas().toArray()).forEach(json.putArray("stopped_replicas")::add);
+    Arrays.stream(result.stoppedReplicas().toArray())
+        .forEach(json.putArray("stopped_replicas")::add);
     json.put("kept_count", reconciliation.keptCount())
         .put("replayed_count", reconciliation.replayedCount())
         .put("reverted_count", reconciliation.revertedCount())

@@ -1,11 +1,11 @@
 package org.zinnia.testbed.report;
 
-import org.zinnia.testbed.check.CheckResult;
 import java.util.List;
 import java.util.Locale;
-import org.zinnia.testbed.scenario.Scenario;
-import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.check.CheckResult;
 import org.zinnia.testbed.check.TrafficFigures;
+import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.scenario.Scenario;
 
 /** The plots of throughput, latency and replica status. */
 record RunPlots(CheckResult result, List<Scenario.TimedEvent> events) {
@@ -17,7 +17,11 @@ record RunPlots(CheckResult result, List<Scenario.TimedEvent> events) {
 
   String renderThroughput() {
     List<TrafficFigures.Point> points = result.traffic().listPoints();
-    double highestRate = points.stream().mapToDouble(point -> Math.max(point.sentPerSecond(), point.savedPerSecond())).max().orElse(0);
+    double highestRate =
+        points.stream()
+            .mapToDouble(point -> Math.max(point.sentPerSecond(), point.savedPerSecond()))
+            .max()
+            .orElse(0);
     double step = SvgPlot.findTickStep(Math.max(1, highestRate / 5));
     double maximum = step * Math.max(1, Math.ceil(highestRate / step));
     SvgPlot plot = new SvgPlot(result.window(), PLOT_HEIGHT);
@@ -32,14 +36,30 @@ record RunPlots(CheckResult result, List<Scenario.TimedEvent> events) {
   /** The scale is logarithmic, because an outage multiplies the latency by a hundred. */
   String renderLatency() {
     List<TrafficFigures.Point> points = result.traffic().listPoints();
-    int lowest = (int) Math.floor(Math.log10(
-        points.stream().mapToDouble(TrafficFigures.Point::p50Millis).filter(millis -> millis > 0).min().orElse(1)));
-    int highest = Math.max(lowest + 1, (int) Math.ceil(Math.log10(
-        points.stream().mapToDouble(TrafficFigures.Point::p99Millis).max().orElse(1))));
+    int lowest =
+        (int)
+            Math.floor(
+                Math.log10(
+                    points.stream()
+                        .mapToDouble(TrafficFigures.Point::p50Millis)
+                        .filter(millis -> millis > 0)
+                        .min()
+                        .orElse(1)));
+    int highest =
+        Math.max(
+            lowest + 1,
+            (int)
+                Math.ceil(
+                    Math.log10(
+                        points.stream()
+                            .mapToDouble(TrafficFigures.Point::p99Millis)
+                            .max()
+                            .orElse(1))));
     double range = highest - lowest;
     SvgPlot plot = new SvgPlot(result.window(), PLOT_HEIGHT);
     for (int exponent = lowest; exponent <= highest; exponent++) {
-      plot.addGridLine((exponent - lowest) / range, String.format(Locale.ROOT, "%,.0f", Math.pow(10, exponent)));
+      plot.addGridLine(
+          (exponent - lowest) / range, String.format(Locale.ROOT, "%,.0f", Math.pow(10, exponent)));
     }
     plot.addLine("second", points, point -> (Math.log10(point.p99Millis()) - lowest) / range);
     plot.addLine("first", points, point -> (Math.log10(point.p50Millis()) - lowest) / range);
@@ -62,13 +82,16 @@ record RunPlots(CheckResult result, List<Scenario.TimedEvent> events) {
     int firstIndex = 0;
     for (int index = 1; index <= samples.size(); index++) {
       StatusSample last = samples.get(index - 1);
-      boolean hasGap = index == samples.size() || samples.get(index).timeMicros() - last.timeMicros() > SAMPLE_GAP_MICROS;
+      boolean hasGap =
+          index == samples.size()
+              || samples.get(index).timeMicros() - last.timeMicros() > SAMPLE_GAP_MICROS;
       if (hasGap || samples.get(index).state() != last.state()) {
         plot.addBar(
             last.state().name(),
             result.window().toEventSeconds(samples.get(firstIndex).timeMicros()),
             result.window().toEventSeconds((hasGap ? last : samples.get(index)).timeMicros()),
-            topLevel, ROW_HEIGHT - 2);
+            topLevel,
+            ROW_HEIGHT - 2);
         firstIndex = index;
       }
     }

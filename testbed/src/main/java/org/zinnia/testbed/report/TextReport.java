@@ -1,12 +1,11 @@
 package org.zinnia.testbed.report;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
-import org.zinnia.testbed.check.CheckResult;
 import java.util.List;
 import java.util.Locale;
-import java.nio.file.Path;
+import org.zinnia.testbed.check.CheckResult;
 import org.zinnia.testbed.check.Promise;
-
 import tools.jackson.databind.JsonNode;
 
 /** The summary of a run for the terminal. */
@@ -18,44 +17,82 @@ public final class TextReport {
     for (Promise promise : Promise.values()) {
       long caseCount = result.verdicts().getCaseCount(promise);
       long violationCount = result.verdicts().getViolationCount(promise);
-      lines.add(String.format(
-          Locale.ROOT, "  %-6s  %-33s %,11d cases%s", result.verdicts().formatVerdict(promise), promise.getName(), caseCount,
-          violationCount == 0 ? "" : String.format(Locale.ROOT, ", %,d violations", violationCount)));
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "  %-6s  %-33s %,11d cases%s",
+              result.verdicts().formatVerdict(promise),
+              promise.getName(),
+              caseCount,
+              violationCount == 0
+                  ? ""
+                  : String.format(Locale.ROOT, ", %,d violations", violationCount)));
     }
     lines.add("");
     addFigures(lines, JsonReport.createJson(result));
-    result.verdicts().getViolations().forEach(violation -> lines.add("Violation of " + violation.promise().getName() + ": " + violation.message()));
-    lines.add((result.isPassed() ? "PASSED" : "FAILED") + ". Report: " + outputDirectory.resolve("report.html"));
+    result
+        .verdicts()
+        .getViolations()
+        .forEach(
+            violation ->
+                lines.add(
+                    "Violation of " + violation.promise().getName() + ": " + violation.message()));
+    lines.add(
+        (result.isPassed() ? "PASSED" : "FAILED")
+            + ". Report: "
+            + outputDirectory.resolve("report.html"));
     return lines;
   }
 
   private static void addFigures(List<String> lines, JsonNode json) {
     JsonNode latency = json.path("latency_ms");
-    lines.add(String.format(
-        Locale.ROOT, "Transfers: %,d sent, %,d saved, %,d pending; %,.0f saved a second",
-        json.path("submitted_count").asLong(), json.path("saved_count").asLong(), json.path("pending_count").asLong(),
-        json.path("saved_per_s").asDouble()));
-    lines.add(String.format(
-        Locale.ROOT, "Latency:   p50 %,.0f ms, p99 %,.0f ms, maximum %,.0f ms; longest stall %.1f s",
-        latency.path("p50").asDouble(), latency.path("p99").asDouble(), latency.path("max").asDouble(),
-        json.path("longest_stall_s").asDouble()));
-    lines.add(String.format(
-        Locale.ROOT, "Cost:      %.2f cores (%.1f us a transfer) and %,d MB for each replica; %.2f cores for the load",
-        json.path("replica_cpu_cores").asDouble(), json.path("cpu_us_per_transfer").asDouble(),
-        json.path("max_rss_bytes").asLong() / 1_000_000, json.path("load_cpu_cores").asDouble()));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Transfers: %,d sent, %,d saved, %,d pending; %,.0f saved a second",
+            json.path("submitted_count").asLong(),
+            json.path("saved_count").asLong(),
+            json.path("pending_count").asLong(),
+            json.path("saved_per_s").asDouble()));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Latency:   p50 %,.0f ms, p99 %,.0f ms, maximum %,.0f ms; longest stall %.1f s",
+            latency.path("p50").asDouble(),
+            latency.path("p99").asDouble(),
+            latency.path("max").asDouble(),
+            json.path("longest_stall_s").asDouble()));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Cost:      %.2f cores (%.1f us a transfer) and %,d MB for each replica; %.2f cores for the load",
+            json.path("replica_cpu_cores").asDouble(),
+            json.path("cpu_us_per_transfer").asDouble(),
+            json.path("max_rss_bytes").asLong() / 1_000_000,
+            json.path("load_cpu_cores").asDouble()));
     if (json.path("epoch").asInt() > 0) {
       lines.add("Excluded:  " + json.path("excluded").toString().replace(",", ", "));
-      lines.add(String.format(
-          Locale.ROOT, "Displaced: %,d kept, %,d replayed, %,d reverted with proof",
-          json.path("kept_count").asLong(), json.path("replayed_count").asLong(), json.path("reverted_count").asLong()));
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Displaced: %,d kept, %,d replayed, %,d reverted with proof",
+              json.path("kept_count").asLong(),
+              json.path("replayed_count").asLong(),
+              json.path("reverted_count").asLong()));
     }
     if (json.path("recovery_s").isNumber()) {
-      lines.add("Recovery:  writes refused after %s, resumed after %s, backlog cleared after %s".formatted(
-          formatSeconds(json.path("detection_s")), formatSeconds(json.path("recovery_s")), formatSeconds(json.path("backlog_cleared_s"))));
+      lines.add(
+          "Recovery:  writes refused after %s, resumed after %s, backlog cleared after %s"
+              .formatted(
+                  formatSeconds(json.path("detection_s")),
+                  formatSeconds(json.path("recovery_s")),
+                  formatSeconds(json.path("backlog_cleared_s"))));
     }
   }
 
   private static String formatSeconds(JsonNode seconds) {
-    return seconds.isNumber() ? String.format(Locale.ROOT, "%.1f s", seconds.asDouble()) : "(never)";
+    return seconds.isNumber()
+        ? String.format(Locale.ROOT, "%.1f s", seconds.asDouble())
+        : "(never)";
   }
 }

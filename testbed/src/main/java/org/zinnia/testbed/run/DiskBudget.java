@@ -1,10 +1,10 @@
 package org.zinnia.testbed.run;
 
-import org.zinnia.testbed.scenario.ClusterShape;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.Locale;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
+import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.Scenario;
 
 /** Refuses a run that would fill the disk. */
@@ -21,15 +21,24 @@ final class DiskBudget {
     ClusterShape shape = scenario.shape();
     double seconds = (double) scenario.load().getEndMicros() / 1e6;
     // Replayed entries are stored twice.
-    double transferBytes = scenario.load().rate() * seconds * BYTES_PER_TRANSFER * (scenario.hasFork() ? 1.1 : 1);
-    double blockBytes = seconds * BLOCKS_PER_SECOND * BLOCK_BYTES_PER_REPLICA * shape.replicaCount();
-    double requiredBytes = RESERVE_BYTES + (double) scenario.historyBytes()
-        + shape.replicaCount() * (transferBytes + blockBytes + SNAPSHOT_BYTES_PER_ACCOUNT * shape.accountCount());
+    double transferBytes =
+        scenario.load().rate() * seconds * BYTES_PER_TRANSFER * (scenario.hasFork() ? 1.1 : 1);
+    double blockBytes =
+        seconds * BLOCKS_PER_SECOND * BLOCK_BYTES_PER_REPLICA * shape.replicaCount();
+    double requiredBytes =
+        RESERVE_BYTES
+            + (double) scenario.historyBytes()
+            + shape.replicaCount()
+                * (transferBytes + blockBytes + SNAPSHOT_BYTES_PER_ACCOUNT * shape.accountCount());
     long freeBytes = Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
     if ((double) freeBytes < requiredBytes) {
-      throw new IOException(String.format(
-          Locale.ROOT, "the scenario needs about %.1f GB, but %s has %.1f GB free", requiredBytes / 1e9, directory,
-          (double) freeBytes / 1e9));
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "the scenario needs about %.1f GB, but %s has %.1f GB free",
+              requiredBytes / 1e9,
+              directory,
+              (double) freeBytes / 1e9));
     }
   }
 }

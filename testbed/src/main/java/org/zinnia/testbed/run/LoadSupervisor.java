@@ -2,12 +2,11 @@ package org.zinnia.testbed.run;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import org.zinnia.testbed.load.LoadGenerator;
-import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.record.WallClock;
-
-import java.util.concurrent.ExecutionException;
+import org.zinnia.testbed.scenario.Scenario;
 
 /** Runs a load until it has drained, or until the scenario's drain time is over. */
 public record LoadSupervisor(Scenario scenario, LoadGenerator load, RunObserver observer) {
@@ -22,7 +21,10 @@ public record LoadSupervisor(Scenario scenario, LoadGenerator load, RunObserver 
       return List.of();
     }
 
-    /** Returns whether the events are over and the replicas have converged; throws if an event failed. */
+    /**
+     * Returns whether the events are over and the replicas have converged; throws if an event
+     * failed.
+     */
     default boolean isSettled() throws IOException, InterruptedException, ExecutionException {
       return true;
     }
@@ -36,13 +38,19 @@ public record LoadSupervisor(Scenario scenario, LoadGenerator load, RunObserver 
     long previousMicros = startMicros;
     long previousSavedCount = 0;
     for (boolean isDone = false; !isDone && previousMicros < deadlineMicros; ) {
-      WallClock.sleepUntil(previousMicros + TICK_MICROS - (previousMicros - startMicros) % TICK_MICROS);
+      WallClock.sleepUntil(
+          previousMicros + TICK_MICROS - (previousMicros - startMicros) % TICK_MICROS);
       long nowMicros = WallClock.getMicros();
       LoadGenerator.Counts counts = load.getCounts();
-      observer.onProgress(new RunProgress(
-          (double) (nowMicros - warmupEndMicros) / 1e6, counts,
-          (double) (counts.savedCount() - previousSavedCount) * 1e6 / (double) (nowMicros - previousMicros),
-          cluster.readStatuses(), load.findCommonError()));
+      observer.onProgress(
+          new RunProgress(
+              (double) (nowMicros - warmupEndMicros) / 1e6,
+              counts,
+              (double) (counts.savedCount() - previousSavedCount)
+                  * 1e6
+                  / (double) (nowMicros - previousMicros),
+              cluster.readStatuses(),
+              load.findCommonError()));
       previousMicros = nowMicros;
       previousSavedCount = counts.savedCount();
       boolean isDrained = load.isDrained();

@@ -1,11 +1,11 @@
 package org.zinnia.testbed.run;
 
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import org.zinnia.testbed.scenario.Event;
-import org.zinnia.consensus.ReplicaState;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.zinnia.consensus.ReplicaState;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.scenario.Event;
 
 /** Prints each phase and event, and a status line every five seconds or when the states change. */
 public final class ProgressPrinter implements RunObserver {
@@ -31,11 +31,14 @@ public final class ProgressPrinter implements RunObserver {
 
   @Override
   public void onProgress(RunProgress progress) {
-    Set<ReplicaState> states = progress.statuses().stream().map(StatusSample::state).collect(Collectors.toSet());
+    Set<ReplicaState> states =
+        progress.statuses().stream().map(StatusSample::state).collect(Collectors.toSet());
     if (progress.seconds() - lastSeconds >= INTERVAL_SECONDS || !states.equals(lastStates)) {
       lastSeconds = progress.seconds();
       lastStates = states;
-      output.accept(progress.formatLine() + (progress.commonError().isEmpty() ? "" : "  [" + progress.commonError() + "]"));
+      output.accept(
+          progress.formatLine()
+              + (progress.commonError().isEmpty() ? "" : "  [" + progress.commonError() + "]"));
     }
   }
 }

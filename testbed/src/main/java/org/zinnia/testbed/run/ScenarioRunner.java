@@ -1,34 +1,33 @@
 package org.zinnia.testbed.run;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.check.CheckResult;
-import org.zinnia.testbed.cluster.ClusterDirectory;
-import org.zinnia.testbed.cluster.ClusterInitializer;
-import org.zinnia.testbed.scenario.ClusterShape;
-import org.zinnia.testbed.cluster.ClusterSpecification;
-import org.zinnia.testbed.scenario.EventPlayer;
-import org.zinnia.testbed.cluster.FileTrees;
-import org.zinnia.testbed.cluster.HistoryExporter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
-import org.zinnia.testbed.load.LoadGenerator;
 import java.util.Locale;
 import java.util.Map;
-import java.nio.file.Path;
-import org.zinnia.testbed.cluster.PortRanges;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.check.CheckResult;
 import org.zinnia.testbed.check.Promise;
 import org.zinnia.testbed.check.PromiseChecker;
+import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.cluster.ClusterInitializer;
+import org.zinnia.testbed.cluster.ClusterSpecification;
+import org.zinnia.testbed.cluster.FileTrees;
+import org.zinnia.testbed.cluster.HistoryExporter;
+import org.zinnia.testbed.cluster.PortRanges;
 import org.zinnia.testbed.cluster.ReplicaGroup;
 import org.zinnia.testbed.cluster.ReplicaLauncher;
-import org.zinnia.testbed.report.ReportWriter;
-import org.zinnia.testbed.scenario.Scenario;
+import org.zinnia.testbed.load.LoadGenerator;
 import org.zinnia.testbed.load.Shard;
-import java.util.SplittableRandom;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.record.WallClock;
-
-import java.io.UncheckedIOException;
-import java.util.concurrent.ExecutionException;
+import org.zinnia.testbed.report.ReportWriter;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.EventPlayer;
+import org.zinnia.testbed.scenario.Scenario;
 
 /** Plays a scenario on this machine, from an empty directory to the reports. */
 public final class ScenarioRunner {
@@ -46,12 +45,16 @@ public final class ScenarioRunner {
   private final Options options;
   private final RunObserver observer;
 
-  /** {@code loadThreadCount} 0 derives the count from the rate. {@code nodeOptions} are keys of node.toml. */
+  /**
+   * {@code loadThreadCount} 0 derives the count from the rate. {@code nodeOptions} are keys of
+   * node.toml.
+   */
   public record Options(boolean keepsData, int loadThreadCount, Map<String, Object> nodeOptions) {
     public static final Options DEFAULT = new Options(false, 0, Map.of());
   }
 
-  public ScenarioRunner(Scenario scenario, Path outputDirectory, Options options, RunObserver observer) {
+  public ScenarioRunner(
+      Scenario scenario, Path outputDirectory, Options options, RunObserver observer) {
     this.scenario = scenario;
     this.cluster = new ClusterDirectory(outputDirectory);
     this.options = options;
@@ -60,8 +63,11 @@ public final class ScenarioRunner {
 
   public CheckResult runScenario() throws IOException, InterruptedException, ExecutionException {
     ClusterSpecification specification = createCluster();
-    ReplicaGroup replicas = new ReplicaGroup(
-        new ReplicaLauncher(cluster, specification), scenario.shape().getAllBanks(), scenario.getMaliciousReplicas());
+    ReplicaGroup replicas =
+        new ReplicaGroup(
+            new ReplicaLauncher(cluster, specification),
+            scenario.shape().getAllBanks(),
+            scenario.getMaliciousReplicas());
     Thread cleanup = new Thread(() -> removeCluster(replicas));
     Runtime.getRuntime().addShutdownHook(cleanup);
     List<String> crashes;
@@ -77,7 +83,8 @@ public final class ScenarioRunner {
       Runtime.getRuntime().removeShutdownHook(cleanup);
     }
     CheckResult result = PromiseChecker.checkRun(cluster.createCheckInput(scenario));
-    crashes.forEach(crash -> result.verdicts().addViolation(Promise.HONEST_REPLICAS_RECOVER, crash));
+    crashes.forEach(
+        crash -> result.verdicts().addViolation(Promise.HONEST_REPLICAS_RECOVER, crash));
     ReportWriter.writeFiles(result, cluster.directory());
     return result;
   }
@@ -85,30 +92,49 @@ public final class ScenarioRunner {
   private ClusterSpecification createCluster() throws IOException {
     DiskBudget.requireFreeSpace(cluster.directory(), scenario);
     ClusterShape shape = scenario.shape();
-    observer.onPhase(String.format(
-        Locale.ROOT, "Creating %d replicas, %,d gateways and %,d accounts", shape.replicaCount(), shape.gatewayCount(), shape.accountCount()));
-    ClusterSpecification specification = new ClusterSpecification(
-        ClusterSpecification.FORMAT_VERSION, shape, scenario.wan(), List.of(), PortRanges.findFreeBasePort(shape.replicaCount()),
-        new SplittableRandom().nextLong(1L << 53));
-    Map<String, Object> nodeOptions = ClusterInitializer.createTimingOptions(scenario.timingScale());
+    observer.onPhase(
+        String.format(
+            Locale.ROOT,
+            "Creating %d replicas, %,d gateways and %,d accounts",
+            shape.replicaCount(),
+            shape.gatewayCount(),
+            shape.accountCount()));
+    ClusterSpecification specification =
+        new ClusterSpecification(
+            ClusterSpecification.FORMAT_VERSION,
+            shape,
+            scenario.wan(),
+            List.of(),
+            PortRanges.findFreeBasePort(shape.replicaCount()),
+            new SplittableRandom().nextLong(1L << 53));
+    Map<String, Object> nodeOptions =
+        ClusterInitializer.createTimingOptions(scenario.timingScale());
     nodeOptions.putAll(options.nodeOptions);
     new ClusterInitializer(specification).createFiles(cluster, nodeOptions);
     return specification;
   }
 
-  private void playScenario(ReplicaGroup replicas) throws IOException, InterruptedException, ExecutionException {
+  private void playScenario(ReplicaGroup replicas)
+      throws IOException, InterruptedException, ExecutionException {
     observer.onPhase("Starting one process for each replica");
     replicas.startReplicas();
-    try (LoadGenerator load = new LoadGenerator(cluster, scenario, Shard.ALL, options.loadThreadCount)) {
+    try (LoadGenerator load =
+        new LoadGenerator(cluster, scenario, Shard.ALL, options.loadThreadCount)) {
       waitUntilActive(replicas);
       load.prepareGateways();
-      observer.onPhase(String.format(Locale.ROOT, "Sending %,.0f transfers a second", scenario.load().rate()));
+      observer.onPhase(
+          String.format(Locale.ROOT, "Sending %,.0f transfers a second", scenario.load().rate()));
       long startMicros = WallClock.getMicros() + START_DELAY_MICROS;
-      try (EventPlayer player = new EventPlayer(scenario, startMicros, event -> {
-        observer.onEvent(event);
-        replicas.applyEvent(event);
-      })) {
-        new LoadSupervisor(scenario, load, observer).runLoad(startMicros, new LocalView(replicas, player, load));
+      try (EventPlayer player =
+          new EventPlayer(
+              scenario,
+              startMicros,
+              event -> {
+                observer.onEvent(event);
+                replicas.applyEvent(event);
+              })) {
+        new LoadSupervisor(scenario, load, observer)
+            .runLoad(startMicros, new LocalView(replicas, player, load));
       }
       Thread.sleep(Math.round(FINAL_SAMPLE_MILLIS * scenario.timingScale()));
     }
@@ -119,7 +145,8 @@ public final class ScenarioRunner {
     long timeoutMicros = Math.round(STARTUP_TIMEOUT_MICROS * scenario.timingScale());
     for (int pollCount = 1; ; pollCount++) {
       List<StatusSample> statuses = replicas.readStatuses(scenario.shape().getAllBanks());
-      long activeCount = statuses.stream().filter(status -> status.isHealthy() && status.height() > 0).count();
+      long activeCount =
+          statuses.stream().filter(status -> status.isHealthy() && status.height() > 0).count();
       if (activeCount == scenario.shape().replicaCount()) {
         return;
       }
@@ -127,10 +154,18 @@ public final class ScenarioRunner {
         throw new IOException(replicas.listCrashes().getFirst());
       }
       if (WallClock.getMicros() - startMicros > timeoutMicros) {
-        throw new IOException("after " + timeoutMicros / 1_000_000 + " s the replicas are " + RunProgress.formatStates(statuses));
+        throw new IOException(
+            "after "
+                + timeoutMicros / 1_000_000
+                + " s the replicas are "
+                + RunProgress.formatStates(statuses));
       }
       if (pollCount % 50 == 0) {
-        observer.onPhase(statuses.size() + " replicas have started, and " + activeCount + " have committed a block");
+        observer.onPhase(
+            statuses.size()
+                + " replicas have started, and "
+                + activeCount
+                + " have committed a block");
       }
       Thread.sleep(POLL_MILLIS);
     }
@@ -169,7 +204,12 @@ public final class ScenarioRunner {
       long requiredHeight = load.getHighestReceiptHeight();
       return player.isFinished()
           && statuses.size() == replicas.getRunningHonestReplicas().size()
-          && statuses.stream().allMatch(status -> status.isHealthy() && status.epoch() == load.getEpoch() && status.height() >= requiredHeight);
+          && statuses.stream()
+              .allMatch(
+                  status ->
+                      status.isHealthy()
+                          && status.epoch() == load.getEpoch()
+                          && status.height() >= requiredHeight);
     }
   }
 }

@@ -1,16 +1,17 @@
 package org.zinnia.testbed.scenario;
 
+import java.util.stream.IntStream;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Ids;
-import java.util.stream.IntStream;
-import org.zinnia.protocol.codec.InvalidDataException;
 
 /**
  * The sizes of a test cluster, and its numbering: gateway {@code g} and account {@code a} belong to
  * banks {@code g % replicaCount} and {@code a % replicaCount}.
  */
-public record ClusterShape(int replicaCount, int gatewayCount, int accountCount, long openingBalance) {
+public record ClusterShape(
+    int replicaCount, int gatewayCount, int accountCount, long openingBalance) {
   public static final int MINIMUM_REPLICA_COUNT = 4;
   public static final int MAXIMUM_ACCOUNT_COUNT = 100_000_000;
 
@@ -45,7 +46,8 @@ public record ClusterShape(int replicaCount, int gatewayCount, int accountCount,
 
   /** Returns -1 for an id that is not in the genesis. */
   public int toGatewayNumber(int gatewayId) {
-    return toNumber(Ids.getGatewayBank(gatewayId), Ids.getGatewayIndex(gatewayId) - 1, gatewayCount);
+    return toNumber(
+        Ids.getGatewayBank(gatewayId), Ids.getGatewayIndex(gatewayId) - 1, gatewayCount);
   }
 
   /** Returns -1 for an id that is not in the genesis. */
@@ -60,6 +62,11 @@ public record ClusterShape(int replicaCount, int gatewayCount, int accountCount,
 
   private static void requireRange(String name, long value, long minimum, long maximum) {
     InvalidDataException.require(
-        value >= minimum && value <= maximum, "%s is %d; expected an integer from %d to %d", name, value, minimum, maximum);
+        value >= minimum && value <= maximum,
+        "%s is %d; expected an integer from %d to %d",
+        name,
+        value,
+        minimum,
+        maximum);
   }
 }

@@ -1,16 +1,23 @@
 package org.zinnia.testbed.scenario;
 
-import org.zinnia.testbed.adversary.ForkMode;
-import org.zinnia.testbed.adversary.MisbehaviorMode;
-
-import org.zinnia.protocol.committee.BankSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.adversary.ForkMode;
+import org.zinnia.testbed.adversary.MisbehaviorMode;
 
 /** One fault, or the end of one. */
 public sealed interface Event {
-  enum ProcessAction { KILL, START, PAUSE, RESUME, WIPE, COPY_DISK, RESTORE_DISK }
+  enum ProcessAction {
+    KILL,
+    START,
+    PAUSE,
+    RESUME,
+    WIPE,
+    COPY_DISK,
+    RESTORE_DISK
+  }
 
   /** {@code replicas} is null for the replica that leads the view when the event is played. */
   record ProcessFault(ProcessAction action, @Nullable BankSet replicas, boolean keepsSignerState)
@@ -41,12 +48,14 @@ public sealed interface Event {
     return switch (this) {
       case ProcessFault fault ->
           formatName(fault.action) + " " + (fault.replicas == null ? "the leader" : fault.replicas);
-      case Partition partition -> (partition.isOneWay ? "one-way partition " : "partition ") + partition.sides;
+      case Partition partition ->
+          (partition.isOneWay ? "one-way partition " : "partition ") + partition.sides;
       case Heal _ -> "heal";
       case Delay delay -> "delay " + delay.replicas + " by " + delay.delayMillis + " ms";
       case Fork fork -> formatName(fork.mode) + " fork by " + fork.malicious;
       case Reveal _ -> "reveal";
-      case Misbehave misbehave -> "misbehave (" + formatName(misbehave.mode) + ") " + misbehave.replicas;
+      case Misbehave misbehave ->
+          "misbehave (" + formatName(misbehave.mode) + ") " + misbehave.replicas;
     };
   }
 }

@@ -1,18 +1,28 @@
 package org.zinnia.testbed.scenario;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.adversary.ForkMode;
 import org.zinnia.testbed.adversary.MisbehaviorMode;
-
-import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
 
 /** Reads the {@code events} of a scenario. */
 record EventParser(ClusterShape shape) {
   private enum Action {
-    KILL, START, PAUSE, RESUME, WIPE, COPY_DISK, RESTORE_DISK, PARTITION, HEAL, DELAY, FORK, REVEAL, MISBEHAVE
+    KILL,
+    START,
+    PAUSE,
+    RESUME,
+    WIPE,
+    COPY_DISK,
+    RESTORE_DISK,
+    PARTITION,
+    HEAL,
+    DELAY,
+    FORK,
+    REVEAL,
+    MISBEHAVE
   }
 
   List<Scenario.TimedEvent> readEvents(JsonFields field) {
@@ -30,7 +40,8 @@ record EventParser(ClusterShape shape) {
   }
 
   private Scenario.TimedEvent readTimedEvent(JsonFields field) {
-    return new Scenario.TimedEvent(field.getField("at_s").readDouble(0, 1_000_000), readEvent(field));
+    return new Scenario.TimedEvent(
+        field.getField("at_s").readDouble(0, 1_000_000), readEvent(field));
   }
 
   private Event readEvent(JsonFields field) {
@@ -46,7 +57,8 @@ record EventParser(ClusterShape shape) {
       }
       case PARTITION -> {
         field.requireKeys("at_s", "action", "sides", "one_way");
-        yield new Event.Partition(readSides(field), field.readOptional("one_way", false, JsonFields::readBoolean));
+        yield new Event.Partition(
+            readSides(field), field.readOptional("one_way", false, JsonFields::readBoolean));
       }
       case HEAL, REVEAL -> {
         field.requireKeys("at_s", "action");
@@ -54,13 +66,16 @@ record EventParser(ClusterShape shape) {
       }
       case DELAY -> {
         field.requireKeys("at_s", "action", "replicas", "delay_ms");
-        yield new Event.Delay(readReplicas(field.getField("replicas")), field.getField("delay_ms").readInt(0, 600_000));
+        yield new Event.Delay(
+            readReplicas(field.getField("replicas")),
+            field.getField("delay_ms").readInt(0, 600_000));
       }
       case FORK -> readFork(field);
       case MISBEHAVE -> {
         field.requireKeys("at_s", "action", "mode", "replicas");
         yield new Event.Misbehave(
-            field.getField("mode").readEnum(MisbehaviorMode.values()), readReplicas(field.getField("replicas")));
+            field.getField("mode").readEnum(MisbehaviorMode.values()),
+            readReplicas(field.getField("replicas")));
       }
     };
   }
@@ -80,21 +95,30 @@ record EventParser(ClusterShape shape) {
     BankSet oneSideOnly = field.readOptional("one_side_only", BankSet.EMPTY, this::readReplicas);
     List<BankSet> sides = readSides(field);
     field.require(sides.size() == 2, "has " + sides.size() + " sides, expected 2");
-    field.require(malicious.containsAll(oneSideOnly), "has one_side_only replicas that are not malicious");
-    field.require(malicious.size() > oneSideOnly.size(), "has no malicious replica that signs both sides");
-    BankSet honest = sides.get(0).union(sides.get(1));
-    field.require(honest.intersect(malicious).isEmpty(), "has malicious replicas " + honest.intersect(malicious) + " in sides");
     field.require(
-        honest.size() + malicious.size() == shape.replicaCount(), "must list each replica in malicious or in sides");
-    return new Event.Fork(field.getField("mode").readEnum(ForkMode.values()), malicious, sides, oneSideOnly);
+        malicious.containsAll(oneSideOnly), "has one_side_only replicas that are not malicious");
+    field.require(
+        malicious.size() > oneSideOnly.size(), "has no malicious replica that signs both sides");
+    BankSet honest = sides.get(0).union(sides.get(1));
+    field.require(
+        honest.intersect(malicious).isEmpty(),
+        "has malicious replicas " + honest.intersect(malicious) + " in sides");
+    field.require(
+        honest.size() + malicious.size() == shape.replicaCount(),
+        "must list each replica in malicious or in sides");
+    return new Event.Fork(
+        field.getField("mode").readEnum(ForkMode.values()), malicious, sides, oneSideOnly);
   }
 
   private List<BankSet> readSides(JsonFields event) {
     JsonFields field = event.getField("sides");
     List<BankSet> sides = field.readList(this::readReplicas);
-    field.require(sides.size() >= 2 && !sides.contains(BankSet.EMPTY), "must have at least two sides, none of them empty");
     field.require(
-        sides.stream().reduce(BankSet.EMPTY, BankSet::union).size() == sides.stream().mapToInt(BankSet::size).sum(),
+        sides.size() >= 2 && !sides.contains(BankSet.EMPTY),
+        "must have at least two sides, none of them empty");
+    field.require(
+        sides.stream().reduce(BankSet.EMPTY, BankSet::union).size()
+            == sides.stream().mapToInt(BankSet::size).sum(),
         "has a replica on more than one side");
     return sides;
   }
@@ -103,7 +127,8 @@ record EventParser(ClusterShape shape) {
     if (field.node().isString() && field.readString().equals("all")) {
       return shape.getAllBanks();
     }
-    List<Integer> replicas = field.readList(element -> element.readInt(0, shape.replicaCount() - 1));
+    List<Integer> replicas =
+        field.readList(element -> element.readInt(0, shape.replicaCount() - 1));
     BankSet result = BankSet.of(replicas.stream().mapToInt(Integer::intValue).toArray());
     field.require(result.size() == replicas.size(), "lists a replica twice");
     return result;

@@ -1,10 +1,9 @@
 package org.zinnia.testbed.scenario;
 
 import java.io.IOException;
-import org.zinnia.testbed.record.WallClock;
-
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import org.zinnia.testbed.record.WallClock;
 
 /** Gives a scenario's events to a handler at their times, on its own thread. */
 public final class EventPlayer implements AutoCloseable {
@@ -17,13 +16,15 @@ public final class EventPlayer implements AutoCloseable {
 
   /** {@code startMicros} is the start of the load. */
   public EventPlayer(Scenario scenario, long startMicros, Handler handler) {
-    task = new FutureTask<>(() -> {
-      for (Scenario.TimedEvent timed : scenario.events()) {
-        WallClock.sleepUntil(startMicros + scenario.getOffsetMicros(timed));
-        handler.applyEvent(timed.event());
-      }
-      return true;
-    });
+    task =
+        new FutureTask<>(
+            () -> {
+              for (Scenario.TimedEvent timed : scenario.events()) {
+                WallClock.sleepUntil(startMicros + scenario.getOffsetMicros(timed));
+                handler.applyEvent(timed.event());
+              }
+              return true;
+            });
     Thread.ofPlatform().name("event-player").daemon().start(task);
   }
 

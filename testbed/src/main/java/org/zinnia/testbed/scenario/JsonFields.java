@@ -1,17 +1,12 @@
 package org.zinnia.testbed.scenario;
 
-import org.zinnia.protocol.document.Documents;
-
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
+import org.zinnia.protocol.document.Documents;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** One JSON value with its location. Every accessor throws an error that names that location. */
 record JsonFields(JsonNode node, String location) {
@@ -45,7 +40,10 @@ record JsonFields(JsonNode node, String location) {
 
   long readLong(long minimum, long maximum) {
     require(
-        node.isIntegralNumber() && node.canConvertToLong() && node.longValue() >= minimum && node.longValue() <= maximum,
+        node.isIntegralNumber()
+            && node.canConvertToLong()
+            && node.longValue() >= minimum
+            && node.longValue() <= maximum,
         "is " + node + "; expected an integer from " + minimum + " to " + maximum);
     return node.longValue();
   }
@@ -56,7 +54,9 @@ record JsonFields(JsonNode node, String location) {
 
   double readDouble(long minimum, long maximum) {
     require(
-        node.isNumber() && node.doubleValue() >= (double) minimum && node.doubleValue() <= (double) maximum,
+        node.isNumber()
+            && node.doubleValue() >= (double) minimum
+            && node.doubleValue() <= (double) maximum,
         "is " + node + "; expected a number from " + minimum + " to " + maximum);
     return node.doubleValue();
   }
@@ -82,7 +82,8 @@ record JsonFields(JsonNode node, String location) {
   <T> List<T> readList(Function<JsonFields, T> reader) {
     require(node.isArray(), "is " + node + "; expected a list");
     return IntStream.range(0, node.size())
-        .mapToObj(index -> reader.apply(new JsonFields(node.get(index), location + "[" + index + "]")))
+        .mapToObj(
+            index -> reader.apply(new JsonFields(node.get(index), location + "[" + index + "]")))
         .toList();
   }
 

@@ -1,7 +1,7 @@
 package org.zinnia.testbed.scenario;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offered load: Poisson arrivals at a mean {@code rate} a second, or the rows of {@code trace}.
@@ -11,15 +11,23 @@ import java.nio.file.Path;
  * @param hotAccountShare the share of transfers that debit or credit account 0
  */
 public record LoadProfile(
-    double rate, double durationSeconds, double warmupSeconds, double zipfExponent, long seed,
-    double hotBankShare, double hotAccountShare, Burst burst, @Nullable Path trace) {
+    double rate,
+    double durationSeconds,
+    double warmupSeconds,
+    double zipfExponent,
+    long seed,
+    double hotBankShare,
+    double hotAccountShare,
+    Burst burst,
+    @Nullable Path trace) {
 
   /** Each period's transfers arrive within its first {@code durationSeconds}. */
   public record Burst(double periodSeconds, double durationSeconds) {
     public static final Burst NONE = new Burst(1, 1);
   }
 
-  public static LoadProfile createSteady(double rate, double durationSeconds, double warmupSeconds) {
+  public static LoadProfile createSteady(
+      double rate, double durationSeconds, double warmupSeconds) {
     return new LoadProfile(rate, durationSeconds, warmupSeconds, 1, 1, 0, 0, Burst.NONE, null);
   }
 

@@ -1,7 +1,7 @@
 package org.zinnia.testbed.scenario;
 
-import org.zinnia.protocol.committee.BankSet;
 import java.util.List;
+import org.zinnia.protocol.committee.BankSet;
 
 /**
  * One run. Times inside a run count from the start of the load, warm-up included.
@@ -11,8 +11,13 @@ import java.util.List;
  * @param events in ascending order of time
  */
 public record Scenario(
-    ClusterShape shape, long historyBytes,
-    WanProfile wan, double timingScale, LoadProfile load, double drainSeconds, List<TimedEvent> events) {
+    ClusterShape shape,
+    long historyBytes,
+    WanProfile wan,
+    double timingScale,
+    LoadProfile load,
+    double drainSeconds,
+    List<TimedEvent> events) {
 
   /** {@code atSeconds} counts from the end of the warm-up. */
   public record TimedEvent(double atSeconds, Event event) {}

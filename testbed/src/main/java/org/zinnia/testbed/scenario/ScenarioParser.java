@@ -1,11 +1,11 @@
 package org.zinnia.testbed.scenario;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.nio.file.Path;
+import org.zinnia.protocol.codec.InvalidDataException;
 
 /** Reads scenario files. An unknown key or a value out of range is an error that names it. */
 public final class ScenarioParser {
@@ -17,7 +17,8 @@ public final class ScenarioParser {
   public static Scenario parseFile(Path file) throws IOException {
     byte[] json = Files.readAllBytes(file);
     try {
-      return parse(JsonFields.parse(json), Objects.requireNonNull(file.toAbsolutePath().getParent()));
+      return parse(
+          JsonFields.parse(json), Objects.requireNonNull(file.toAbsolutePath().getParent()));
     } catch (InvalidDataException exception) {
       throw new InvalidDataException(file + ": " + exception.getMessage());
     }
@@ -25,8 +26,16 @@ public final class ScenarioParser {
 
   private static Scenario parse(JsonFields root, Path directory) throws IOException {
     root.requireKeys(
-        "replicas", "gateways", "accounts", "opening_balance", "history_bytes", "wan", "timing_scale", "load",
-        "drain_s", "events");
+        "replicas",
+        "gateways",
+        "accounts",
+        "opening_balance",
+        "history_bytes",
+        "wan",
+        "timing_scale",
+        "load",
+        "drain_s",
+        "events");
     ClusterShape shape =
         new ClusterShape(
             root.getField("replicas").readInt(0, Integer.MAX_VALUE),
@@ -46,7 +55,14 @@ public final class ScenarioParser {
 
   private static LoadProfile readGeneratedLoad(JsonFields load) {
     load.requireKeys(
-        "rate", "duration_s", "warmup_s", "zipf", "seed", "hot_bank_share", "hot_account_share", "burst");
+        "rate",
+        "duration_s",
+        "warmup_s",
+        "zipf",
+        "seed",
+        "hot_bank_share",
+        "hot_account_share",
+        "burst");
     return new LoadProfile(
         readPositive(load.getField("rate"), 10_000_000),
         readPositive(load.getField("duration_s"), MAXIMUM_SECONDS),
@@ -73,9 +89,18 @@ public final class ScenarioParser {
       }
     }
     double warmupSeconds = load.readOptional("warmup_s", 0.0, ScenarioParser::readSeconds);
-    load.require(warmupSeconds < endSeconds, "has a trace with no row after warmup_s=" + warmupSeconds);
+    load.require(
+        warmupSeconds < endSeconds, "has a trace with no row after warmup_s=" + warmupSeconds);
     return new LoadProfile(
-        (double) rowCount / endSeconds, endSeconds - warmupSeconds, warmupSeconds, 0, 0, 0, 0, LoadProfile.Burst.NONE, file);
+        (double) rowCount / endSeconds,
+        endSeconds - warmupSeconds,
+        warmupSeconds,
+        0,
+        0,
+        0,
+        0,
+        LoadProfile.Burst.NONE,
+        file);
   }
 
   private static LoadProfile.Burst readBurst(JsonFields field) {

@@ -1,19 +1,20 @@
 package org.zinnia.testbed.scenario;
 
-import java.nio.file.Files;
+import java.io.Closeable;
 import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-
-import java.io.Closeable;
+import org.zinnia.protocol.codec.InvalidDataException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.MappingIterator;
 import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvReadFeature;
 
-/** Streams the rows of a CSV trace, and rejects a row that is outside the cluster or out of order. */
+/**
+ * Streams the rows of a CSV trace, and rejects a row that is outside the cluster or out of order.
+ */
 public final class TraceReader implements Closeable {
   private static final List<String> HEADER =
       List.of("time_us", "gateway", "debit_account", "credit_account", "amount");
@@ -28,13 +29,17 @@ public final class TraceReader implements Closeable {
     this.file = file;
     this.shape = shape;
     InvalidDataException.require(Files.isRegularFile(file), "trace %s does not exist", file);
-    rows = new CsvMapper().readerFor(String[].class)
-        .with(CsvReadFeature.WRAP_AS_ARRAY).with(CsvReadFeature.SKIP_EMPTY_LINES)
-        .readValues(Files.newBufferedReader(file));
+    rows =
+        new CsvMapper()
+            .readerFor(String[].class)
+            .with(CsvReadFeature.WRAP_AS_ARRAY)
+            .with(CsvReadFeature.SKIP_EMPTY_LINES)
+            .readValues(Files.newBufferedReader(file));
     String[] header = readRow();
     if (header == null || !List.of(header).equals(HEADER)) {
       rows.close();
-      throw new InvalidDataException(file + " must start with the header " + String.join(",", HEADER));
+      throw new InvalidDataException(
+          file + " must start with the header " + String.join(",", HEADER));
     }
   }
 
@@ -79,7 +84,14 @@ public final class TraceReader implements Closeable {
     }
     if (value < minimum || value > maximum) {
       throw createError(
-          "has " + HEADER.get(column) + "=" + row[column] + "; expected an integer from " + minimum + " to " + maximum);
+          "has "
+              + HEADER.get(column)
+              + "="
+              + row[column]
+              + "; expected an integer from "
+              + minimum
+              + " to "
+              + maximum);
     }
     return value;
   }

@@ -1,13 +1,12 @@
 package org.zinnia.testbed.scenario;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.nio.file.Path;
-
-import java.io.InputStream;
+import org.zinnia.protocol.codec.InvalidDataException;
 
 /**
  * Delay and loss between regions. Bank {@code b} is in region {@code b % regions.size()}.
@@ -15,11 +14,16 @@ import java.io.InputStream;
  * @param lossPercent indexed by the sender's region, then the receiver's
  */
 public record WanProfile(
-    List<String> regions, List<List<Double>> roundTripMillis, double jitterPercent, List<List<Double>> lossPercent) {
+    List<String> regions,
+    List<List<Double>> roundTripMillis,
+    double jitterPercent,
+    List<List<Double>> lossPercent) {
   public static final WanProfile NONE =
       new WanProfile(List.of("local"), List.of(List.of(0.0)), 0, List.of(List.of(0.0)));
 
-  /** Loads {@code none}, {@code reference}, {@code harsh}, or a file below {@code baseDirectory}. */
+  /**
+   * Loads {@code none}, {@code reference}, {@code harsh}, or a file below {@code baseDirectory}.
+   */
   public static WanProfile load(String name, Path baseDirectory) throws IOException {
     if (name.equals("none")) {
       return NONE;
@@ -31,7 +35,9 @@ public record WanProfile(
     }
     Path file = baseDirectory.resolve(name);
     InvalidDataException.require(
-        Files.isRegularFile(file), "wan is \"%s\"; expected none, reference, harsh or an existing file", name);
+        Files.isRegularFile(file),
+        "wan is \"%s\"; expected none, reference, harsh or an existing file",
+        name);
     try {
       return parse(Files.readAllBytes(file));
     } catch (InvalidDataException exception) {
@@ -52,7 +58,8 @@ public record WanProfile(
   }
 
   private static List<List<Double>> readMatrix(JsonFields field, int size, int maximum) {
-    List<List<Double>> rows = field.readList(row -> row.readList(cell -> cell.readDouble(0, maximum)));
+    List<List<Double>> rows =
+        field.readList(row -> row.readList(cell -> cell.readDouble(0, maximum)));
     field.require(
         rows.size() == size && rows.stream().allMatch(row -> row.size() == size),
         "must have " + size + " rows of " + size + " numbers, one for each region");

@@ -1,20 +1,22 @@
 package org.zinnia.testbed.wan;
 
 import java.util.Arrays;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.scenario.Event;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.scenario.Event;
 
 /**
  * The partitions and extra delays that the events so far have left. Every process derives it from
  * the same events, so machines need no channel between them.
  */
 public record NetworkState(
-    Event.@Nullable Partition partition, Event.@Nullable Fork fork, Map<Integer, Integer> delayMillisByReplica) {
+    Event.@Nullable Partition partition,
+    Event.@Nullable Fork fork,
+    Map<Integer, Integer> delayMillisByReplica) {
   public static final NetworkState INITIAL = new NetworkState(null, null, Map.of());
 
   public NetworkState applyEvent(Event event) {
@@ -24,7 +26,8 @@ public record NetworkState(
       case Event.Heal _ -> new NetworkState(null, null, delayMillisByReplica);
       case Event.Delay delay -> {
         Map<Integer, Integer> delays = new HashMap<>(delayMillisByReplica);
-        Arrays.stream(delay.replicas().toArray()).forEach(replica -> delays.put(replica, delay.delayMillis()));
+        Arrays.stream(delay.replicas().toArray())
+            .forEach(replica -> delays.put(replica, delay.delayMillis()));
         yield new NetworkState(partition, fork, Map.copyOf(delays));
       }
       case Event.ProcessFault _, Event.Reveal _, Event.Misbehave _ -> this;
@@ -38,7 +41,9 @@ public record NetworkState(
   /** Returns the replicas that do not receive what {@code sender} sends. */
   public BankSet findBlockedPeers(int sender) {
     BankSet blocked = fork == null ? BankSet.EMPTY : findOtherSides(fork.sides(), sender, false);
-    return partition == null ? blocked : blocked.union(findOtherSides(partition.sides(), sender, partition.isOneWay()));
+    return partition == null
+        ? blocked
+        : blocked.union(findOtherSides(partition.sides(), sender, partition.isOneWay()));
   }
 
   private static BankSet findOtherSides(List<BankSet> sides, int sender, boolean isOneWay) {
@@ -53,9 +58,9 @@ public record NetworkState(
   }
 
   /**
-   * Returns whether a gateway of {@code bank} reaches {@code replica}. During a fork a
-   * gateway is on the side of its bank, or on either side by turns if its bank's replica is
-   * malicious. The malicious replicas serve the first side.
+   * Returns whether a gateway of {@code bank} reaches {@code replica}. During a fork a gateway is
+   * on the side of its bank, or on either side by turns if its bank's replica is malicious. The
+   * malicious replicas serve the first side.
    */
   public boolean isGatewayConnected(int gatewayIndex, int bank, int replica) {
     if (fork == null) {
@@ -67,6 +72,9 @@ public record NetworkState(
   }
 
   private static int findSide(List<BankSet> sides, int replica) {
-    return IntStream.range(0, sides.size()).filter(side -> sides.get(side).contains(replica)).findFirst().orElse(-1);
+    return IntStream.range(0, sides.size())
+        .filter(side -> sides.get(side).contains(replica))
+        .findFirst()
+        .orElse(-1);
   }
 }

@@ -22,7 +22,8 @@ public final class WanModel {
     jitterFraction = profile.jitterPercent() / 100;
   }
 
-  public long sampleDelayMicros(int senderBank, int receiverBank, int messageBytes, RandomGenerator random) {
+  public long sampleDelayMicros(
+      int senderBank, int receiverBank, int messageBytes, RandomGenerator random) {
     int senderRegion = senderBank % roundTripMicros.length;
     int receiverRegion = receiverBank % roundTripMicros.length;
     double roundTrips = 0.5 * (1 + jitterFraction * (2 * random.nextDouble() - 1));
@@ -30,7 +31,8 @@ public final class WanModel {
     if (lossProbability > 0) {
       // The lost packets of one message are retransmitted in the same round trip.
       int packetCount = Math.ceilDiv(messageBytes, PACKET_BYTES);
-      double stallProbability = packetCount <= 1 ? lossProbability : 1 - Math.pow(1 - lossProbability, packetCount);
+      double stallProbability =
+          packetCount <= 1 ? lossProbability : 1 - Math.pow(1 - lossProbability, packetCount);
       for (; random.nextDouble() < stallProbability; stallProbability = lossProbability) {
         roundTrips++;
       }
@@ -39,6 +41,8 @@ public final class WanModel {
   }
 
   private static double[][] scaleMatrix(List<List<Double>> matrix, double factor) {
-    return matrix.stream().map(row -> row.stream().mapToDouble(cell -> cell * factor).toArray()).toArray(double[][]::new);
+    return matrix.stream()
+        .map(row -> row.stream().mapToDouble(cell -> cell * factor).toArray())
+        .toArray(double[][]::new);
   }
 }
