@@ -58,7 +58,7 @@ public final class EpochHistory {
         header.height() == 1 && header.payloadDigest().equals(record.decision().computeDigest()),
         "the decision is not the certified block at height 1");
     record.blockProof().verify(verifier, Instance.EPOCH_CHANGE, verifyClosingRule(record));
-    Committee next = record.decision().createNextCommittee(getCommittee());
+    Committee next = verifyNextCommittee(record.decision());
     return new EpochHistory(
         genesis, verifier, appendElement(committees, next), appendElement(records, record));
   }
@@ -69,11 +69,7 @@ public final class EpochHistory {
   public ClosingRule verifyClosingRule(EpochRecord record) {
     int epoch = record.getClosedEpoch();
     record.getAllProofs().forEach(proof -> proof.verify(verifier));
-    for (CommitteeChange change : record.countedChanges()) {
-      InvalidDataException.require(
-          change.epoch() == epoch, "record counts a change of epoch %d", change.epoch());
-      change.verify(this);
-    }
+    record.countedChanges().forEach(change -> verifyChange(change, epoch));
     Waiver waiver = record.waiver();
     if (waiver != null) {
       InvalidDataException.require(
@@ -149,6 +145,30 @@ public final class EpochHistory {
   boolean wasKeyUsed(PublicKey replicaKey, int lastEpoch) {
     return committees.subList(0, lastEpoch + 1).stream()
         .anyMatch(committee -> !committee.findBanks(Set.of(replicaKey)).isEmpty());
+  }
+
+  private Committee verifyNextCommittee(Decision decision) {
+    if (decision.change() != null) {
+      verifyChange(decision.change(), getEpoch());
+    }
+    InvalidDataException.require(
+        decision.adminKeys().size() == genesis.members().size(),
+        "the decision has %d admin keys, expected %d",
+        decision.adminKeys().size(),
+        genesis.members().size());
+    Committee next = decision.createNextCommittee(getCommittee());
+    // The quorum of an empty committee is 0, so it would accept a certificate without signatures.
+    InvalidDataException.require(next.getSize() > 0, "the decision leaves no seat");
+    return next;
+  }
+
+  private void verifyChange(CommitteeChange change, int epoch) {
+    InvalidDataException.require(
+        change.epoch() == epoch,
+        "record has a change of epoch %d, expected %d",
+        change.epoch(),
+        epoch);
+    change.verify(this);
   }
 
   private static <T> List<T> appendElement(List<T> list, T element) {

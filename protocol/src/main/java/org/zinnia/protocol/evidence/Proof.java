@@ -95,6 +95,11 @@ public record Proof(
     InvalidDataException.require(
         collectKeys(List.of(this)).size() == culprits.size(), "proof names a key twice");
     for (Culprit culprit : culprits) {
+      // Ed25519 libraries disagree on other keys, and the sender of a proof chooses its keys.
+      InvalidDataException.require(
+          verifier.signatureVerifier().isValidKey(culprit.key),
+          "key %s is not a valid public key",
+          culprit.key);
       InvalidDataException.require(
           verifier.isSignedBy(first, culprit.key, culprit.firstSignature),
           "key %s did not sign the first statement",

@@ -1,0 +1,130 @@
+package org.zinnia.protocol.vectors;
+
+import static org.zinnia.protocol.fixture.Scenario.CHECKPOINT;
+import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
+import static org.zinnia.protocol.fixture.Scenario.EQUIVOCATION;
+import static org.zinnia.protocol.fixture.Scenario.FIRST;
+import static org.zinnia.protocol.fixture.Scenario.READMISSION;
+import static org.zinnia.protocol.fixture.Scenario.RECORDS;
+import static org.zinnia.protocol.fixture.Scenario.REPORT;
+import static org.zinnia.protocol.fixture.Scenario.RETIREMENT;
+import static org.zinnia.protocol.fixture.Scenario.ROOT;
+import static org.zinnia.protocol.fixture.Scenario.WAIVER;
+import static org.zinnia.protocol.fixture.Scenario.WINNER;
+import static org.zinnia.protocol.fixture.Scenario.createSurvivingReceipt;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Payload;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.SeatChange;
+import org.zinnia.protocol.fixture.Consortium;
+import org.zinnia.protocol.fixture.Keys;
+import org.zinnia.protocol.hash.Digest;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Golden bytes of each structure, with the bytes that are signed or the hash that is derived. */
+final class EncodingVectors {
+  private static final Digest CHAIN_ID = CONSORTIUM.getChainId();
+
+  private final ObjectNode vectors = JsonNodeFactory.instance.objectNode();
+
+  private EncodingVectors() {}
+
+  static ObjectNode createJson() {
+    var builder = new EncodingVectors();
+    builder.addEntries();
+    builder.addBlocks();
+    builder.addGovernance();
+    return builder.vectors;
+  }
+
+  private void addEntries() {
+    Batch batch = FIRST.block().batches().getFirst();
+    Entry entry = batch.getEntry(0);
+    PublicKey key = Keys.getGatewayKey().getPublicKey();
+    long accountId = Ids.createAccountId(1, 9);
+    int currency = Currency.parseCode("EUR");
+    addSigned("entry", entry, Entry.createSignedBytes(CHAIN_ID, 0, entry.content()));
+    addHashed("applied_result_leaf", entry.content(), entry.content().hashResult(Outcome.APPLIED));
+    addHashed("batch", batch, batch.getDigest());
+    addValue("cancel", new Operation.Cancel());
+    addValue("register_gateway", new Operation.RegisterGateway(Consortium.GATEWAY_ID, key));
+    addValue("revoke_gateway", new Operation.RevokeGateway(Consortium.GATEWAY_ID));
+    addValue("open_account", new Operation.OpenAccount(accountId, currency));
+    addValue("rotate_admin_key", new Operation.RotateAdminKey(key));
+    addValue(
+        "approve_funding_account", new Operation.ApproveFundingAccount(accountId, currency, 5000));
+    addValue("malformed", new Operation.Malformed("ff".repeat(Operation.LENGTH)));
+  }
+
+  private void addBlocks() {
+    Payload payload = FIRST.block().block().payload();
+    addHashed("entry_payload", payload, payload.computeDigest());
+    addHashed("genesis_header", ROOT.getHeader(), ROOT.getId().hash());
+    addHashed("header", FIRST.getHeader(), FIRST.getId().hash());
+    addHashed("history_leaf", FIRST.getId(), FIRST.getId().hashHistoryLeaf());
+    for (Statement statement :
+        List.of(
+            WINNER.getPrepare(),
+            WINNER.getCommit(),
+            Statement.forTimeout(0, Instance.EPOCH_CHANGE, 9),
+            CHECKPOINT.getAttestation(),
+            CHECKPOINT.getConfirmation(),
+            REPORT.body().createStatement())) {
+      String name = statement.kind().name().toLowerCase(Locale.ROOT) + "_statement";
+      addSigned(name, statement, statement.createSignedBytes(CHAIN_ID));
+    }
+    addValue("receipt", createSurvivingReceipt(0));
+    addValue("proof", EQUIVOCATION);
+  }
+
+  private void addGovernance() {
+    Genesis genesis = CONSORTIUM.getHistory().getGenesis();
+    Member member = genesis.members().getFirst();
+    SeatChange seat = READMISSION.seats().getFirst();
+    Decision decision = RECORDS.getLast().decision();
+    addHashed("genesis", genesis, CHAIN_ID);
+    addSigned("member", member, member.createSignedBytes());
+    addHashed("report_body", REPORT.body(), REPORT.body().createStatement().dataDigest());
+    addSigned(
+        "seat_change_in_epoch_1",
+        seat,
+        SeatChange.Occupant.createReadinessBytes(
+            CHAIN_ID, 1, seat.bank(), seat.occupant().checkpoint()));
+    addSigned("committee_change", RETIREMENT, RETIREMENT.createSignedBytes(CHAIN_ID));
+    addSigned("waiver", WAIVER, WAIVER.createSignedBytes(CHAIN_ID));
+    addHashed("decision", decision, decision.computeDigest());
+  }
+
+  private void addSigned(String name, Encodable value, byte[] signedBytes) {
+    addValue(name, value).put("signed_bytes", HexFormat.of().formatHex(signedBytes));
+  }
+
+  private void addHashed(String name, Encodable value, Digest hash) {
+    addValue(name, value).put("hash", hash.toHex());
+  }
+
+  private ObjectNode addValue(String name, Encodable value) {
+    ObjectNode vector = vectors.putObject(name);
+    if (value instanceof Record) {
+      vector.set("value", RecordMapper.toJson(value));
+    }
+    return vector.put("encoding", HexFormat.of().formatHex(value.encode()));
+  }
+}
