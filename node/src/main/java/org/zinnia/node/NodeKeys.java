@@ -30,7 +30,7 @@ record NodeKeys(
         statement == null
             || statement.member().replica().transportKey().equals(transportKey.getPublicKey()),
         "member_file %s is not for transport key %s",
-        config.memberFile(),
+        String.valueOf(config.memberFile()),
         transportKey.getPublicKey());
     return new NodeKeys(transportKey, replicaKeys, statement);
   }

@@ -89,14 +89,22 @@ final class Handshake extends ByteToMessageDecoder {
         setup.chainId());
     Lane lane = reader.readEnum(Lane.values());
     InvalidDataException.require(
-        dialedLane == null || dialedLane == lane,
-        "the peer answered for lane %s, expected %s",
-        lane,
-        dialedLane);
+        dialedLane == null || dialedLane == lane, "the peer answered for the other lane, %s", lane);
     RemoteIdentity identity =
         TlsIdentity.extractRemoteIdentity(
             context.pipeline().get(SslHandler.class).engine().getSession());
     completion.completeHandshake(context.channel(), identity, lane, dialedLane != null);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    if (dialedLane != null && !context.executor().isShuttingDown()) {
+      LOG.atWarn()
+          .addKeyValue("address", context.channel().remoteAddress())
+          .log(
+              "the peer closed the connection without admitting this node; its log has the reason");
+    }
+    super.channelInactive(context);
   }
 
   @Override

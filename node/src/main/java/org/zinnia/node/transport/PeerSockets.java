@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.NettyTransport;
@@ -57,6 +58,8 @@ final class PeerSockets {
   private final ExecutorService dialExecutor =
       Executors.newCachedThreadPool(new DefaultThreadFactory("zinnia-dial", true));
 
+  private volatile @Nullable Channel listener;
+
   PeerSockets(TransportSetup setup, Handshake.Completion completion) {
     this.setup = setup;
     this.completion = completion;
@@ -68,7 +71,7 @@ final class PeerSockets {
         new AtomicBoolean(Epoll.isAvailable() && !setup.congestionControl().isEmpty());
   }
 
-  /** Blocks until the port is bound. The listener closes with the event loops. */
+  /** Blocks until the port is bound. */
   void bindListener(String address) throws IOException {
     // Admission follows the preface, which also covers a resumed TLS session.
     SslContext context = identity.createMutualServerContext(_ -> true);
@@ -85,6 +88,7 @@ final class PeerSockets {
           "cannot listen on peer_listen_address " + address + ": " + result.cause(),
           result.cause());
     }
+    listener = result.channel();
   }
 
   /** {@code onClosed} runs on any thread when the attempt fails or its connection ends. */
@@ -109,8 +113,13 @@ final class PeerSockets {
         });
   }
 
-  void stopDialing() {
+  /** Stops accepting and dialing. */
+  void close() {
     dialExecutor.shutdownNow();
+    Channel boundChannel = listener;
+    if (boundChannel != null) {
+      boundChannel.close();
+    }
   }
 
   private void connectChannel(

@@ -73,7 +73,7 @@ public final class PeerTransport {
   /** Closes every connection. The sockets that remain close with the event loops. */
   public void close() {
     setEnabled(false);
-    sockets.stopDialing();
+    sockets.close();
   }
 
   public void setDirectory(PeerDirectory newDirectory) {

@@ -1,0 +1,39 @@
+package org.zinnia.cli;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.zinnia.cli.base.CommandRunner;
+import org.zinnia.protocol.document.Documents;
+import tools.jackson.databind.JsonNode;
+
+/** The result of one in-process run of the zinnia command. */
+record CommandRun(int exitCode, String output, String errorOutput) {
+  /**
+   * Splits {@code arguments} at spaces, and resolves each that starts with "@" in {@code
+   * directory}.
+   */
+  static CommandRun execute(Path directory, String arguments) {
+    var output = new StringWriter();
+    var errorOutput = new StringWriter();
+    int exitCode =
+        CommandRunner.createCommandLine(new ZinniaCommand())
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errorOutput))
+            .execute(
+                Stream.of(arguments.split(" "))
+                    .map(
+                        argument ->
+                            argument.startsWith("@")
+                                ? directory.resolve(argument.substring(1)).toString()
+                                : argument)
+                    .toArray(String[]::new));
+    return new CommandRun(exitCode, output.toString(), errorOutput.toString());
+  }
+
+  JsonNode parseOutput() {
+    return Documents.parseJson(output.getBytes(StandardCharsets.UTF_8));
+  }
+}

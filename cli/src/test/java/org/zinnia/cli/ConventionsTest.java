@@ -1,0 +1,73 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+
+class ConventionsTest {
+  @TempDir Path directory;
+
+  static Stream<String> listCommands() {
+    return listCommands(new CommandLine(new ZinniaCommand()));
+  }
+
+  private static Stream<String> listCommands(CommandLine command) {
+    return Stream.concat(
+        Stream.of(command.getCommandSpec().qualifiedName()),
+        command.getSubcommands().values().stream().flatMap(ConventionsTest::listCommands));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommands")
+  void hasHelpWithAnExampleAndAJsonOption(String command) {
+    var run = CommandRun.execute(directory, (command + " --help").substring("zinnia ".length()));
+
+    assertThat(run.exitCode()).isZero();
+    assertThat(run.output()).contains("--json").doesNotContain("Default: null");
+    assertThat(run.output().substring(run.output().indexOf("Example:"))).contains(command);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "key, 2, expected one of the commands",
+    "key show, 2, FILE",
+    "kee, 2, kee",
+    "key show @absent.key, 2, absent.key: no such file",
+    "key show @garbage, 1, private key must start with",
+    "key generate @garbage, 1, already exists",
+    "verify @garbage --genesis @garbage, 1, invalid JSON at line 1",
+    "node start --config @garbage, 1, invalid TOML",
+    "node init --dir @node --genesis @garbage --transport-key @garbage, 2, --replica-key",
+    "status --all, 2, requires --genesis",
+    "status --operator nonsense, 1, host:port",
+    "account get 7 --genesis @garbage --gateway 0:1 --key @garbage, 1, bank:index",
+    "transfer submit --from 0:0 --to 0:1 --amount -5 --genesis @garbage --gateway 0:1 --key @garbage, 1, not positive"
+  })
+  void reportsAnErrorWithItsCauseAndExitCode(
+      String arguments, int expectedExitCode, String expectedMessage) throws IOException {
+    Files.writeString(directory.resolve("garbage"), "not valid");
+
+    var run = CommandRun.execute(directory, arguments + " --json");
+
+    assertThat(run.exitCode()).isEqualTo(expectedExitCode);
+    assertThat(run.errorOutput()).contains(expectedMessage).doesNotContain("\tat ");
+    assertThat(run.parseOutput().get("error").asString()).contains(expectedMessage);
+    assertThat(directory.resolve("garbage")).hasContent("not valid");
+  }
+
+  @Test
+  void escapesControlCharactersInText() {
+    var run = CommandRun.execute(directory, "key generate @a\033[2Jb");
+
+    assertThat(run.output()).contains("a\\u001b[2Jb").doesNotContain("\033");
+  }
+}

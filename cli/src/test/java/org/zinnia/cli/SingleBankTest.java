@@ -1,0 +1,212 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.node.Node;
+import org.zinnia.node.NodeConfig;
+import org.zinnia.node.NodeHooks;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.entry.Currency;
+import tools.jackson.databind.JsonNode;
+
+/** Uses the commands as an operator does, against a committee of one in-process node. */
+@Timeout(120)
+class SingleBankTest {
+  private static final String CALLER = " --genesis @genesis.json --gateway 0:1 --key @gateway.key";
+  private static final String CONFIG = " --config @node/node.toml";
+  private static final String INIT =
+      "node init --genesis @genesis.json --replica-key @replica.key --transport-key @transport.key";
+
+  @TempDir Path directory;
+  private Node node;
+
+  @BeforeEach
+  void startNode() throws IOException, InterruptedException {
+    String operatorAddress;
+    try (var peer = reservePort();
+        var gateway = reservePort();
+        var operator = reservePort()) {
+      var replica =
+          new ReplicaIdentity(
+              generateKey("replica"),
+              generateKey("transport"),
+              formatAddress(peer),
+              formatAddress(gateway));
+      operatorAddress = formatAddress(operator);
+      Documents.writeGenesis(
+          directory.resolve("genesis.json"),
+          new Genesis(
+              "test",
+              List.of(new Member("First Bank", "TESTUS00", generateKey("admin"), replica)),
+              List.of(new Genesis.Gateway(1, generateKey("gateway"))),
+              List.of(new Genesis.AccountRange(0, 2, Currency.parseCode("EUR"), 100, 0))));
+    }
+    runJson(0, INIT + " --dir @node --operator-listen " + operatorAddress);
+    var overrides =
+        Map.of(
+            "worker_threads",
+            0,
+            "checkpoint_interval_ms",
+            200,
+            "idle_block_interval_ms",
+            50,
+            "minimum_free_bytes",
+            0);
+    node =
+        Node.start(NodeConfig.read(directory.resolve("node/node.toml"), overrides), NodeHooks.NONE);
+    while (!node.getHost().getStatus().isWritable()) {
+      Thread.sleep(10);
+    }
+  }
+
+  @AfterEach
+  void stopNode() {
+    node.close();
+  }
+
+  @Test
+  void submitsATransferOnceAndVerifiesItsReceiptOffline() throws IOException {
+    String submit =
+        "transfer submit --from 0:0 --to 0:1 --amount 30 --idempotency-key first --receipt @receipt.json"
+            + CALLER;
+
+    assertThat(runJson(0, submit).get("outcome").asString()).isEqualTo("APPLIED");
+    JsonNode repeated = runJson(0, submit + " --wait final");
+    assertThat(repeated.get("sequence").asString()).isEqualTo("0");
+    assertThat(repeated.get("finality").asString()).isEqualTo("FINAL");
+    assertThat(runJson(1, submit.replace("30", "31")).get("error").asString())
+        .contains("different operation");
+    assertThat(runJson(0, "account get 0:1" + CALLER).get("balance").asString()).isEqualTo("130");
+    assertThat(runJson(0, "account get 0:0 --proof" + CALLER).get("balance").asString())
+        .isEqualTo("70");
+    assertThat(runJson(0, "transfer get 0" + CALLER).at("/operation/amount").asString())
+        .isEqualTo("30");
+    assertThat(runJson(0, "evidence submit @receipt.json" + CONFIG).get("culprits")).isEmpty();
+    assertThat(runJson(0, "evidence submit @receipt.json --genesis @genesis.json").get("culprits"))
+        .isEmpty();
+
+    node.close();
+    assertThat(
+            CommandRun.execute(directory, "verify @receipt.json --genesis @genesis.json").output())
+        .contains("VALID receipt", "30 minor units from account 0:0 to account 0:1", "final");
+    Path receipt = directory.resolve("receipt.json");
+    Files.writeString(
+        receipt, Files.readString(receipt).replace("\"amount\": \"30\"", "\"amount\": \"31\""));
+    assertThat(runJson(1, "verify @receipt.json --genesis @genesis.json").get("valid").asBoolean())
+        .isFalse();
+  }
+
+  @Test
+  void distinguishesRejectedUnknownAndCancelledOutcomes() {
+    JsonNode rejected = runJson(1, "transfer submit --from 0:0 --to 0:1 --amount 101" + CALLER);
+    assertThat(rejected.get("outcome").asString()).isEqualTo("REJECTED");
+    assertThat(rejected.get("reason").asString()).isEqualTo("INSUFFICIENT_FUNDS");
+
+    assertThat(runJson(3, "transfer get 1" + CALLER).get("outcome").asString())
+        .isEqualTo("UNKNOWN");
+    assertThat(runJson(0, "transfer cancel 1" + CALLER).get("outcome").asString())
+        .isEqualTo("CANCELLED");
+    assertThat(runJson(1, "transfer cancel 0" + CALLER).get("outcome").asString())
+        .isEqualTo("REJECTED");
+    assertThat(runJson(1, "account get 0:9" + CALLER).get("error").asString())
+        .contains("does not exist");
+    assertThat(
+            runJson(1, "account get 0:0" + CALLER.replace("gateway.key", "admin.key"))
+                .get("error")
+                .asString())
+        .contains("gateway 0:1");
+
+    node.close();
+    runJson(3, "transfer submit --from 0:0 --to 0:1 --amount 1" + CALLER);
+  }
+
+  @Test
+  void showsTheStatusOfARunningAndAStoppedNode() {
+    assertThat(CommandRun.execute(directory, "status" + CONFIG).output())
+        .containsPattern("state +ACTIVE")
+        .containsPattern("committee.size +1");
+    assertThat(CommandRun.execute(directory, "status --all" + CONFIG).output())
+        .containsPattern("0 +ACTIVE .* First Bank");
+    assertThat(runJson(0, "evidence list" + CONFIG).get("culprits")).isEmpty();
+    assertThat(runJson(1, "evidence export @evidence.json" + CONFIG).get("error").asString())
+        .contains("nothing to export");
+
+    node.close();
+    assertThat(runJson(3, "status" + CONFIG).get("error").asString())
+        .contains("Is the node running?");
+    assertThat(runJson(3, "status --all" + CONFIG).at("/members/0/state").asString())
+        .isEqualTo("UNREACHABLE");
+  }
+
+  @Test
+  void neverCreatesASecondSignerStateOrProcess() throws IOException, InterruptedException {
+    assertThat(runJson(1, INIT + " --dir @other").get("error").asString()).contains("node rejoin");
+    assertThat(directory.resolve("other")).doesNotExist();
+
+    Path log = directory.resolve("second.log");
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                ZinniaCommand.class.getName(),
+                "node",
+                "start",
+                "--config",
+                directory.resolve("node/node.toml").toString())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      assertThat(process.waitFor()).isEqualTo(3);
+      assertThat(log).content().contains("lock").doesNotContain("\tat ");
+    } finally {
+      process.destroyForcibly();
+    }
+
+    node.close();
+    assertThat(
+            runJson(0, "node rejoin --keep-signer-state" + CONFIG)
+                .get("discarded_signer_state")
+                .isNull())
+        .isTrue();
+    assertThat(Path.of(runJson(0, "node rejoin" + CONFIG).get("discarded_signer_state").asString()))
+        .isNotEmptyDirectory();
+  }
+
+  private JsonNode runJson(int expectedExitCode, String arguments) {
+    var run = CommandRun.execute(directory, arguments + " --json");
+    assertThat(run.exitCode()).as(run.toString()).isEqualTo(expectedExitCode);
+    return run.parseOutput();
+  }
+
+  private PublicKey generateKey(String name) {
+    JsonNode generated = runJson(0, "key generate @" + name + ".key");
+    assertThat(runJson(0, "key show @" + name + ".key")).isEqualTo(generated);
+    return PublicKey.fromHex(generated.get("public_key").asString());
+  }
+
+  private static ServerSocket reservePort() throws IOException {
+    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  }
+
+  private static String formatAddress(ServerSocket socket) {
+    return "127.0.0.1:" + socket.getLocalPort();
+  }
+}
