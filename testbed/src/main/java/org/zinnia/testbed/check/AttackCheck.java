@@ -20,6 +20,7 @@ record AttackCheck(
     List<StatusTimeline> timelines,
     ExclusionCheck exclusions,
     ReceiptCheck receipts,
+    boolean hasForkedView,
     Verdicts verdicts) {
 
   void checkEvents(List<Scenario.TimedEvent> events) {
@@ -51,14 +52,12 @@ record AttackCheck(
         () -> "only replicas " + excluded + " were excluded after the fork");
     Collection<Offense> offenses = exclusions.getOffenses().values();
     switch (fork.mode()) {
-      case SAME_VIEW ->
-          checkAttack(
-              fork, offenses.contains(Offense.EQUIVOCATION), "no proof shows an equivocation");
+      case SAME_VIEW -> checkAttack(fork, hasForkedView, "no view has a block on both branches");
       case CROSS_VIEW ->
           checkAttack(
               fork,
-              !offenses.contains(Offense.EQUIVOCATION),
-              "a proof shows a double vote in one view");
+              !hasForkedView && !offenses.contains(Offense.EQUIVOCATION),
+              "one view has conflicting votes");
       case HIDDEN_CERTIFICATE ->
           events.stream()
               .filter(timed -> timed.event() instanceof Event.Reveal)

@@ -20,6 +20,7 @@ public final class PromiseChecker {
   private final Verdicts verdicts = new Verdicts();
   private final List<StatusTimeline> timelines = new ArrayList<>();
   private final NavigableMap<Integer, Long> resumeMicrosByEpoch = new TreeMap<>();
+  private final SameViewDetector sameViews = new SameViewDetector();
   private final GatewayLog log;
   private final RunWindow window;
   private long evidenceBytes;
@@ -54,7 +55,8 @@ public final class PromiseChecker {
     log.visitReceipts(receipts::checkReceipt);
     checkLiveness(running);
     if (input.scenario() != null) {
-      new AttackCheck(input, window, timelines, exclusions, receipts, verdicts)
+      new AttackCheck(
+              input, window, timelines, exclusions, receipts, sameViews.hasForkedView(), verdicts)
           .checkEvents(input.scenario().events());
     }
     List<StatusTimeline> honestTimelines =
@@ -110,6 +112,7 @@ public final class PromiseChecker {
         input.records().getBlockFile(histories.getReferenceReplica()),
         block -> {
           replay.executeBlock(block);
+          sameViews.addBlock(block);
           evidenceBytes +=
               window.isMeasured(block.header().timestampMillis() * 1000)
                   ? block.evidenceBytes()
