@@ -43,8 +43,8 @@ import org.zinnia.protocol.crypto.curve.Field;
  * </ol>
  *
  * <p><b>Compilation.</b> A vector that crosses a call which C2 does not inline is allocated on the
- * heap, at 100 times the cost. Keep one operation in each method, and check the allocation figure
- * of the benchmark after any change.
+ * heap. Keep one operation in each method, and check the allocation figure of the benchmark after
+ * any change.
  */
 final class VectorField {
   static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;

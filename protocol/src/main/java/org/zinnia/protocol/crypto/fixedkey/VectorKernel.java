@@ -11,8 +11,7 @@ import org.zinnia.protocol.crypto.curve.Point;
 
 /**
  * The kernel that processes one signature in each vector lane. It requires the module {@code
- * jdk.incubator.vector}, and is about 100 times slower than {@link ScalarKernel} until C2 has
- * compiled it.
+ * jdk.incubator.vector}, and is much slower than {@link ScalarKernel} until C2 has compiled it.
  *
  * <p>The point formulas are those of {@link Point}. Comments give the magnitudes of the factors, as
  * {@link VectorField} defines them.
