@@ -15,24 +15,49 @@ import java.util.random.RandomGenerator;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 
-/** Random faults of machines and links, which no number of makes an honest replica faulty. */
+/** Random faults of machines and links, none of which may cost an honest replica its seat. */
 final class FaultInjector {
   private final Simulation simulation;
   private final Cluster cluster;
   private final RandomGenerator random;
-  private final BankSet diskLossBanks;
+  
   private final Map<Integer, MemoryDisk> backups = new HashMap<>();
+  private BankSet diskLossBanks = BankSet.EMPTY;
 
-  /** Only {@code diskLossBanks} ever lose durable data. */
-  FaultInjector(Simulation simulation, BankSet diskLossBanks) {
+  FaultInjector(Simulation simulation) {
     this.simulation = simulation;
-    this.diskLossBanks = diskLossBanks;
+    
     cluster = simulation.getCluster();
     random = cluster.getRandom();
   }
 
+  /** Only these banks ever lose durable data. */
+  void allowDiskLoss(BankSet banks) {
+    diskLossBanks = banks;
+  }
+
+  /** Records the disks that a later disk loss restores. */
+  void takeBackups() {
+    cluster.getHonestHosts().forEach(host -> backups.put(host.getBank(), host.getDisk().copyWithSignerState(null)));
+  }
+
+  /** Waits for a random time or for the next phase of a recovery, injects one fault, and lets it act. */
   void injectFault() {
-    switch (random.nextInt(14)) {
+    Host witness = selectHonestHost();
+    ReplicaStatus.Phase phase = findPhase(witness);
+    simulation.tryRunUntil(() -> findPhase(witness) != phase, random.nextInt(800));
+    applyRandomFault();
+    simulation.runFor(random.nextInt(random.nextBoolean() ? 200 : 1_600));
+  }
+
+  private static ReplicaStatus.@Nullable Phase findPhase(Host host) {
+    ReplicaStatus.Recovery recovery =
+        host.isResponsive() && host.getReplica().getHead().isStale() ? host.getReplica().getStatus().recovery() : null;
+    return recovery == null ? null : recovery.phase();
+  }
+
+  private void applyRandomFault() {
+    switch (random.nextInt(16)) {
       case 0 -> crashHosts(List.of(selectHonestHost()));
       case 1 -> crashHosts(cluster.getHosts(selectSomeBanks().intersect(cluster.getHonestBanks())));
       case 2 -> crashHosts(random.nextBoolean() ? cluster.getHonestHosts() : List.of(findLeader()));
@@ -44,8 +69,9 @@ final class FaultInjector {
           RandomChoices.selectElement(random, List.of(20, 300, 1_500)),
           RandomChoices.selectElement(random, List.of(0.0, 0.02, 0.2)),
           RandomChoices.selectElement(random, List.of(0.0, 0.1, 1.0))));
-      case 8 -> filterVotes();
-      case 9, 10 -> damageDisk();
+      case 8, 9 -> filterVotes();
+ case 10, 11 -> damageDisk();
+ case 12 -> corruptBlock();
       default -> simulation.healNetwork();
     }
   }
@@ -104,6 +130,17 @@ final class FaultInjector {
       crashHosts(List.of(host));
       byte[] signerState = random.nextBoolean() ? host.getDisk().getSignerState() : null;
       host.replaceDisk(backups.getOrDefault(host.getBank(), new MemoryDisk(null)).copyWithSignerState(signerState));
+    }
+  }
+
+  private void corruptBlock() {
+    for (Host host : cluster.getHosts(RandomChoices.selectBanks(random, diskLossBanks, 1))) {
+      BlockId tip = host.getDisk().getCommittedTip();
+      BlockId id = tip == null ? null : host.getDisk().getCommittedId(tip.height() - random.nextInt(8));
+      if (id != null && id.height() > 0) {
+        cluster.getTrace().recordEvent(host, "block at height " + id.height() + " is corrupt");
+        host.getDisk().corruptBlock(id);
+      }
     }
   }
 

@@ -1,9 +1,11 @@
 package org.zinnia.testbed.simulation;
 
 import org.zinnia.testbed.adversary.AdversaryCommand;
+import java.util.ArrayList;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.simulation.world.Cluster;
 import org.zinnia.testbed.simulation.world.ClusterOptions;
+import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.testbed.adversary.ForkMode;
 import org.zinnia.testbed.simulation.world.Host;
@@ -15,6 +17,7 @@ import org.zinnia.testbed.adversary.MisbehaviorMode;
 import org.jspecify.annotations.Nullable;
 import java.util.random.RandomGenerator;
 import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.protocol.epoch.SeatChange;
 import java.util.SplittableRandom;
 import org.zinnia.protocol.committee.Thresholds;
 
@@ -22,21 +25,21 @@ import org.zinnia.protocol.committee.Thresholds;
 final class RandomScenario {
   private static final double TRANSFER_RATE = 1;
   private static final int FLOOD_RATE = 10;
-  private static final long FORK_TIMEOUT_MILLIS = 20_000;
+  private static final long STEP_TIMEOUT_MILLIS = 20_000;
 
   private final Simulation simulation;
   private final Cluster cluster;
   private final RandomGenerator random;
+  private final FaultInjector faults;
   private final BankSet malicious;
-  private final int replicaCount;
   private String attack = "none";
 
   RandomScenario(Simulation simulation) {
     this.simulation = simulation;
     cluster = simulation.getCluster();
     random = cluster.getRandom();
+    faults = new FaultInjector(simulation);
     malicious = cluster.getOptions().malicious();
-    replicaCount = cluster.getOptions().replicaCount();
   }
 
   /** Derives the cluster from {@code seed}; a null count is chosen at random. */
@@ -60,7 +63,7 @@ final class RandomScenario {
         seed, size, malicious, config, RandomChoices.selectElement(random, List.of(5, 40, 150)), !isLarge && random.nextInt(8) == 0);
   }
 
-  /** Returns the name of the fork attempt, or "none". */
+  /** Returns the name of the first attack, or "none". */
   String getAttack() {
     return attack;
   }
@@ -69,25 +72,44 @@ final class RandomScenario {
   @Nullable Map<Disposition, Integer> runScript() {
     cluster.setTransferRate(TRANSFER_RATE);
     simulation.runFor(random.nextInt(2_500));
-    if (malicious.size() > Thresholds.getFaultBound(replicaCount)) {
-      runForkAndRecovery();
-    } else if (malicious.isEmpty() && random.nextInt(6) == 0) {
+    if (malicious.isEmpty() && random.nextInt(8) == 0) {
       runSignerRollback();
-    } else {
+    } else if (countSpareSeats() >= 0) {
       runWithinFaultBound();
+    } else {
+      runForkAndRecovery();
+      if (random.nextInt(3) == 0 && settleCluster() && simulation.getMonitor().getEpochChangeCount() > 0) {
+        runLaterEpoch();
+      }
     }
     return simulation.finishRun();
   }
 
-  /** A replica without its data counts against the fault bound until it has caught up. */
+  /** With enough unproven accomplices the next epoch forks too. Otherwise old disks come back. */
+  private void runLaterEpoch() {
+    if (countSpareSeats() < 0) {
+      runForkAndRecovery();
+    } else {
+      runWithinFaultBound();
+    }
+  }
+
   private void runWithinFaultBound() {
-    int spareCount = Thresholds.getFaultBound(replicaCount) - malicious.size();
-    FaultInjector faults = new FaultInjector(simulation, RandomChoices.selectBanks(random, cluster.getHonestBanks(), spareCount));
-    if (!malicious.isEmpty() && random.nextInt(4) == 0) {
-      startAttack();
+    // A replica without its data counts against the fault bound, and sits out an epoch change.
+    boolean isReconfiguring = random.nextInt(4) == 0;
+    Committee committee = getCommittee();
+    int absenceBound = committee.getSize() - committee.getSupermajority() - getMaliciousSeats().size();
+    int diskLossCount = isReconfiguring ? Math.max(0, absenceBound) : countSpareSeats();
+    faults.allowDiskLoss(RandomChoices.selectBanks(random, committee.getBanks().subtract(malicious), diskLossCount));
+    if (!getMaliciousSeats().isEmpty() && random.nextInt(5) == 0) {
+      startFork();
       simulation.runFor(random.nextInt(5_000));
     }
-    injectFaults(faults, random.nextInt(3, 10), true);
+    injectFaults(random.nextInt(3, random.nextInt(8) == 0 ? 30 : 9));
+    if (isReconfiguring) {
+      submitCommitteeChange(absenceBound < 0);
+      injectFaults(random.nextInt(8));
+    }
   }
 
   /**
@@ -103,18 +125,22 @@ final class RandomScenario {
   }
 
   private void runForkAndRecovery() {
-    FaultInjector faults = new FaultInjector(simulation, BankSet.EMPTY);
-    if (random.nextInt(4) == 0) {
-      injectFaults(faults, random.nextInt(1, 4), false);
-      simulation.healNetwork();
+    for (int faultCount = random.nextInt(-8, 4); faultCount > 0; faultCount--) {
+      faults.injectFault();
     }
-    cluster.getHonestHosts().forEach(Host::startReplica);
-    simulation.tryRunUntil(
-        () -> cluster.getHosts().stream().allMatch(host -> host.isResponsive() && host.getReplica().getStatus().isWritable()),
-        FORK_TIMEOUT_MILLIS);
-    List<Host> twins = startAttack();
-    simulation.tryRunUntil(simulation.getMonitor()::hasForked, FORK_TIMEOUT_MILLIS);
-    simulation.runFor(random.nextInt(3_000));
+    settleCluster();
+    List<Host> twins = List.of();
+    if (random.nextInt(5) == 0) {
+      runAdaptiveAttack(random.nextInt(4_000, 16_000));
+    } else {
+      twins = startFork();
+      simulation.tryRunUntil(() -> simulation.getMonitor().hasForked(getCommittee().getEpoch()), STEP_TIMEOUT_MILLIS);
+      simulation.runFor(random.nextInt(3_000));
+      for (int faultCount = random.nextInt(-6, 3); faultCount > 0; faultCount--) {
+        faults.injectFault();
+      }
+    }
+    faults.takeBackups();
     if (random.nextBoolean()) {
       twins.forEach(Host::crashReplica);
     }
@@ -123,20 +149,56 @@ final class RandomScenario {
       simulation.runFor(random.nextInt(4_000));
     }
     changeMisbehavior(malicious);
-    if (random.nextBoolean()) {
-      cluster.getHiddenReceipts().forEach(receipt -> cluster.presentReceipt(cluster.getHonestHosts().getFirst(), receipt));
+    Host auditor = RandomChoices.selectElement(random, cluster.getHonestHosts());
+    if (random.nextBoolean() && auditor.isResponsive()) {
+      cluster.getHiddenReceipts().forEach(receipt -> cluster.presentReceipt(auditor, receipt));
     }
-    simulation.runFor(random.nextInt(600));
-    injectFaults(faults, random.nextInt(6), true);
+    injectFaults(random.nextInt(8));
   }
 
-  private void injectFaults(FaultInjector faults, int faultCount, boolean isMisbehaving) {
+  /** Ends all faults of the network, and returns whether every honest replica then accepts writes. */
+  private boolean settleCluster() {
+    simulation.healNetwork();
+    cluster.getHonestHosts().forEach(Host::startReplica);
+    return simulation.tryRunUntil(
+        () -> cluster.getHonestHosts().stream().allMatch(host -> host.isResponsive() && host.getReplica().getStatus().isWritable()
+            && host.getReplica().getHead().history().getEpoch() == simulation.getMonitor().getEpochChangeCount()),
+        STEP_TIMEOUT_MILLIS);
+  }
+
+  private void injectFaults(int faultCount) {
     for (int index = 0; index < faultCount; index++) {
-      if (isMisbehaving && !malicious.isEmpty() && random.nextInt(3) == 0) {
+      if (!malicious.isEmpty() && random.nextInt(3) == 0) {
         changeMisbehavior(random.nextBoolean() ? malicious : RandomChoices.selectBanks(random, malicious, 1 + random.nextInt(malicious.size())));
       }
       faults.injectFault();
-      simulation.runFor(random.nextInt(random.nextBoolean() ? 400 : 2_000));
+      if (!getMaliciousSeats().isEmpty() && random.nextInt(8) == 0) {
+        runAdaptiveAttack(random.nextInt(6_000));
+      }
+    }
+  }
+
+  private void runAdaptiveAttack(long durationMillis) {
+    recordAttack("adaptive");
+    new AdaptiveAttacker(simulation).attackFor(durationMillis);
+  }
+
+  /** Re-keys some honest seats and readmits excluded banks. Without a waiver the malicious seats could block it. */
+  private void submitCommitteeChange(boolean needsWaiver) {
+    Committee committee = getCommittee();
+    int epoch = committee.getEpoch();
+    Governor governor = simulation.getGovernor();
+    BankSet honestSeats = committee.getBanks().subtract(malicious);
+    List<SeatChange> seats = new ArrayList<>();
+    for (Host host : cluster.getHosts(RandomChoices.selectBanks(random, honestSeats, random.nextInt(3)))) {
+      seats.add(governor.rekeyReplica(host, epoch));
+    }
+    for (int bank : RandomChoices.selectBanks(random, malicious.subtract(committee.getBanks()), random.nextInt(3)).toArray()) {
+      seats.add(governor.addCleanMachine(bank, epoch));
+    }
+    governor.submitChange(epoch, seats);
+    if (needsWaiver) {
+      cluster.getScheduler().scheduleAfter(random.nextInt(3_000), () -> governor.submitWaiver(epoch, honestSeats));
     }
   }
 
@@ -146,22 +208,43 @@ final class RandomScenario {
   }
 
   /** Chooses sides that can both reach a quorum if any can. Returns the twins that it has started. */
-  private List<Host> startAttack() {
-    int quorum = Thresholds.getQuorum(replicaCount);
-    BankSet honest = cluster.getHonestBanks();
-    boolean isTwins = random.nextInt(4) == 0;
-    int spareCount = Math.max(0, malicious.size() - (2 * quorum - replicaCount));
-    BankSet oneSideOnly = RandomChoices.selectBanks(random, malicious, isTwins || random.nextBoolean() ? 0 : random.nextInt(spareCount + 1));
-    int largestSize = Math.max(1, honest.size() - Math.max(1, quorum - malicious.size()));
-    int smallestSize = Math.clamp(quorum - malicious.size() + oneSideOnly.size(), 1, largestSize);
+  private List<Host> startFork() {
+    Committee committee = getCommittee();
+    int quorum = committee.getQuorum();
+    BankSet attackers = getMaliciousSeats();
+    BankSet honest = committee.getBanks().subtract(attackers);
+    boolean isTwins = committee.getEpoch() == 0 && random.nextInt(4) == 0;
+    int spareCount = Math.max(0, attackers.size() - (2 * quorum - committee.getSize()));
+    int oneSideCount = isTwins ? 0 : RandomChoices.selectElement(random, List.of(0, spareCount, random.nextInt(spareCount + 1)));
+    BankSet oneSideOnly = RandomChoices.selectBanks(random, attackers, oneSideCount);
+    int largestSize = Math.max(1, honest.size() - Math.max(1, quorum - attackers.size()));
+    int smallestSize = Math.clamp(quorum - attackers.size() + oneSideOnly.size(), 1, largestSize);
     BankSet secondSide = RandomChoices.selectBanks(random, honest, random.nextInt(smallestSize, largestSize + 1));
     if (isTwins) {
-      attack = "twins";
+      recordAttack("twins");
       return simulation.startTwins(honest.subtract(secondSide), secondSide);
     }
     ForkMode mode = RandomChoices.selectElement(random, List.of(ForkMode.values()));
-    attack = mode.getName();
-    simulation.startFork(new AdversaryCommand.Fork(mode, malicious, honest.subtract(secondSide), secondSide, oneSideOnly));
+    recordAttack(mode.getName());
+    simulation.startFork(new AdversaryCommand.Fork(mode, attackers, honest.subtract(secondSide), secondSide, oneSideOnly));
     return List.of();
+  }
+
+  private void recordAttack(String name) {
+    attack = attack.equals("none") ? name : attack;
+  }
+
+  private Committee getCommittee() {
+    return cluster.getNewestHistory().getCommittee();
+  }
+
+  private BankSet getMaliciousSeats() {
+    Committee committee = getCommittee();
+    return malicious.filter(bank -> committee.getKeys(bank).contains(cluster.getHost(bank).getReplicaKeys().getFirst().getPublicKey()));
+  }
+
+  /** Returns the fault bound of the current committee minus its malicious seats. */
+  private int countSpareSeats() {
+    return Thresholds.getFaultBound(getCommittee().getSize()) - getMaliciousSeats().size();
   }
 }

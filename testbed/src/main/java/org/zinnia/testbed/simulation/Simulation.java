@@ -41,6 +41,7 @@ public final class Simulation {
 
   private final SafetyMonitor monitor;
   private final Cluster cluster;
+  private final Governor governor;
   private long statusCheckMillis;
 
   /** Starts every replica, with no load and no trace. */
@@ -51,6 +52,7 @@ public final class Simulation {
   public Simulation(ClusterOptions options, Trace.Level traceLevel, Consumer<String> traceOutput) {
     monitor = new SafetyMonitor(options);
     cluster = new Cluster(options, monitor, traceLevel, traceOutput);
+    governor = new Governor(cluster);
     cluster.getTrace().recordEvent("run", options.toString());
     cluster.getHosts().forEach(Host::startReplica);
   }
@@ -61,6 +63,10 @@ public final class Simulation {
 
   public SafetyMonitor getMonitor() {
     return monitor;
+  }
+
+  public Governor getGovernor() {
+    return governor;
   }
 
   public Network getNetwork() {
@@ -118,7 +124,11 @@ public final class Simulation {
 
   /** Signs with the genesis key of {@code bank}, under no signing rule. */
   public Vote signVote(int bank, Statement statement) {
-    return Vote.sign(cluster.getGenesisHistory().getChainId(), statement, bank, Consortium.getReplicaKey(bank));
+    return Vote.sign(cluster.getGenesisHistory().getChainId(), statement, bank, getHost(bank).getReplicaKeys().getFirst());
+  }
+
+  public Message.Proposal signProposal(int bank, Block block) {
+    return new Message.Proposal(block, signVote(bank, Statement.forBlock(StatementKind.PREPARE, block.header())));
   }
 
   public Certificate signCertificate(BankSet signers, Statement statement) {
@@ -182,6 +192,7 @@ public final class Simulation {
     long startMillis = getTimeMillis();
     while (true) {
       audit.presentReceipts();
+      audit.reportCorruptBlocks();
       runFor(AUDIT_INTERVAL_MILLIS);
       long elapsedMillis = getTimeMillis() - startMillis;
       boolean isExpired = elapsedMillis >= REQUIRED_CONVERGENCE_MILLIS;

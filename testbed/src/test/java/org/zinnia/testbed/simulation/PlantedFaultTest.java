@@ -33,6 +33,8 @@ class PlantedFaultTest {
     simulation.getNetwork().partitionHosts(
         cluster.getHosts(BankSet.of(0, 2, 3)), List.of(cluster.getHost(1), twins.get(0), twins.get(1)), false);
     twins.forEach(Host::startReplica);
+    // A receipt from the other side would let the twins detect each other and stop signing.
+    cluster.getGateways().forEach(gateway -> gateway.setReachableHosts(List.of(cluster.getHost(0))));
 
     assertViolation(Invariant.HONEST_SIGNATURES_ARE_NOT_EVIDENCE, () -> simulation.runFor(30_000));
   }

@@ -80,6 +80,15 @@ public final class FinalAudit {
     }
   }
 
+  /** Does what a node does when a read for a gateway finds a corrupt block. */
+  public void reportCorruptBlocks() {
+    for (Host host : hosts) {
+      for (long height : listCorruptHeights(host)) {
+        host.callReplica(replica -> replica.repairBlock(height));
+      }
+    }
+  }
+
   /** Returns why some honest replica or gateway is not yet in normal operation, or null. */
   public @Nullable String findObstacle() {
     int epoch = monitor.getEpochChangeCount();
@@ -103,7 +112,7 @@ public final class FinalAudit {
     Host reference = Collections.max(hosts, Comparator.comparingLong(FinalAudit::getHeight));
     long entryCount = reference.getReplica().getStatus().entryCount();
     for (Host host : hosts) {
-      boolean isIdentical = host.getReplica().getStatus().entryCount() == entryCount;
+      boolean isIdentical = host.getReplica().getStatus().entryCount() == entryCount && listCorruptHeights(host).isEmpty();
       for (long height = getHeight(host); height >= 0 && isIdentical; height--) {
         BlockId id = host.getDisk().getCommittedId(height);
         isIdentical = id != null && id.equals(reference.getDisk().getCommittedId(height));
@@ -186,7 +195,7 @@ public final class FinalAudit {
       cluster.listReceipts().forEach(receipt -> candidates.add(receipt.blockProof().header()));
       for (Host host : hosts) {
         for (long height = host.getDisk().getLowestHeight(); height <= getHeight(host); height++) {
-          candidates.add(Objects.requireNonNull(host.getDisk().getCommittedBlock(height)).getHeader());
+          Stream.ofNullable(host.getDisk().getCommittedBlock(height)).map(FullBlock::getHeader).forEach(candidates::add);
         }
       }
     }
@@ -208,8 +217,14 @@ public final class FinalAudit {
   }
 
   private static boolean isInHistory(Host host, BlockHeader header) {
-    FullBlock block = host.getDisk().getCommittedBlock(header.height());
-    return block != null && block.getHeader().equals(header);
+    return Branch.isCommitted(host.getDisk(), header.computeId());
+  }
+
+  private static List<Long> listCorruptHeights(Host host) {
+    return LongStream.rangeClosed(host.getDisk().getLowestHeight(), getHeight(host))
+        .filter(height -> host.getDisk().getCommittedBlock(height) == null)
+        .boxed()
+        .toList();
   }
 
   private static long getHeight(Host host) {

@@ -55,8 +55,9 @@ public final class SafetyMonitor implements ClusterObserver {
   private final Set<Proof> verifiedProofs = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<EpochRecord> verifiedRecords = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<PublicKey> maliciousKeys = new HashSet<>();
+  private final Set<Integer> forkedEpochs = new HashSet<>();
   private BankSet provenBanks = BankSet.EMPTY;
-  private boolean hasForked;
+  
 
   private record SignerId(int bank, int epoch, Instance instance) {}
 
@@ -71,7 +72,11 @@ public final class SafetyMonitor implements ClusterObserver {
 
   /** Returns whether two conflicting blocks of one epoch have been committed. */
   public boolean hasForked() {
-    return hasForked;
+    return !forkedEpochs.isEmpty();
+  }
+
+  public boolean hasForked(int epoch) {
+    return forkedEpochs.contains(epoch);
   }
 
   /** Returns the banks against which some honest replica has held a proof. */
@@ -91,7 +96,9 @@ public final class SafetyMonitor implements ClusterObserver {
   public void addCommittedHeader(BlockHeader header, Object source) {
     BlockId id = header.computeId();
     blocks.addHeader(id, header);
-    hasForked |= !committedIds.computeIfAbsent(new Position(header.epoch(), id.height()), _ -> id).equals(id);
+    if (!committedIds.computeIfAbsent(new Position(header.epoch(), id.height()), _ -> id).equals(id)) {
+ forkedEpochs.add(header.epoch());
+ }
     BlockId firstId = firstCommittedIds.computeIfAbsent(id.height(), _ -> id);
     Invariant.SAVED_TRANSFER_IS_NEVER_REVERTED.check(
         options, firstId.equals(id), () -> "%s committed %s after a commit of %s".formatted(source, id, firstId));
@@ -165,7 +172,9 @@ public final class SafetyMonitor implements ClusterObserver {
   }
 
   private void addCertificate(Host host, Certificate certificate) {
-    if (certificate.signers().contains(host.getBank())) {
+    int bank = host.getBank();
+    // On a machine that replaces a malicious one, the seat's signature can be that of the old key.
+    if (certificate.signers().contains(bank) && !options.malicious().contains(bank)) {
       addSignature(host, certificate.statement());
     }
   }

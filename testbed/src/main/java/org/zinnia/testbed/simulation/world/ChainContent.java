@@ -39,8 +39,8 @@ final class ChainContent {
   }
 
   void backfillBlock(BlockId id, FullBlock block) {
-    FullBlock lowest = Objects.requireNonNull(blocks.get(committedIds.firstEntry().getValue()));
-    checkUsage(lowest.getHeader().getParentId().equals(id), "backfillBlock", id);
+    FullBlock lowest = blocks.get(committedIds.firstEntry().getValue());
+    checkUsage(lowest == null || lowest.getHeader().getParentId().equals(id), "backfillBlock", id);
     addCommitted(id, block);
   }
 
@@ -95,7 +95,7 @@ final class ChainContent {
   }
 
   private void addCommitted(BlockId id, FullBlock block) {
-    checkUsage(blocks.containsKey(id), "commit of an absent block", id);
+    blocks.put(id, block);
     committedIds.put(id.height(), id);
     block.visitResults((batch, index, _, _) ->
         entryHeights.put(new EntryId(batch.getGatewayId(index), batch.getSequence(index)), id.height()));

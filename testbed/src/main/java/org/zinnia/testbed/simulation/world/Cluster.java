@@ -33,6 +33,7 @@ public final class Cluster {
   private final List<Gateway> gateways = new ArrayList<>();
   private final List<AdversaryEvent> adversaryEvents = new ArrayList<>();
   private final List<Receipt> hiddenReceipts = new ArrayList<>();
+  private EpochHistory newestHistory;
   private @Nullable Host activeHost;
   private double transferProbability;
 
@@ -44,6 +45,7 @@ public final class Cluster {
     trace = new Trace(traceLevel, scheduler, traceOutput);
     network = new Network(scheduler, random, trace, options);
     genesisHistory = Consortium.createHistory(options.seed(), options.replicaCount());
+    newestHistory = genesisHistory;
     for (int bank = 0; bank < options.replicaCount(); bank++) {
       addHost(bank, Consortium.getTransportKey(bank), List.of(Consortium.getReplicaKey(bank)),
           new MemoryDisk(SignerState.createInitial().encode()));
@@ -148,6 +150,15 @@ public final class Cluster {
 
   public EpochHistory getGenesisHistory() {
     return genesisHistory;
+  }
+
+  /** Returns the longest epoch history that an honest replica has held. */
+  public EpochHistory getNewestHistory() {
+    return newestHistory;
+  }
+
+  void recordHistory(EpochHistory history) {
+    newestHistory = history.getEpoch() > newestHistory.getEpoch() ? history : newestHistory;
   }
 
   ClusterObserver getObserver() {

@@ -45,6 +45,11 @@ public final class MemoryDisk implements ChainStore {
     return signerState;
   }
 
+  /** Makes the block read as absent, as after a failed checksum. */
+  public void corruptBlock(BlockId id) {
+    applyWrite(target -> target.blocks.remove(id));
+  }
+
   public boolean isSyncing() {
     return syncWriteCount >= 0;
   }

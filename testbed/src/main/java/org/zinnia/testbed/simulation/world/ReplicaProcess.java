@@ -1,5 +1,8 @@
 package org.zinnia.testbed.simulation.world;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 import org.zinnia.consensus.Replica;
 
 import org.zinnia.testbed.adversary.Adversary;
@@ -36,6 +39,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   private final Trace trace;
   private final long clockOffsetMillis;
   private final Set<PublicKey> connectedPeers = new HashSet<>();
+  private final Deque<Runnable> deferredEvents = new ArrayDeque<>();
   private final Replica replica;
   private @Nullable Adversary adversary;
   private boolean isTerminated;
@@ -65,6 +69,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
 
   void pause(long durationMillis) {
     resumeMillis = Math.max(resumeMillis, scheduler.getTimeMillis() + durationMillis);
+    scheduler.scheduleAt(resumeMillis, this::runDeferredEvents);
   }
 
   boolean isPaused() {
@@ -170,6 +175,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   @Override
   public void onHeadChanged(ChainHead head) {
     if (!host.isMalicious()) {
+      cluster.recordHistory(head.history());
       cluster.getObserver().onHeadChanged(host, head);
     }
   }
@@ -210,19 +216,21 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   }
 
   private void runEvent(Runnable event) {
-    runWhenResumed(event);
-    scheduleTasks();
+    runWhenResumed(() -> {
+      event.run();
+      scheduleTasks();
+    });
   }
 
   private void runWhenResumed(Runnable event) {
-    if (isTerminated) {
-      return;
-    }
-    if (isPaused()) {
-      scheduler.scheduleAt(resumeMillis, () -> runEvent(event));
-    } else {
+    deferredEvents.addLast(event);
+    runDeferredEvents();
+  }
+
+  private void runDeferredEvents() {
+    while (!isTerminated && !isPaused() && !deferredEvents.isEmpty()) {
       cluster.setActiveHost(host);
-      event.run();
+      deferredEvents.removeFirst().run();
     }
   }
 
