@@ -1,5 +1,9 @@
 package org.zinnia.testbed.simulation;
 
+import org.zinnia.protocol.chain.BlockId;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ReplicaStatus;
+
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.simulation.world.Cluster;
 import java.util.HashMap;

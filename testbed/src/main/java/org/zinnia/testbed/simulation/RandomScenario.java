@@ -1,5 +1,7 @@
 package org.zinnia.testbed.simulation;
 
+import org.zinnia.testbed.simulation.invariant.Invariant;
+
 import org.zinnia.testbed.adversary.AdversaryCommand;
 import java.util.ArrayList;
 import org.zinnia.protocol.committee.BankSet;
@@ -130,12 +132,17 @@ final class RandomScenario {
     }
     settleCluster();
     List<Host> twins = List.of();
-    if (random.nextInt(5) == 0) {
-      runAdaptiveAttack(random.nextInt(4_000, 16_000));
+    if (random.nextInt(8) == 0) {
+ runAdaptiveAttack(random.nextInt(4_000, 16_000));
     } else {
       twins = startFork();
       simulation.tryRunUntil(() -> simulation.getMonitor().hasForked(getCommittee().getEpoch()), STEP_TIMEOUT_MILLIS);
       simulation.runFor(random.nextInt(3_000));
+      if (random.nextInt(5) == 0 && Invariant.EPOCH_HAS_ONE_SUCCESSOR.isPromised(cluster.getOptions())) {
+        // Each side starts an epoch change before it knows of the fork.
+        simulation.getGovernor().submitChange(getCommittee().getEpoch(), List.of());
+        simulation.runFor(random.nextInt(8_000));
+      }
       for (int faultCount = random.nextInt(-6, 3); faultCount > 0; faultCount--) {
         faults.injectFault();
       }
@@ -223,6 +230,11 @@ final class RandomScenario {
     if (isTwins) {
       recordAttack("twins");
       return simulation.startTwins(honest.subtract(secondSide), secondSide);
+    }
+    if (oneSideOnly.isEmpty() && random.nextInt(3) == 0) {
+      recordAttack("echo");
+      simulation.startEchoAttack(honest.subtract(secondSide), secondSide);
+      return List.of();
     }
     ForkMode mode = RandomChoices.selectElement(random, List.of(ForkMode.values()));
     recordAttack(mode.getName());

@@ -1,5 +1,8 @@
 package org.zinnia.testbed.simulation;
 
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.StatementKind;
+
 import org.zinnia.testbed.adversary.AdversaryCommand;
 import org.zinnia.protocol.committee.BankSet;
 import java.util.function.BooleanSupplier;
@@ -166,6 +169,14 @@ public final class Simulation {
     return twins;
   }
 
+  /** Lets the malicious replicas agree with both sides until {@link #healNetwork}. */
+  public void startEchoAttack(BankSet firstSide, BankSet secondSide) {
+    cluster.getTrace().recordEvent("script", "echo attack on " + firstSide + " and " + secondSide);
+    getNetwork().addFilter(new EchoAttacker(this, List.of(firstSide, secondSide)));
+    getNetwork().partitionHosts(cluster.getHosts(firstSide), cluster.getHosts(secondSide), false);
+    splitGateways(cluster.getHosts(firstSide), cluster.getHosts(secondSide));
+  }
+
   /** Ends forks, partitions, filters and message loss. Misbehavior modes stay. */
   public void healNetwork() {
     cluster.getHosts(cluster.getOptions().malicious()).forEach(host -> host.executeCommand(new AdversaryCommand.Heal()));
@@ -187,7 +198,7 @@ public final class Simulation {
     cluster.getHonestHosts().forEach(Host::startReplica);
     cluster.setTransferRate(0);
     cluster.getGateways().forEach(Gateway::createTransfer);
-    checkPeriodicInvariants();
+    recordHiddenCommits();
     FinalAudit audit = new FinalAudit(cluster, monitor);
     long startMillis = getTimeMillis();
     while (true) {
@@ -233,8 +244,12 @@ public final class Simulation {
     }
   }
 
-  private void checkPeriodicInvariants() {
+  private void recordHiddenCommits() {
     cluster.getHiddenReceipts().forEach(receipt -> monitor.addCommittedHeader(receipt.blockProof().header(), "the adversary"));
+  }
+
+  private void checkPeriodicInvariants() {
+    recordHiddenCommits();
     for (Host host : cluster.getHosts()) {
       if (!host.isMalicious() && host.isResponsive()) {
         monitor.checkStatus(host);

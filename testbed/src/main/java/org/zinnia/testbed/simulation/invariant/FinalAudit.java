@@ -1,5 +1,9 @@
 package org.zinnia.testbed.simulation.invariant;
 
+import org.zinnia.consensus.sync.Branch;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
 import org.zinnia.consensus.ChainReader;
 
 import java.util.ArrayList;
