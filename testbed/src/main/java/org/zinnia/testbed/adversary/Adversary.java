@@ -1,11 +1,11 @@
 package org.zinnia.testbed.adversary;
 
-import java.util.function.BiConsumer;
 import java.util.List;
-import org.zinnia.consensus.message.Message;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 
 /**
@@ -38,7 +38,8 @@ public final class Adversary {
       case AdversaryCommand.Fork plan -> {
         if (context.getBank() >= 0) {
           fork = new ForkAttack(plan, context);
-          context.reportEvent(new AdversaryEvent.PartitionRequired(plan.firstSide(), plan.secondSide()));
+          context.reportEvent(
+              new AdversaryEvent.PartitionRequired(plan.firstSide(), plan.secondSide()));
         }
       }
       case AdversaryCommand.Heal _ -> {
@@ -58,7 +59,8 @@ public final class Adversary {
 
   /** Returns whether the host should deliver this received message to the replica. */
   public boolean acceptInbound(PublicKey peer, Message message) {
-    return (fork == null || fork.acceptInbound(peer, message)) && misbehavior.acceptInbound(peer, message);
+    return (fork == null || fork.acceptInbound(peer, message))
+        && misbehavior.acceptInbound(peer, message);
   }
 
   public void runTasks() {

@@ -5,22 +5,26 @@ import org.zinnia.protocol.committee.BankSet;
 /** An instruction to one {@link Adversary}. */
 public sealed interface AdversaryCommand {
   /**
-   * Starts a fork in the current epoch. Every replica in {@code malicious} must get the same command
-   * within about 300 ms.
+   * Starts a fork in the current epoch. Every replica in {@code malicious} must get the same
+   * command within about 300 ms.
    *
    * @param oneSideOnly the part of {@code malicious} that signs only the first side
    */
-  record Fork(ForkMode mode, BankSet malicious, BankSet firstSide, BankSet secondSide, BankSet oneSideOnly)
+  record Fork(
+      ForkMode mode, BankSet malicious, BankSet firstSide, BankSet secondSide, BankSet oneSideOnly)
       implements AdversaryCommand {
     public Fork {
       BankSet honest = firstSide.union(secondSide);
-      if (honest.size() != firstSide.size() + secondSide.size() || !honest.intersect(malicious).isEmpty()) {
+      if (honest.size() != firstSide.size() + secondSide.size()
+          || !honest.intersect(malicious).isEmpty()) {
         throw new IllegalArgumentException(
-            "malicious=%s, firstSide=%s and secondSide=%s must be disjoint".formatted(malicious, firstSide, secondSide));
+            "malicious=%s, firstSide=%s and secondSide=%s must be disjoint"
+                .formatted(malicious, firstSide, secondSide));
       }
       if (!malicious.containsAll(oneSideOnly) || oneSideOnly.containsAll(malicious)) {
         throw new IllegalArgumentException(
-            "oneSideOnly=%s must be a proper subset of malicious=%s".formatted(oneSideOnly, malicious));
+            "oneSideOnly=%s must be a proper subset of malicious=%s"
+                .formatted(oneSideOnly, malicious));
       }
     }
 

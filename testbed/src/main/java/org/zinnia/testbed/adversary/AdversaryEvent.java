@@ -1,8 +1,8 @@
 package org.zinnia.testbed.adversary;
 
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.chain.Statement;
 
 /** What an {@link Adversary} has done, or what its host must do. */
 public sealed interface AdversaryEvent {

@@ -1,7 +1,7 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.consensus.ChainHead;
 import java.util.List;
+import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
 

@@ -1,28 +1,27 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.consensus.engine.LeaderSchedule;
-
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.Block;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.epoch.EpochHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.ReplicaConfig;
 import java.util.Set;
-import org.zinnia.protocol.crypto.SigningKey;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.engine.LeaderSchedule;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
 
 /** The key, committee and view of one malicious replica, and its direct access to the network. */
 final class AttackContext {
@@ -33,7 +32,8 @@ final class AttackContext {
   private @Nullable Seating seating;
 
   /** What follows from the committee of one epoch. */
-  private record Seating(Committee committee, int bank, Map<PublicKey, Integer> peerBanks, LeaderSchedule schedule) {}
+  private record Seating(
+      Committee committee, int bank, Map<PublicKey, Integer> peerBanks, LeaderSchedule schedule) {}
 
   AttackContext(SigningKey key, ReplicaConfig config, AdversaryHost host) {
     this.key = key;
@@ -91,11 +91,15 @@ final class AttackContext {
   List<PublicKey> getPeers(BankSet banks) {
     Seating current = getSeating();
     List<PublicKey> peers = new ArrayList<>();
-    current.committee.getSeats().forEach((bank, seat) -> {
-      if (bank != current.bank && banks.contains(bank)) {
-        peers.add(seat.transportKey());
-      }
-    });
+    current
+        .committee
+        .getSeats()
+        .forEach(
+            (bank, seat) -> {
+              if (bank != current.bank && banks.contains(bank)) {
+                peers.add(seat.transportKey());
+              }
+            });
     return peers;
   }
 
@@ -106,7 +110,9 @@ final class AttackContext {
   /** Signs with no signing rule, under the bank id that the key has or last had. */
   Vote signStatement(Statement statement) {
     EpochHistory history = getHead().history();
-    int bank = Objects.requireNonNull(history.findBank(key.getPublicKey()), "the replica key never had a seat");
+    int bank =
+        Objects.requireNonNull(
+            history.findBank(key.getPublicKey()), "the replica key never had a seat");
     return Vote.sign(history.getChainId(), statement, bank, key);
   }
 
@@ -140,8 +146,12 @@ final class AttackContext {
       Map<PublicKey, Integer> peerBanks = new HashMap<>();
       committee.getSeats().forEach((bank, seat) -> peerBanks.put(seat.transportKey(), bank));
       int[] ownBanks = committee.findBanks(Set.of(key.getPublicKey())).toArray();
-      seating = new Seating(committee, ownBanks.length == 0 ? -1 : ownBanks[0], peerBanks,
-          new LeaderSchedule(history.getChainId(), history.getEpoch(), committee.getBanks()));
+      seating =
+          new Seating(
+              committee,
+              ownBanks.length == 0 ? -1 : ownBanks[0],
+              peerBanks,
+              new LeaderSchedule(history.getChainId(), history.getEpoch(), committee.getBanks()));
     }
     return seating;
   }

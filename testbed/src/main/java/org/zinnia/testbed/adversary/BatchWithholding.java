@@ -1,10 +1,10 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.protocol.entry.Batch;
-import java.util.function.BiConsumer;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
 
 /** See {@link MisbehaviorMode#WITHHOLD_BATCHES}. */
 final class BatchWithholding extends Misbehavior {
@@ -17,7 +17,9 @@ final class BatchWithholding extends Misbehavior {
     if (message instanceof Message.BatchMessage(Batch batch)) {
       int leader = context.getLeader(context.getView());
       boolean isForLeader = (batch.getDigest().word0() & 1) == 0;
-      sendAltered(peers.stream().filter(peer -> (context.findBank(peer) == leader) == isForLeader).toList(), message);
+      sendAltered(
+          peers.stream().filter(peer -> (context.findBank(peer) == leader) == isForLeader).toList(),
+          message);
     } else {
       super.sendOutbound(peers, message);
     }

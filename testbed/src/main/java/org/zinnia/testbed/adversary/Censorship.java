@@ -1,7 +1,7 @@
 package org.zinnia.testbed.adversary;
 
-import java.util.function.BiConsumer;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
 
@@ -13,7 +13,8 @@ final class Censorship extends Misbehavior {
 
   @Override
   boolean acceptInbound(PublicKey peer, Message message) {
-    if (message instanceof Message.BatchMessage && context.getLeader(context.getView()) == context.getBank()) {
+    if (message instanceof Message.BatchMessage
+        && context.getLeader(context.getView()) == context.getBank()) {
       recordDeviation();
       return false;
     }

@@ -1,10 +1,10 @@
 package org.zinnia.testbed.adversary;
 
-import java.util.function.BiConsumer;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.crypto.PublicKey;
 
 /** See {@link MisbehaviorMode#EQUIVOCATE}. It applies to both consensus instances. */
 final class Equivocation extends Misbehavior {
@@ -16,7 +16,8 @@ final class Equivocation extends Misbehavior {
   void sendOutbound(List<PublicKey> peers, Message message) {
     if (message instanceof Message.Proposal proposal) {
       sendAltered(selectHalf(peers, 0), context.createConflictingProposal(proposal));
-    } else if (message instanceof Message.VoteMessage(Vote vote) && vote.statement().kind().isBlockVote()) {
+    } else if (message instanceof Message.VoteMessage(Vote vote)
+        && vote.statement().kind().isBlockVote()) {
       Vote conflictingVote = context.signStatement(Forgery.changeBlockHash(vote.statement(), 0));
       sendAltered(selectHalf(peers, 0), new Message.VoteMessage(conflictingVote));
     }

@@ -1,18 +1,18 @@
 package org.zinnia.testbed.adversary;
 
 import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.protocol.committee.Committee;
 import java.util.List;
-import org.zinnia.consensus.message.Message;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.evidence.Proof;
 
 /** See {@link MisbehaviorMode#FLOOD}. It signs nothing, so it creates no proof against itself. */
 final class EvidenceFlood extends Misbehavior {
@@ -54,7 +54,8 @@ final class EvidenceFlood extends Misbehavior {
     ChainHead head = context.getHead();
     Certificate certificate = head.commitCertificate();
     if (sequence % 4 == 0 && !head.proofs().isEmpty()) {
-      return new Message.ProofMessage(head.proofs().get((int) (sequence / 4 % head.proofs().size())));
+      return new Message.ProofMessage(
+          head.proofs().get((int) (sequence / 4 % head.proofs().size())));
     }
     if (sequence % 4 <= 1 || certificate == null) {
       return status;
@@ -62,7 +63,8 @@ final class EvidenceFlood extends Misbehavior {
     // Well-formed signatures of another statement cost the receiver a full verification.
     Statement forged = Forgery.changeBlockHash(certificate.statement(), sequence);
     if (sequence % 4 == 2) {
-      return new Message.VoteMessage(new Vote(forged, Math.max(0, context.getBank()), certificate.signatures().getFirst()));
+      return new Message.VoteMessage(
+          new Vote(forged, Math.max(0, context.getBank()), certificate.signatures().getFirst()));
     }
     Committee committee = head.history().getCommittee(forged.epoch());
     List<Proof.Culprit> culprits = new ArrayList<>();

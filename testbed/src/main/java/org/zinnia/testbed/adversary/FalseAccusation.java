@@ -1,20 +1,20 @@
 package org.zinnia.testbed.adversary;
 
 import java.util.ArrayDeque;
-import java.util.function.BiConsumer;
-import org.zinnia.protocol.chain.BlockHeader;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.chain.Statement;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.evidence.Proof;
 
 /** See {@link MisbehaviorMode#ACCUSE}. It combines each peer's real votes into invalid proofs. */
 final class FalseAccusation extends Misbehavior {
@@ -47,11 +47,14 @@ final class FalseAccusation extends Misbehavior {
 
   @Override
   void runTasks() {
-    if (recentVotes.isEmpty() || context.getTimeMillis() < accusationMillis + context.getConfig().gossipIntervalMillis()) {
+    if (recentVotes.isEmpty()
+        || context.getTimeMillis()
+            < accusationMillis + context.getConfig().gossipIntervalMillis()) {
       return;
     }
     accusationMillis = context.getTimeMillis();
-    Map.Entry<Integer, Deque<Vote>> entry = Objects.requireNonNullElse(recentVotes.higherEntry(victim), recentVotes.firstEntry());
+    Map.Entry<Integer, Deque<Vote>> entry =
+        Objects.requireNonNullElse(recentVotes.higherEntry(victim), recentVotes.firstEntry());
     victim = entry.getKey();
     for (PublicKey key : context.getCommittee().getKeys(victim)) {
       sendAccusations(key, entry.getValue().getFirst(), entry.getValue().getLast());
@@ -64,13 +67,21 @@ final class FalseAccusation extends Misbehavior {
     sendProof(key, later, earlier, null);
     sendProof(key, later, new Vote(forged, later.bank(), later.signature()), null);
     if (recentHeader != null) {
-      sendProof(key, earlier, later, new Proof.Divergence(recentHeader, forged.blockHash(), List.of(recentHeader.parentHash())));
+      sendProof(
+          key,
+          earlier,
+          later,
+          new Proof.Divergence(
+              recentHeader, forged.blockHash(), List.of(recentHeader.parentHash())));
     }
   }
 
-  private void sendProof(PublicKey key, Vote first, Vote second, Proof.@Nullable Divergence divergence) {
+  private void sendProof(
+      PublicKey key, Vote first, Vote second, Proof.@Nullable Divergence divergence) {
     Proof.Culprit culprit = new Proof.Culprit(key, first.signature(), second.signature());
-    sendAltered(context.getAllPeers(),
-        new Message.ProofMessage(new Proof(first.statement(), second.statement(), divergence, List.of(culprit))));
+    sendAltered(
+        context.getAllPeers(),
+        new Message.ProofMessage(
+            new Proof(first.statement(), second.statement(), divergence, List.of(culprit))));
   }
 }

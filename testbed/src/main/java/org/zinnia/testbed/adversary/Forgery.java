@@ -2,9 +2,9 @@ package org.zinnia.testbed.adversary;
 
 import java.util.Arrays;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.Statement;
 
 /** Altered copies of protocol values. */
 final class Forgery {
@@ -13,18 +13,38 @@ final class Forgery {
   /** The timestamp is the one header field that voters do not recompute. */
   static BlockHeader changeTimestamp(BlockHeader header) {
     return new BlockHeader(
-        header.chainId(), header.epoch(), header.instance(), header.view(), header.height(), header.parentHash(),
-        header.justifyRank(), header.justifyHash(), header.payloadDigest(), header.resultsRoot(),
-        header.resultCount(), header.historyRoot(), header.entryCount(), header.checkpointHeight(),
-        header.flags(), header.timestampMillis() + 1);
+        header.chainId(),
+        header.epoch(),
+        header.instance(),
+        header.view(),
+        header.height(),
+        header.parentHash(),
+        header.justifyRank(),
+        header.justifyHash(),
+        header.payloadDigest(),
+        header.resultsRoot(),
+        header.resultCount(),
+        header.historyRoot(),
+        header.entryCount(),
+        header.checkpointHeight(),
+        header.flags(),
+        header.timestampMillis() + 1);
   }
 
-  /** Returns the statement for another block of the same rank; {@code variant} selects the block. */
+  /**
+   * Returns the statement for another block of the same rank; {@code variant} selects the block.
+   */
   static Statement changeBlockHash(Statement statement, long variant) {
     Digest hash = Digest.compute(new ByteWriter().write(statement.blockHash()).writeLong(variant));
     return new Statement(
-        statement.kind(), statement.epoch(), statement.instance(), statement.rank(), hash,
-        statement.justifyRank(), statement.isLastInView(), statement.dataDigest());
+        statement.kind(),
+        statement.epoch(),
+        statement.instance(),
+        statement.rank(),
+        hash,
+        statement.justifyRank(),
+        statement.isLastInView(),
+        statement.dataDigest());
   }
 
   static byte[] flipLastBit(byte[] bytes) {

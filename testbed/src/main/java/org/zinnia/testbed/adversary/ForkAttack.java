@@ -1,13 +1,13 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.protocol.chain.Instance;
 import java.util.List;
-import org.zinnia.consensus.message.Message;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.crypto.PublicKey;
 
 /**
  * One malicious replica's part in a fork. The wrapped replica becomes an ordinary member of the
@@ -52,19 +52,28 @@ final class ForkAttack {
     }
     firstSideView.observeMessage(message);
     Vote vote = Messages.findVote(message);
-    boolean isViewVote = vote != null && firstSideView.isMainChain(vote.statement()) && vote.statement().getView() > 0;
+    boolean isViewVote =
+        vote != null
+            && firstSideView.isMainChain(vote.statement())
+            && vote.statement().getView() > 0;
     if (split == null) {
       if (!isViewVote) {
         context.sendToPeers(peers, message);
       }
     } else if (vote == null || !isViewVote || releaseVote(split, vote.statement(), message)) {
-      context.sendToPeers(isRequestedData(message) ? peers : peers.stream().filter(peer -> !isSecondSide(peer)).toList(), message);
+      context.sendToPeers(
+          isRequestedData(message)
+              ? peers
+              : peers.stream().filter(peer -> !isSecondSide(peer)).toList(),
+          message);
     }
   }
 
   boolean acceptInbound(PublicKey peer, Message message) {
     int bank = context.findBank(peer);
-    if (split != null && plan.getDoubleSigners().contains(bank) && split.secondSide.consumePrivateVote(message)) {
+    if (split != null
+        && plan.getDoubleSigners().contains(bank)
+        && split.secondSide.consumePrivateVote(message)) {
       return false;
     }
     if (!isActive()) {
@@ -76,7 +85,9 @@ final class ForkAttack {
       }
       return isDataRequest(message);
     }
-    if (split != null && plan.getDoubleSigners().contains(bank) && message instanceof Message.Timeout timeout) {
+    if (split != null
+        && plan.getDoubleSigners().contains(bank)
+        && message instanceof Message.Timeout timeout) {
       return acceptMaliciousTimeout(split, timeout);
     }
     if (!plan.malicious().contains(bank)) {
@@ -92,8 +103,10 @@ final class ForkAttack {
     if (!isActive()) {
       return;
     }
-    if (split == null && context.getTimeMillis() >= commandMillis + Adversary.PARTITION_DEADLINE_MILLIS) {
-      ViewAssignment views = new ViewAssignment(plan, context, Math.max(context.getView(), firstSideView.getView()));
+    if (split == null
+        && context.getTimeMillis() >= commandMillis + Adversary.PARTITION_DEADLINE_MILLIS) {
+      ViewAssignment views =
+          new ViewAssignment(plan, context, Math.max(context.getView(), firstSideView.getView()));
       split = new Split(views, new SecondSideSigner(plan, context, views, this::isSigning));
     }
     if (split != null && isDoubleSigner) {
@@ -125,7 +138,8 @@ final class ForkAttack {
     if (!current.views.isVotingOnFirstSide(statement.getView())) {
       return false;
     }
-    if (message instanceof Message.Proposal proposal && current.views.isVotingOnSecondSide(statement.getView())) {
+    if (message instanceof Message.Proposal proposal
+        && current.views.isVotingOnSecondSide(statement.getView())) {
       current.secondSide.offerProposal(proposal);
     }
     if (!hasSignedFirstSide) {
@@ -149,12 +163,18 @@ final class ForkAttack {
   private void skipFirstSideView(Split current) {
     long view = firstSideView.getView();
     long nowMillis = context.getTimeMillis();
-    boolean isDue = view > timeoutView || nowMillis >= timeoutMillis + context.getConfig().gossipIntervalMillis();
+    boolean isDue =
+        view > timeoutView
+            || nowMillis >= timeoutMillis + context.getConfig().gossipIntervalMillis();
     if (isDue && isSigning() && !current.views.isVotingOnFirstSide(view)) {
       timeoutView = view;
       timeoutMillis = nowMillis;
-      Vote vote = context.signStatement(Statement.forTimeout(firstSideView.getEpoch(), Instance.MAIN, view));
-      context.sendToBanks(context.getCommittee().getBanks().subtract(plan.secondSide()), new Message.Timeout(vote, null));
+      Vote vote =
+          context.signStatement(
+              Statement.forTimeout(firstSideView.getEpoch(), Instance.MAIN, view));
+      context.sendToBanks(
+          context.getCommittee().getBanks().subtract(plan.secondSide()),
+          new Message.Timeout(vote, null));
     }
   }
 

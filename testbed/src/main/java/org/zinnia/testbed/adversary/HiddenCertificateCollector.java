@@ -1,21 +1,21 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.FullBlock;
 import java.util.HashMap;
-import org.zinnia.protocol.chain.Instance;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * Builds a receipt for the first block with entries that the second side prepares. The malicious
@@ -46,14 +46,21 @@ final class HiddenCertificateCollector {
   }
 
   void onSideMessage(int bank, Message message) {
-    if (target == null && message instanceof Message.Proposal proposal && isHiddenView(proposal.leaderVote().statement())
+    if (target == null
+        && message instanceof Message.Proposal proposal
+        && isHiddenView(proposal.leaderVote().statement())
         && proposal.block().header().resultCount() > 0) {
       target = proposal.block().header();
-      Message vote = new Message.VoteMessage(context.signStatement(Statement.forBlock(StatementKind.COMMIT, target)));
+      Message vote =
+          new Message.VoteMessage(
+              context.signStatement(Statement.forBlock(StatementKind.COMMIT, target)));
       context.sendToBanks(BankSet.of(collectorBank), vote);
       addCommitVote(vote);
-    } else if (message instanceof Message.BlockResponse response && bank == context.getLeader(view)) {
-      response.blocks().stream().filter(block -> block.getHeader().equals(target)).forEach(block -> targetBlock = block);
+    } else if (message instanceof Message.BlockResponse response
+        && bank == context.getLeader(view)) {
+      response.blocks().stream()
+          .filter(block -> block.getHeader().equals(target))
+          .forEach(block -> targetBlock = block);
       reportReceipt();
     } else {
       addCommitVote(message);
@@ -77,12 +84,15 @@ final class HiddenCertificateCollector {
   void requestBlock() {
     if (target != null && targetBlock == null && context.getBank() == collectorBank) {
       context.sendToBanks(
-          BankSet.of(context.getLeader(view)), new Message.BlockRequest(Instance.MAIN, List.of(target.computeId())));
+          BankSet.of(context.getLeader(view)),
+          new Message.BlockRequest(Instance.MAIN, List.of(target.computeId())));
     }
   }
 
   private boolean isHiddenView(Statement statement) {
-    return statement.epoch() == epoch && statement.instance() == Instance.MAIN && statement.getView() == view;
+    return statement.epoch() == epoch
+        && statement.instance() == Instance.MAIN
+        && statement.getView() == view;
   }
 
   private void reportReceipt() {
@@ -97,11 +107,13 @@ final class HiddenCertificateCollector {
     isReported = true;
     BlockProof proof = new BlockProof(block.getHeader(), null, votes.createCertificate());
     List<Digest> path = ResultsTree.build(block.batches(), block.getOutcomes()).getPath(0);
-    block.visitResults((batch, index, outcome, leafIndex) -> {
-      if (leafIndex == 0) {
-        context.reportEvent(
-            new AdversaryEvent.HiddenReceipt(new Receipt(batch.getEntry(index).content(), outcome, 0, path, proof)));
-      }
-    });
+    block.visitResults(
+        (batch, index, outcome, leafIndex) -> {
+          if (leafIndex == 0) {
+            context.reportEvent(
+                new AdversaryEvent.HiddenReceipt(
+                    new Receipt(batch.getEntry(index).content(), outcome, 0, path, proof)));
+          }
+        });
   }
 }

@@ -1,11 +1,11 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.protocol.chain.Certificate;
 import java.util.List;
-import org.zinnia.consensus.message.Message;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.epoch.Report;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.epoch.Report;
 
 /** Reads the signed parts of any message. */
 public final class Messages {

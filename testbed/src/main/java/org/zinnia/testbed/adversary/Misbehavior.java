@@ -1,7 +1,7 @@
 package org.zinnia.testbed.adversary;
 
-import java.util.function.BiConsumer;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
 
@@ -12,7 +12,8 @@ class Misbehavior {
   private final BiConsumer<List<PublicKey>, Message> output;
   private boolean isReported;
 
-  Misbehavior(MisbehaviorMode mode, AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
+  Misbehavior(
+      MisbehaviorMode mode, AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
     this.mode = mode;
     this.context = context;
     this.output = output;

@@ -1,13 +1,13 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.protocol.committee.BankSet;
-import java.util.function.BiConsumer;
-import org.zinnia.protocol.chain.Instance;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.Report;
-import org.zinnia.protocol.chain.Vote;
 
 /**
  * See {@link MisbehaviorMode#SPLIT_RECOVERY}. No peer gets both versions of a message, so a replica
@@ -21,11 +21,14 @@ final class RecoverySplit extends Misbehavior {
   @Override
   void sendOutbound(List<PublicKey> peers, Message message) {
     Vote vote = Messages.findVote(message);
-    if (message instanceof Message.ReportMessage(Report report) && report.bank() == context.getBank()) {
+    if (message instanceof Message.ReportMessage(Report report)
+        && report.bank() == context.getBank()) {
       Report.Body body = report.body();
       super.sendOutbound(selectHalf(peers, 0), message);
-      sendAltered(selectHalf(peers, 1),
-          signReport(new Report.Body(body.epoch(), BankSet.EMPTY, null, null, null, body.commitVoted())));
+      sendAltered(
+          selectHalf(peers, 1),
+          signReport(
+              new Report.Body(body.epoch(), BankSet.EMPTY, null, null, null, body.commitVoted())));
     } else if (vote != null && vote.statement().instance() == Instance.EPOCH_CHANGE) {
       int parity = (int) (vote.statement().getView() & 1);
       sendAltered(selectHalf(peers, parity), message);
@@ -37,20 +40,26 @@ final class RecoverySplit extends Misbehavior {
     }
   }
 
-  /** A proven replica stops signing by itself, so each peer gets its own statements back instead. */
+  /**
+   * A proven replica stops signing by itself, so each peer gets its own statements back instead.
+   */
   @Override
   boolean acceptInbound(PublicKey peer, Message message) {
     Vote vote = Messages.findVote(message);
     if (vote == null || vote.bank() != context.findBank(peer)) {
       return true;
     }
-    boolean isRecovery = message instanceof Message.ReportMessage || vote.statement().instance() == Instance.EPOCH_CHANGE;
+    boolean isRecovery =
+        message instanceof Message.ReportMessage
+            || vote.statement().instance() == Instance.EPOCH_CHANGE;
     // Answering another culprit would start an endless exchange.
     if (isRecovery && context.isProven(context.getBank()) && !context.isProven(vote.bank())) {
-      sendAltered(List.of(peer),
+      sendAltered(
+          List.of(peer),
           switch (message) {
             case Message.ReportMessage(Report report) -> signReport(report.body());
-            case Message.Timeout timeout -> new Message.Timeout(context.signStatement(vote.statement()), timeout.viewEntry());
+            case Message.Timeout timeout ->
+                new Message.Timeout(context.signStatement(vote.statement()), timeout.viewEntry());
             default -> new Message.VoteMessage(context.signStatement(vote.statement()));
           });
     }

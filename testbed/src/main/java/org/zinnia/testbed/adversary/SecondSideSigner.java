@@ -1,18 +1,18 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.protocol.committee.BankSet;
-import java.util.function.BooleanSupplier;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.Instance;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.zinnia.consensus.message.Message;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
-import java.util.TreeMap;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
 
 /**
  * Keeps the second side of a fork live without a ledger or a block tree. It repeats the votes and
@@ -39,7 +39,11 @@ final class SecondSideSigner {
   private long newViewView;
   private long gossipMillis;
 
-  SecondSideSigner(AdversaryCommand.Fork plan, AttackContext context, ViewAssignment views, BooleanSupplier isSigning) {
+  SecondSideSigner(
+      AdversaryCommand.Fork plan,
+      AttackContext context,
+      ViewAssignment views,
+      BooleanSupplier isSigning) {
     this.plan = plan;
     this.context = context;
     this.views = views;
@@ -71,7 +75,10 @@ final class SecondSideSigner {
     advanceView();
   }
 
-  /** Returns whether {@code message} is a withheld commit vote, which the wrapped replica must not see. */
+  /**
+   * Returns whether {@code message} is a withheld commit vote, which the wrapped replica must not
+   * see.
+   */
   boolean consumePrivateVote(Message message) {
     return hiddenCollector != null && hiddenCollector.addCommitVote(message);
   }
@@ -148,7 +155,8 @@ final class SecondSideSigner {
 
   private void signOnce(Statement statement) {
     if (signedStatements.add(statement)) {
-      context.sendToBanks(plan.secondSide(), new Message.VoteMessage(context.signStatement(statement)));
+      context.sendToBanks(
+          plan.secondSide(), new Message.VoteMessage(context.signStatement(statement)));
       if (signedStatements.size() > MAXIMUM_SIGNED_COUNT) {
         signedStatements.removeFirst();
       }
@@ -164,7 +172,8 @@ final class SecondSideSigner {
     if (shouldTimeOut(view)) {
       if (timeoutView < view) {
         timeoutView = view;
-        Vote vote = context.signStatement(Statement.forTimeout(tracker.getEpoch(), Instance.MAIN, view));
+        Vote vote =
+            context.signStatement(Statement.forTimeout(tracker.getEpoch(), Instance.MAIN, view));
         context.sendToBanks(plan.secondSide(), new Message.Timeout(vote, viewEntry));
         context.sendToBanks(plan.getDoubleSigners(), new Message.Timeout(vote, null));
         addTimeout(vote);
@@ -184,14 +193,25 @@ final class SecondSideSigner {
     boolean isLedByAdversary = !plan.secondSide().contains(context.getLeader(view));
     return !views.isVotingOnSecondSide(view)
         || (isLedByAdversary && startViewCommitters.containsAll(plan.secondSide()))
-        || (votes != null && 2 * votes.getSigners().intersect(plan.secondSide()).size() > plan.secondSide().size());
+        || (votes != null
+            && 2 * votes.getSigners().intersect(plan.secondSide()).size()
+                > plan.secondSide().size());
   }
 
   private void sendStatus(BankSet banks, long nonce) {
     if (status != null) {
-      context.sendToBanks(banks, new Message.Status(
-          nonce, status.epoch(), status.provenSeats(), status.proofCount(), status.reporters(),
-          status.changeNumber(), status.hasWaiver(), status.certificates(), List.of()));
+      context.sendToBanks(
+          banks,
+          new Message.Status(
+              nonce,
+              status.epoch(),
+              status.provenSeats(),
+              status.proofCount(),
+              status.reporters(),
+              status.changeNumber(),
+              status.hasWaiver(),
+              status.certificates(),
+              List.of()));
     }
   }
 }

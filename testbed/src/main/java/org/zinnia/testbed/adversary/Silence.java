@@ -1,7 +1,7 @@
 package org.zinnia.testbed.adversary;
 
-import java.util.function.BiConsumer;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
 

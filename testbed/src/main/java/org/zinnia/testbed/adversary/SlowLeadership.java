@@ -1,9 +1,9 @@
 package org.zinnia.testbed.adversary;
 
 import java.util.ArrayDeque;
-import java.util.function.BiConsumer;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
 
@@ -21,7 +21,8 @@ final class SlowLeadership extends Misbehavior {
   void sendOutbound(List<PublicKey> peers, Message message) {
     if (message instanceof Message.Proposal) {
       long delayMillis = context.getConfig().progressTimeoutMillis() * 3 / 4;
-      queue.addLast(new DelayedProposal(context.getTimeMillis() + delayMillis, List.copyOf(peers), message));
+      queue.addLast(
+          new DelayedProposal(context.getTimeMillis() + delayMillis, List.copyOf(peers), message));
     } else {
       super.sendOutbound(peers, message);
     }

@@ -1,17 +1,17 @@
 package org.zinnia.testbed.adversary;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.entry.Batch;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.chain.FullBlock;
-import java.util.List;
-import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
-import java.util.function.UnaryOperator;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.Digest;
 
 /** See {@link MisbehaviorMode#CORRUPT_SYNC}. Altered answers still decode. */
 final class SyncCorruption extends Misbehavior {
@@ -23,15 +23,27 @@ final class SyncCorruption extends Misbehavior {
   void sendOutbound(List<PublicKey> peers, Message message) {
     switch (message) {
       case Message.HeaderResponse(BlockId tip, List<BlockHeader> headers) ->
-          sendAltered(peers, new Message.HeaderResponse(tip, changeLast(headers, Forgery::changeTimestamp)));
+          sendAltered(
+              peers,
+              new Message.HeaderResponse(tip, changeLast(headers, Forgery::changeTimestamp)));
       case Message.BlockResponse(BlockId firstId, List<FullBlock> blocks) ->
-          sendAltered(peers, new Message.BlockResponse(firstId, blocks.stream().map(SyncCorruption::corruptBlock).toList()));
+          sendAltered(
+              peers,
+              new Message.BlockResponse(
+                  firstId, blocks.stream().map(SyncCorruption::corruptBlock).toList()));
       case Message.ManifestResponse manifest ->
-          sendAltered(peers, new Message.ManifestResponse(
-              manifest.checkpoint(), manifest.block(), manifest.history(),
-              changeLast(manifest.chunkHashes(), hash -> Digest.compute(hash.encode()))));
+          sendAltered(
+              peers,
+              new Message.ManifestResponse(
+                  manifest.checkpoint(),
+                  manifest.block(),
+                  manifest.history(),
+                  changeLast(manifest.chunkHashes(), hash -> Digest.compute(hash.encode()))));
       case Message.ChunkResponse(Digest stateRoot, int firstIndex, List<byte[]> chunks) ->
-          sendAltered(peers, new Message.ChunkResponse(stateRoot, firstIndex, changeLast(chunks, Forgery::flipLastBit)));
+          sendAltered(
+              peers,
+              new Message.ChunkResponse(
+                  stateRoot, firstIndex, changeLast(chunks, Forgery::flipLastBit)));
       default -> super.sendOutbound(peers, message);
     }
   }
@@ -39,10 +51,19 @@ final class SyncCorruption extends Misbehavior {
   private static FullBlock corruptBlock(FullBlock original) {
     Block block = original.block();
     if (original.batches().isEmpty()) {
-      return new FullBlock(new Block(Forgery.changeTimestamp(block.header()), block.payload(), block.justify()), List.of());
+      return new FullBlock(
+          new Block(Forgery.changeTimestamp(block.header()), block.payload(), block.justify()),
+          List.of());
     }
-    return new FullBlock(block, changeLast(original.batches(),
-        batch -> new Batch(batch.getEpoch(), batch.getOrigin(), Forgery.flipLastBit(batch.getEntryBytes()))));
+    return new FullBlock(
+        block,
+        changeLast(
+            original.batches(),
+            batch ->
+                new Batch(
+                    batch.getEpoch(),
+                    batch.getOrigin(),
+                    Forgery.flipLastBit(batch.getEntryBytes()))));
   }
 
   private static <T> List<T> changeLast(List<T> elements, UnaryOperator<T> change) {

@@ -1,9 +1,9 @@
 package org.zinnia.testbed.adversary;
 
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
@@ -28,7 +28,9 @@ final class ViewTracker {
 
   /** Returns the timeout certificate that ended the previous view, if one is known. */
   @Nullable Certificate getViewEntry() {
-    return timeoutCertificate != null && timeoutCertificate.statement().getProvenView() == view ? timeoutCertificate : null;
+    return timeoutCertificate != null && timeoutCertificate.statement().getProvenView() == view
+        ? timeoutCertificate
+        : null;
   }
 
   boolean isMainChain(Statement statement) {
@@ -40,7 +42,12 @@ final class ViewTracker {
     if (vote != null && isMainChain(vote.statement())) {
       Statement statement = vote.statement();
       // A commit vote implies a prepare certificate, which can end the view.
-      view = Math.max(view, statement.kind() == StatementKind.COMMIT ? statement.getProvenView() : statement.getView());
+      view =
+          Math.max(
+              view,
+              statement.kind() == StatementKind.COMMIT
+                  ? statement.getProvenView()
+                  : statement.getView());
     }
     Messages.listCertificates(message).forEach(this::observeCertificate);
   }

@@ -1,13 +1,13 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.Certificate;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.Signature;
 
 /** Unverified signatures over one statement. */
 final class VoteSet {

@@ -1,25 +1,25 @@
 package org.zinnia.testbed.simulation;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.Block;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.testbed.simulation.world.Cluster;
 import java.util.HashSet;
-import org.zinnia.testbed.simulation.world.Host;
-import org.zinnia.protocol.chain.Instance;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.testbed.simulation.world.MessageFilter;
-import org.zinnia.testbed.adversary.Messages;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.zinnia.consensus.ReplicaStatus;
-import java.util.Set;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.adversary.Messages;
+import org.zinnia.testbed.simulation.world.Cluster;
+import org.zinnia.testbed.simulation.world.Host;
+import org.zinnia.testbed.simulation.world.MessageFilter;
 
 /**
  * An attacker that reads every honest message and disk, and speaks for all malicious replicas. It
@@ -55,7 +55,10 @@ final class AdaptiveAttacker implements MessageFilter {
 
   /** The withholding of real votes lasts until the network's filters are removed. */
   void attackFor(long durationMillis) {
-    cluster.getTrace().recordEvent("script", "adaptive attack for " + durationMillis + " ms with groups " + groups);
+    cluster
+        .getTrace()
+        .recordEvent(
+            "script", "adaptive attack for " + durationMillis + " ms with groups " + groups);
     simulation.getNetwork().addFilter(this);
     long endMillis = simulation.getTimeMillis() + durationMillis;
     while (simulation.getTimeMillis() < endMillis) {
@@ -79,7 +82,9 @@ final class AdaptiveAttacker implements MessageFilter {
       return Verdict.DELIVER;
     }
     if (sender.isMalicious()) {
-      boolean isDecision = message instanceof Message.Proposal && vote.statement().instance() == Instance.EPOCH_CHANGE;
+      boolean isDecision =
+          message instanceof Message.Proposal
+              && vote.statement().instance() == Instance.EPOCH_CHANGE;
       return isInjecting || isDecision ? Verdict.DELIVER : Verdict.DROP;
     }
     honestSigners.merge(vote.statement(), BankSet.of(vote.bank()), BankSet::union);
@@ -88,20 +93,26 @@ final class AdaptiveAttacker implements MessageFilter {
 
   private void releaseVotes() {
     List<Statement> recent = listRecentStatements(_ -> true);
-    Statement statement = random.nextBoolean() ? recent.getLast() : RandomChoices.selectElement(random, recent);
+    Statement statement =
+        random.nextBoolean() ? recent.getLast() : RandomChoices.selectElement(random, recent);
     if (statement.kind() == StatementKind.COMMIT && !isSendingCommitVotes) {
       return;
     }
     BankSet receivers =
         random.nextInt(4) == 0
             ? RandomChoices.selectBanks(random, cluster.getHonestBanks(), 1 + random.nextInt(2))
-            : random.nextBoolean() ? RandomChoices.selectElement(random, groups) : getSigners(statement);
+            : random.nextBoolean()
+                ? RandomChoices.selectElement(random, groups)
+                : getSigners(statement);
     for (int bank : cluster.getOptions().malicious().toArray()) {
-      simulation.injectMessage(bank, receivers, new Message.VoteMessage(simulation.signVote(bank, statement)));
+      simulation.injectMessage(
+          bank, receivers, new Message.VoteMessage(simulation.signVote(bank, statement)));
     }
   }
 
-  /** Sends up to two empty blocks, each on a random certified parent, once for each malicious view. */
+  /**
+   * Sends up to two empty blocks, each on a random certified parent, once for each malicious view.
+   */
   private void proposeBlocks(Host witness) {
     ReplicaStatus status = witness.getReplica().getStatus();
     if (status.isStale()
@@ -110,16 +121,25 @@ final class AdaptiveAttacker implements MessageFilter {
       return;
     }
     BankSet malicious = cluster.getOptions().malicious().intersect(status.committee().getBanks());
-    List<Statement> parents = listRecentStatements(statement ->
-        statement.kind() == StatementKind.PREPARE && statement.epoch() == status.epoch() && statement.instance() == Instance.MAIN
-            && statement.getView() < status.view() && status.committee().isSufficient(getSigners(statement).union(malicious)));
+    List<Statement> parents =
+        listRecentStatements(
+            statement ->
+                statement.kind() == StatementKind.PREPARE
+                    && statement.epoch() == status.epoch()
+                    && statement.instance() == Instance.MAIN
+                    && statement.getView() < status.view()
+                    && status.committee().isSufficient(getSigners(statement).union(malicious)));
     for (BankSet receivers : random.nextBoolean() ? groups.subList(0, 2) : groups.subList(2, 3)) {
       if (!parents.isEmpty()) {
         Statement parent = parents.get(Math.max(0, parents.size() - 1 - random.nextInt(3)));
-        Certificate justify = simulation.signCertificate(getSigners(parent).union(malicious), parent);
-        Block block = BlockForger.createEmptyBlock(witness.getDisk(), justify, status.view(), random.nextBoolean(), random.nextInt());
+        Certificate justify =
+            simulation.signCertificate(getSigners(parent).union(malicious), parent);
+        Block block =
+            BlockForger.createEmptyBlock(
+                witness.getDisk(), justify, status.view(), random.nextBoolean(), random.nextInt());
         if (block != null) {
-          simulation.injectMessage(status.leader(), receivers, simulation.signProposal(status.leader(), block));
+          simulation.injectMessage(
+              status.leader(), receivers, simulation.signProposal(status.leader(), block));
         }
       }
     }

@@ -1,20 +1,19 @@
 package org.zinnia.testbed.simulation;
 
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.chain.Statement;
-
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.simulation.world.Cluster;
 import java.util.HashMap;
-import org.zinnia.testbed.simulation.world.Host;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.testbed.simulation.world.MessageFilter;
-import org.zinnia.testbed.adversary.Messages;
-import org.zinnia.protocol.epoch.Report;
-import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.Report;
+import org.zinnia.testbed.adversary.Messages;
+import org.zinnia.testbed.simulation.world.Cluster;
+import org.zinnia.testbed.simulation.world.Host;
+import org.zinnia.testbed.simulation.world.MessageFilter;
 
 /**
  * Splits the honest replicas into groups, and lets every malicious replica agree with whatever each
@@ -41,11 +40,22 @@ final class EchoAttacker implements MessageFilter {
     if (sender.isMalicious()) {
       return isInjecting ? Verdict.DELIVER : Verdict.DROP;
     }
-    BankSet group = groups.stream().filter(banks -> banks.contains(sender.getBank())).findFirst().orElse(BankSet.EMPTY);
+    BankSet group =
+        groups.stream()
+            .filter(banks -> banks.contains(sender.getBank()))
+            .findFirst()
+            .orElse(BankSet.EMPTY);
     Vote vote = Messages.findVote(message);
-    Object subject = message instanceof Message.NewView newView ? newView.viewEntry().getRank() : vote != null ? vote.statement() : message.getClass();
+    Object subject =
+        message instanceof Message.NewView newView
+            ? newView.viewEntry().getRank()
+            : vote != null ? vote.statement() : message.getClass();
     if (isEchoDue(group, subject)) {
-      cluster.getScheduler().scheduleAfter(cluster.getRandom().nextInt(MAXIMUM_DELAY_MILLIS), () -> echoMessage(group, message, receiver));
+      cluster
+          .getScheduler()
+          .scheduleAfter(
+              cluster.getRandom().nextInt(MAXIMUM_DELAY_MILLIS),
+              () -> echoMessage(group, message, receiver));
     }
     return group.contains(receiver.getBank()) ? Verdict.DELIVER : Verdict.DROP;
   }
@@ -69,7 +79,9 @@ final class EchoAttacker implements MessageFilter {
       }
       if (message instanceof Message.Timeout timeout && group.size() == 1) {
         // A leader that is alone in its group sends no new-view message that could be repeated.
-        Certificate entry = simulation.signCertificate(group.union(cluster.getOptions().malicious()), timeout.vote().statement());
+        Certificate entry =
+            simulation.signCertificate(
+                group.union(cluster.getOptions().malicious()), timeout.vote().statement());
         simulation.injectMessage(bank, group, new Message.NewView(entry, null));
       }
     }
@@ -81,7 +93,8 @@ final class EchoAttacker implements MessageFilter {
     if (vote != null) {
       Vote echo = simulation.signVote(bank, vote.statement());
       return switch (message) {
-        case Message.ReportMessage(Report report) -> new Message.ReportMessage(new Report(report.body(), bank, echo.signature()));
+        case Message.ReportMessage(Report report) ->
+            new Message.ReportMessage(new Report(report.body(), bank, echo.signature()));
         case Message.Timeout _ -> new Message.Timeout(echo, null);
         default -> new Message.VoteMessage(echo);
       };
@@ -90,7 +103,9 @@ final class EchoAttacker implements MessageFilter {
       // The attacker proposes nothing, so it ends its own views at once.
       Statement entry = newView.viewEntry().statement();
       return new Message.Timeout(
-          simulation.signVote(bank, Statement.forTimeout(entry.epoch(), entry.instance(), entry.getProvenView())), newView.viewEntry());
+          simulation.signVote(
+              bank, Statement.forTimeout(entry.epoch(), entry.instance(), entry.getProvenView())),
+          newView.viewEntry());
     }
     return message instanceof Message.Status || message instanceof Message.NewView ? message : null;
   }

@@ -1,36 +1,35 @@
 package org.zinnia.testbed.simulation;
 
-import org.zinnia.protocol.chain.BlockId;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.ReplicaStatus;
-
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.simulation.world.Cluster;
 import java.util.HashMap;
-import org.zinnia.testbed.simulation.world.Host;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.testbed.simulation.world.MemoryDisk;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.testbed.simulation.world.MessageFilter;
-import org.zinnia.testbed.adversary.Messages;
-import org.zinnia.testbed.simulation.world.Network;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.adversary.Messages;
+import org.zinnia.testbed.simulation.world.Cluster;
+import org.zinnia.testbed.simulation.world.Host;
+import org.zinnia.testbed.simulation.world.MemoryDisk;
+import org.zinnia.testbed.simulation.world.MessageFilter;
+import org.zinnia.testbed.simulation.world.Network;
 
 /** Random faults of machines and links, none of which may cost an honest replica its seat. */
 final class FaultInjector {
   private final Simulation simulation;
   private final Cluster cluster;
   private final RandomGenerator random;
-  
+
   private final Map<Integer, MemoryDisk> backups = new HashMap<>();
   private BankSet diskLossBanks = BankSet.EMPTY;
 
   FaultInjector(Simulation simulation) {
     this.simulation = simulation;
-    
+
     cluster = simulation.getCluster();
     random = cluster.getRandom();
   }
@@ -42,10 +41,15 @@ final class FaultInjector {
 
   /** Records the disks that a later disk loss restores. */
   void takeBackups() {
-    cluster.getHonestHosts().forEach(host -> backups.put(host.getBank(), host.getDisk().copyWithSignerState(null)));
+    cluster
+        .getHonestHosts()
+        .forEach(host -> backups.put(host.getBank(), host.getDisk().copyWithSignerState(null)));
   }
 
-  /** Waits for a random time or for the next phase of a recovery, injects one fault, and lets it act. */
+  /**
+   * Waits for a random time or for the next phase of a recovery, injects one fault, and lets it
+   * act.
+   */
   void injectFault() {
     Host witness = selectHonestHost();
     ReplicaStatus.Phase phase = findPhase(witness);
@@ -56,7 +60,9 @@ final class FaultInjector {
 
   private static ReplicaStatus.@Nullable Phase findPhase(Host host) {
     ReplicaStatus.Recovery recovery =
-        host.isResponsive() && host.getReplica().getHead().isStale() ? host.getReplica().getStatus().recovery() : null;
+        host.isResponsive() && host.getReplica().getHead().isStale()
+            ? host.getReplica().getStatus().recovery()
+            : null;
     return recovery == null ? null : recovery.phase();
   }
 
@@ -69,13 +75,17 @@ final class FaultInjector {
       case 4 -> selectHonestHost().pauseReplica(random.nextInt(4_000));
       case 5 -> partitionBanks(selectSomeBanks());
       case 6 -> partitionBanks(BankSet.of(findLeader().getBank()));
-      case 7 -> simulation.getNetwork().setConditions(new Network.Conditions(
-          RandomChoices.selectElement(random, List.of(20, 300, 1_500)),
-          RandomChoices.selectElement(random, List.of(0.0, 0.02, 0.2)),
-          RandomChoices.selectElement(random, List.of(0.0, 0.1, 1.0))));
+      case 7 ->
+          simulation
+              .getNetwork()
+              .setConditions(
+                  new Network.Conditions(
+                      RandomChoices.selectElement(random, List.of(20, 300, 1_500)),
+                      RandomChoices.selectElement(random, List.of(0.0, 0.02, 0.2)),
+                      RandomChoices.selectElement(random, List.of(0.0, 0.1, 1.0))));
       case 8, 9 -> filterVotes();
- case 10, 11 -> damageDisk();
- case 12 -> corruptBlock();
+      case 10, 11 -> damageDisk();
+      case 12 -> corruptBlock();
       default -> simulation.healNetwork();
     }
   }
@@ -84,7 +94,9 @@ final class FaultInjector {
     for (Host host : hosts) {
       if (!host.isMalicious()) {
         host.crashReplica();
-        cluster.getScheduler().scheduleAfter(random.nextInt(random.nextBoolean() ? 100 : 4_000), host::startReplica);
+        cluster
+            .getScheduler()
+            .scheduleAfter(random.nextInt(random.nextBoolean() ? 100 : 4_000), host::startReplica);
       }
     }
   }
@@ -95,8 +107,10 @@ final class FaultInjector {
   }
 
   private void partitionBanks(BankSet side) {
-    List<Host> inside = cluster.getHosts().stream().filter(host -> side.contains(host.getBank())).toList();
-    List<Host> outside = cluster.getHosts().stream().filter(host -> !side.contains(host.getBank())).toList();
+    List<Host> inside =
+        cluster.getHosts().stream().filter(host -> side.contains(host.getBank())).toList();
+    List<Host> outside =
+        cluster.getHosts().stream().filter(host -> !side.contains(host.getBank())).toList();
     switch (random.nextInt(4)) {
       case 0 -> simulation.getNetwork().partitionOneWay(inside, outside);
       case 1 -> simulation.getNetwork().partitionOneWay(outside, inside);
@@ -104,43 +118,69 @@ final class FaultInjector {
     }
   }
 
-  /** Lets only some replicas see certificates of one kind, which leaves them with different locks. */
+  /**
+   * Lets only some replicas see certificates of one kind, which leaves them with different locks.
+   */
   private void filterVotes() {
-    StatementKind kind = RandomChoices.selectElement(random, List.of(
-        StatementKind.PREPARE, StatementKind.PREPARE, StatementKind.COMMIT, StatementKind.COMMIT,
-        StatementKind.TIMEOUT, StatementKind.ATTEST, StatementKind.CONFIRM));
+    StatementKind kind =
+        RandomChoices.selectElement(
+            random,
+            List.of(
+                StatementKind.PREPARE,
+                StatementKind.PREPARE,
+                StatementKind.COMMIT,
+                StatementKind.COMMIT,
+                StatementKind.TIMEOUT,
+                StatementKind.ATTEST,
+                StatementKind.CONFIRM));
     BankSet informed = selectSomeBanks();
-    MessageFilter.Verdict verdict = random.nextBoolean() ? MessageFilter.Verdict.HOLD : MessageFilter.Verdict.DROP;
-    cluster.getTrace().recordEvent("script", "%s %s votes and certificates except to %s".formatted(verdict, kind, informed));
-    simulation.getNetwork().addFilter((_, receiver, message) -> {
-      if (informed.contains(receiver.getBank())) {
-        return MessageFilter.Verdict.DELIVER;
-      }
-      boolean isMatch =
-          message instanceof Message.VoteMessage(Vote vote)
-              ? vote.statement().kind() == kind
-              : Messages.listCertificates(message).stream().anyMatch(certificate -> certificate.statement().kind() == kind);
-      return isMatch ? verdict : MessageFilter.Verdict.DELIVER;
-    });
+    MessageFilter.Verdict verdict =
+        random.nextBoolean() ? MessageFilter.Verdict.HOLD : MessageFilter.Verdict.DROP;
+    cluster
+        .getTrace()
+        .recordEvent(
+            "script",
+            "%s %s votes and certificates except to %s".formatted(verdict, kind, informed));
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, receiver, message) -> {
+              if (informed.contains(receiver.getBank())) {
+                return MessageFilter.Verdict.DELIVER;
+              }
+              boolean isMatch =
+                  message instanceof Message.VoteMessage(Vote vote)
+                      ? vote.statement().kind() == kind
+                      : Messages.listCertificates(message).stream()
+                          .anyMatch(certificate -> certificate.statement().kind() == kind);
+              return isMatch ? verdict : MessageFilter.Verdict.DELIVER;
+            });
   }
 
-  /** Takes a backup, or replaces the data by an old or empty copy, with or without the signer state. */
+  /**
+   * Takes a backup, or replaces the data by an old or empty copy, with or without the signer state.
+   */
   private void damageDisk() {
-    for (Host host : cluster.getHosts(RandomChoices.selectBanks(random, diskLossBanks, 1 + random.nextInt(3)))) {
+    for (Host host :
+        cluster.getHosts(RandomChoices.selectBanks(random, diskLossBanks, 1 + random.nextInt(3)))) {
       if (!backups.containsKey(host.getBank()) && random.nextBoolean()) {
         backups.put(host.getBank(), host.getDisk().copyWithSignerState(null));
         continue;
       }
       crashHosts(List.of(host));
       byte[] signerState = random.nextBoolean() ? host.getDisk().getSignerState() : null;
-      host.replaceDisk(backups.getOrDefault(host.getBank(), new MemoryDisk(null)).copyWithSignerState(signerState));
+      host.replaceDisk(
+          backups
+              .getOrDefault(host.getBank(), new MemoryDisk(null))
+              .copyWithSignerState(signerState));
     }
   }
 
   private void corruptBlock() {
     for (Host host : cluster.getHosts(RandomChoices.selectBanks(random, diskLossBanks, 1))) {
       BlockId tip = host.getDisk().getCommittedTip();
-      BlockId id = tip == null ? null : host.getDisk().getCommittedId(tip.height() - random.nextInt(8));
+      BlockId id =
+          tip == null ? null : host.getDisk().getCommittedId(tip.height() - random.nextInt(8));
       if (id != null && id.height() > 0) {
         cluster.getTrace().recordEvent(host, "block at height " + id.height() + " is corrupt");
         host.getDisk().corruptBlock(id);

@@ -2,10 +2,10 @@ package org.zinnia.testbed.simulation;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.zinnia.protocol.committee.BankSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.zinnia.protocol.committee.BankSet;
 
 /** Random selections of banks and values. */
 final class RandomChoices {

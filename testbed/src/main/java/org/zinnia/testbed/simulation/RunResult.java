@@ -1,15 +1,15 @@
 package org.zinnia.testbed.simulation;
 
 import java.util.Arrays;
-import org.zinnia.testbed.simulation.world.Cluster;
-import org.zinnia.testbed.simulation.world.ClusterOptions;
-import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.testbed.simulation.invariant.Invariant;
 import org.zinnia.testbed.simulation.invariant.InvariantViolation;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import org.zinnia.testbed.simulation.world.Cluster;
+import org.zinnia.testbed.simulation.world.ClusterOptions;
 import org.zinnia.testbed.simulation.world.Trace;
 
 /**
@@ -20,11 +20,19 @@ import org.zinnia.testbed.simulation.world.Trace;
  * @param report the violation with its stack trace and the final statuses; empty if there is none
  */
 record RunResult(
-    ClusterOptions options, String attack, boolean hasForked, int epochChangeCount, int savedCount,
-    @Nullable Map<Disposition, Integer> dispositions, long simulatedMillis, long eventCount,
-    @Nullable InvariantViolation violation, String report) {
+    ClusterOptions options,
+    String attack,
+    boolean hasForked,
+    int epochChangeCount,
+    int savedCount,
+    @Nullable Map<Disposition, Integer> dispositions,
+    long simulatedMillis,
+    long eventCount,
+    @Nullable InvariantViolation violation,
+    String report) {
 
-  static RunResult executeRun(ClusterOptions options, Trace.Level traceLevel, Consumer<String> traceOutput) {
+  static RunResult executeRun(
+      ClusterOptions options, Trace.Level traceLevel, Consumer<String> traceOutput) {
     Simulation simulation = new Simulation(options, traceLevel, traceOutput);
     Cluster cluster = simulation.getCluster();
     RandomScenario scenario = new RandomScenario(simulation);
@@ -35,12 +43,23 @@ record RunResult(
     } catch (InvariantViolation broken) {
       violation = broken;
     } catch (RuntimeException | StackOverflowError exception) {
-      violation = new InvariantViolation(Invariant.REPLICA_DOES_NOT_FAIL, cluster.getActiveHost() + " threw " + exception, exception);
+      violation =
+          new InvariantViolation(
+              Invariant.REPLICA_DOES_NOT_FAIL,
+              cluster.getActiveHost() + " threw " + exception,
+              exception);
     }
     return new RunResult(
-        options, scenario.getAttack(), simulation.getMonitor().hasForked(), simulation.getMonitor().getEpochChangeCount(),
-        cluster.listReceipts().size(), dispositions, simulation.getTimeMillis(), cluster.getScheduler().getEventCount(),
-        violation, violation == null ? "" : formatReport(simulation, violation));
+        options,
+        scenario.getAttack(),
+        simulation.getMonitor().hasForked(),
+        simulation.getMonitor().getEpochChangeCount(),
+        cluster.listReceipts().size(),
+        dispositions,
+        simulation.getTimeMillis(),
+        cluster.getScheduler().getEventCount(),
+        violation,
+        violation == null ? "" : formatReport(simulation, violation));
   }
 
   /** Returns the command that repeats this run. */
@@ -55,6 +74,9 @@ record RunResult(
     return violation.getMessage()
         + (cause == null
             ? simulation.formatStatuses()
-            : Arrays.stream(cause.getStackTrace()).limit(15).map(frame -> "\n  at " + frame).collect(Collectors.joining()));
+            : Arrays.stream(cause.getStackTrace())
+                .limit(15)
+                .map(frame -> "\n  at " + frame)
+                .collect(Collectors.joining()));
   }
 }

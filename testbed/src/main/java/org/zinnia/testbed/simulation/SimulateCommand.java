@@ -1,24 +1,23 @@
 package org.zinnia.testbed.simulation;
 
 import java.util.ArrayList;
-import org.zinnia.cli.base.BaseCommand;
-import org.zinnia.testbed.simulation.world.ClusterOptions;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import org.zinnia.cli.base.CommandException;
-import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.protocol.entry.Ids;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.zinnia.protocol.committee.Thresholds;
-import org.zinnia.testbed.simulation.world.Trace;
-
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.testbed.simulation.world.ClusterOptions;
+import org.zinnia.testbed.simulation.world.Trace;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.node.ArrayNode;
@@ -27,7 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** Runs consecutive seeds in parallel. Exits with 1 if any run breaks an invariant. */
 @Command(
     name = "simulate",
-    description = "Run the consensus and ledger code under seeded faults and attacks, and check every promise.",
+    description =
+        "Run the consensus and ledger code under seeded faults and attacks, and check every promise.",
     footer = "  zinnia-testbed simulate --seed 1 --runs 1000")
 public final class SimulateCommand extends BaseCommand {
   private static final int FAILURE_TRACE_LINE_COUNT = 80;
@@ -39,13 +39,25 @@ public final class SimulateCommand extends BaseCommand {
   @Option(names = "--runs", paramLabel = "N", description = "The number of consecutive seeds.")
   private long runCount = 1;
 
-  @Option(names = "--replicas", paramLabel = "N", description = "The committee size. By default 31 for every twentieth seed, and otherwise 4 or 7.")
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description =
+          "The committee size. By default 31 for every twentieth seed, and otherwise 4 or 7.")
   private @Nullable Integer replicaCount;
 
-  @Option(names = "--malicious", paramLabel = "N", description = "The number of malicious replicas; needs --replicas. By default it depends on the seed.")
+  @Option(
+      names = "--malicious",
+      paramLabel = "N",
+      description =
+          "The number of malicious replicas; needs --replicas. By default it depends on the seed.")
   private @Nullable Integer maliciousCount;
 
-  @Option(names = "--trace", paramLabel = "LEVEL", arity = "0..1", fallbackValue = "EVENTS",
+  @Option(
+      names = "--trace",
+      paramLabel = "LEVEL",
+      arity = "0..1",
+      fallbackValue = "EVENTS",
       description = "Print each run's trace on standard error: EVENTS, COMMITS or MESSAGES.")
   private Trace.Level traceLevel = Trace.Level.OFF;
 
@@ -75,9 +87,14 @@ public final class SimulateCommand extends BaseCommand {
 
   private void validateOptions() {
     checkOption(runCount >= 1 && threadCount >= 1, "--runs and --threads must be at least 1");
-    checkOption(replicaCount == null || (replicaCount >= 4 && replicaCount <= Ids.MAXIMUM_BANK_COUNT),
+    checkOption(
+        replicaCount == null || (replicaCount >= 4 && replicaCount <= Ids.MAXIMUM_BANK_COUNT),
         "--replicas must be from 4 to " + Ids.MAXIMUM_BANK_COUNT);
-    checkOption(maliciousCount == null || (replicaCount != null && maliciousCount >= 0 && maliciousCount < Thresholds.getQuorum(replicaCount)),
+    checkOption(
+        maliciousCount == null
+            || (replicaCount != null
+                && maliciousCount >= 0
+                && maliciousCount < Thresholds.getQuorum(replicaCount)),
         "--malicious needs --replicas, and must be at least 0 and less than the quorum");
   }
 
@@ -88,11 +105,17 @@ public final class SimulateCommand extends BaseCommand {
   }
 
   private void executeRuns(AtomicLong nextIndex, SimulationSummary summary) {
-    for (long index = nextIndex.getAndIncrement(); index < runCount; index = nextIndex.getAndIncrement()) {
-      ClusterOptions options = RandomScenario.createOptions(firstSeed + index, replicaCount, maliciousCount);
-      long finishedCount = summary.addResult(RunResult.executeRun(options, traceLevel, this::printProgress));
+    for (long index = nextIndex.getAndIncrement();
+        index < runCount;
+        index = nextIndex.getAndIncrement()) {
+      ClusterOptions options =
+          RandomScenario.createOptions(firstSeed + index, replicaCount, maliciousCount);
+      long finishedCount =
+          summary.addResult(RunResult.executeRun(options, traceLevel, this::printProgress));
       if (finishedCount % Math.max(500, runCount / 50) == 0) {
-        printProgress("%d of %d runs, %d failed".formatted(finishedCount, runCount, summary.listFailures().size()));
+        printProgress(
+            "%d of %d runs, %d failed"
+                .formatted(finishedCount, runCount, summary.listFailures().size()));
       }
     }
   }
@@ -112,9 +135,14 @@ public final class SimulateCommand extends BaseCommand {
     lines.addAll(first.report().lines().toList());
     lines.add("Repeat it with: " + first.formatCommand());
     for (RunResult failure : failures.subList(0, Math.min(failures.size(), LISTED_FAILURE_COUNT))) {
-      lines.add("seed %d (%d replicas, %d malicious, attack %s): %s".formatted(
-          failure.options().seed(), failure.options().replicaCount(), failure.options().malicious().size(),
-          failure.attack(), failure.report().lines().findFirst().orElseThrow()));
+      lines.add(
+          "seed %d (%d replicas, %d malicious, attack %s): %s"
+              .formatted(
+                  failure.options().seed(),
+                  failure.options().replicaCount(),
+                  failure.options().malicious().size(),
+                  failure.attack(),
+                  failure.report().lines().findFirst().orElseThrow()));
     }
     return lines;
   }
@@ -130,7 +158,8 @@ public final class SimulateCommand extends BaseCommand {
     summary.getForksByAttack().forEach(json.putObject("forks_by_attack")::put);
     ArrayNode failures = json.putArray("failures");
     for (RunResult failure : summary.listFailures()) {
-      failures.addObject()
+      failures
+          .addObject()
           .put("seed", failure.options().seed())
           .put("invariant", Objects.requireNonNull(failure.violation()).getInvariant().name())
           .put("report", failure.report())

@@ -1,36 +1,34 @@
 package org.zinnia.testbed.simulation;
 
-import org.zinnia.protocol.chain.Block;
-import org.zinnia.protocol.chain.StatementKind;
-
-import org.zinnia.testbed.adversary.AdversaryCommand;
-import org.zinnia.protocol.committee.BankSet;
-import java.util.function.BooleanSupplier;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.testbed.simulation.world.Cluster;
-import org.zinnia.testbed.simulation.world.ClusterOptions;
-import java.util.stream.Collectors;
-import org.zinnia.testbed.simulation.world.Consortium;
-import java.util.function.Consumer;
-import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.testbed.simulation.invariant.FinalAudit;
-import org.zinnia.testbed.simulation.world.Gateway;
-import org.zinnia.testbed.simulation.world.Host;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.testbed.simulation.invariant.Invariant;
-import org.zinnia.testbed.simulation.invariant.InvariantViolation;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.testbed.simulation.world.Network;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.ReplicaStatus;
-import org.zinnia.testbed.simulation.invariant.SafetyMonitor;
-import org.zinnia.protocol.chain.Statement;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.zinnia.testbed.simulation.world.Trace;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.testbed.adversary.AdversaryCommand;
+import org.zinnia.testbed.simulation.invariant.FinalAudit;
+import org.zinnia.testbed.simulation.invariant.Invariant;
+import org.zinnia.testbed.simulation.invariant.InvariantViolation;
+import org.zinnia.testbed.simulation.invariant.SafetyMonitor;
+import org.zinnia.testbed.simulation.world.Cluster;
+import org.zinnia.testbed.simulation.world.ClusterOptions;
+import org.zinnia.testbed.simulation.world.Gateway;
+import org.zinnia.testbed.simulation.world.Host;
+import org.zinnia.testbed.simulation.world.Network;
+import org.zinnia.testbed.simulation.world.Trace;
 
 /**
  * A simulated cluster under the invariant checks, and the steps from which scripts are written. Any
@@ -111,27 +109,44 @@ public final class Simulation {
   /** Throws unless {@code condition} becomes true within {@code timeoutMillis}. */
   public void runUntil(BooleanSupplier condition, long timeoutMillis) {
     if (!tryRunUntil(condition, timeoutMillis)) {
-      throw new AssertionError("the condition is false after timeoutMillis=" + timeoutMillis + formatStatuses());
+      throw new AssertionError(
+          "the condition is false after timeoutMillis=" + timeoutMillis + formatStatuses());
     }
   }
 
-  /** Runs until every running honest replica is writable and has committed {@code blockCount} more blocks. */
+  /**
+   * Runs until every running honest replica is writable and has committed {@code blockCount} more
+   * blocks.
+   */
   public void runUntilCommitted(int blockCount) {
     List<Host> hosts = cluster.getHonestHosts().stream().filter(Host::isRunning).toList();
-    long height = blockCount + hosts.stream().mapToLong(host -> host.getReplica().getStatus().committedTip().height()).max().orElseThrow();
+    long height =
+        blockCount
+            + hosts.stream()
+                .mapToLong(host -> host.getReplica().getStatus().committedTip().height())
+                .max()
+                .orElseThrow();
     runUntil(
-        () -> hosts.stream().map(host -> host.getReplica().getStatus())
-            .allMatch(status -> status.isWritable() && status.committedTip().height() >= height),
+        () ->
+            hosts.stream()
+                .map(host -> host.getReplica().getStatus())
+                .allMatch(
+                    status -> status.isWritable() && status.committedTip().height() >= height),
         REQUIRED_CONVERGENCE_MILLIS);
   }
 
   /** Signs with the genesis key of {@code bank}, under no signing rule. */
   public Vote signVote(int bank, Statement statement) {
-    return Vote.sign(cluster.getGenesisHistory().getChainId(), statement, bank, getHost(bank).getReplicaKeys().getFirst());
+    return Vote.sign(
+        cluster.getGenesisHistory().getChainId(),
+        statement,
+        bank,
+        getHost(bank).getReplicaKeys().getFirst());
   }
 
   public Message.Proposal signProposal(int bank, Block block) {
-    return new Message.Proposal(block, signVote(bank, Statement.forBlock(StatementKind.PREPARE, block.header())));
+    return new Message.Proposal(
+        block, signVote(bank, Statement.forBlock(StatementKind.PREPARE, block.header())));
   }
 
   public Certificate signCertificate(BankSet signers, Statement statement) {
@@ -140,13 +155,17 @@ public final class Simulation {
 
   /** Sends over the links of {@code sender}, without the knowledge of its replica. */
   public void injectMessage(int sender, BankSet receivers, Message message) {
-    List<PublicKey> peers = cluster.getHosts(receivers.subtract(BankSet.of(sender))).stream().map(Host::getTransportKey).toList();
+    List<PublicKey> peers =
+        cluster.getHosts(receivers.subtract(BankSet.of(sender))).stream()
+            .map(Host::getTransportKey)
+            .toList();
     getNetwork().sendMessage(getHost(sender), peers, message);
   }
 
   public void setMisbehavior(BankSet banks, AdversaryCommand.Misbehave command) {
     cluster.getTrace().recordEvent("script", banks + " " + command);
-    cluster.getHosts().stream().filter(host -> host.isMalicious() && banks.contains(host.getBank()))
+    cluster.getHosts().stream()
+        .filter(host -> host.isMalicious() && banks.contains(host.getBank()))
         .forEach(host -> host.executeCommand(command));
   }
 
@@ -154,16 +173,24 @@ public final class Simulation {
   public void startFork(AdversaryCommand.Fork plan) {
     cluster.getTrace().recordEvent("script", plan.toString());
     cluster.getHosts(plan.malicious()).forEach(host -> host.executeCommand(plan));
-    getNetwork().partitionHosts(cluster.getHosts(plan.firstSide()), cluster.getHosts(plan.secondSide()), false);
+    getNetwork()
+        .partitionHosts(
+            cluster.getHosts(plan.firstSide()), cluster.getHosts(plan.secondSide()), false);
     splitGateways(cluster.getHosts(plan.firstSide()), cluster.getHosts(plan.secondSide()));
   }
 
-  /** Gives each side one unmodified instance of every malicious replica, and returns the new instances. */
+  /**
+   * Gives each side one unmodified instance of every malicious replica, and returns the new
+   * instances.
+   */
   public List<Host> startTwins(BankSet firstSide, BankSet secondSide) {
-    List<Host> twins = cluster.getHosts(cluster.getOptions().malicious()).stream().map(cluster::addTwin).toList();
-    getNetwork().partitionHosts(
-        cluster.getHosts(firstSide.union(cluster.getOptions().malicious())),
-        Stream.concat(cluster.getHosts(secondSide).stream(), twins.stream()).toList(), false);
+    List<Host> twins =
+        cluster.getHosts(cluster.getOptions().malicious()).stream().map(cluster::addTwin).toList();
+    getNetwork()
+        .partitionHosts(
+            cluster.getHosts(firstSide.union(cluster.getOptions().malicious())),
+            Stream.concat(cluster.getHosts(secondSide).stream(), twins.stream()).toList(),
+            false);
     twins.forEach(Host::startReplica);
     splitGateways(cluster.getHosts(firstSide), cluster.getHosts(secondSide));
     return twins;
@@ -179,7 +206,9 @@ public final class Simulation {
 
   /** Ends forks, partitions, filters and message loss. Misbehavior modes stay. */
   public void healNetwork() {
-    cluster.getHosts(cluster.getOptions().malicious()).forEach(host -> host.executeCommand(new AdversaryCommand.Heal()));
+    cluster
+        .getHosts(cluster.getOptions().malicious())
+        .forEach(host -> host.executeCommand(new AdversaryCommand.Heal()));
     cluster.getGateways().forEach(gateway -> gateway.setReachableHosts(null));
     getNetwork().removeFilters();
     getNetwork().healPartitions();
@@ -191,7 +220,8 @@ public final class Simulation {
    * Heals the network, starts every honest replica, replaces the load by one last transfer of each
    * gateway, presents all receipts, and checks the invariants of the final state.
    *
-   * @return the dispositions of the displaced receipts, or null if writes did not resume and need not
+   * @return the dispositions of the displaced receipts, or null if writes did not resume and need
+   *     not
    */
   public @Nullable Map<Disposition, Integer> finishRun() {
     healNetwork();
@@ -214,10 +244,16 @@ public final class Simulation {
       if (isExpired) {
         audit.checkProofs();
         if (audit.isConvergenceRequired()) {
-          throw new InvariantViolation(Invariant.WRITES_RESUME, "%d ms after the last fault, %s".formatted(elapsedMillis, obstacle), null);
+          throw new InvariantViolation(
+              Invariant.WRITES_RESUME,
+              "%d ms after the last fault, %s".formatted(elapsedMillis, obstacle),
+              null);
         }
       }
-      if (obstacle != null && elapsedMillis >= OPTIONAL_CONVERGENCE_MILLIS && !audit.isConvergenceRequired() && !audit.isProofOutstanding()) {
+      if (obstacle != null
+          && elapsedMillis >= OPTIONAL_CONVERGENCE_MILLIS
+          && !audit.isConvergenceRequired()
+          && !audit.isProofOutstanding()) {
         return null;
       }
     }
@@ -226,7 +262,14 @@ public final class Simulation {
   /** Returns one line for each host, each preceded by a line break. */
   public String formatStatuses() {
     return cluster.getHosts().stream()
-        .map(host -> "\n  " + host + " " + (host.isRunning() ? Trace.formatStatus(host.getReplica().getStatus()) : "is stopped"))
+        .map(
+            host ->
+                "\n  "
+                    + host
+                    + " "
+                    + (host.isRunning()
+                        ? Trace.formatStatus(host.getReplica().getStatus())
+                        : "is stopped"))
         .collect(Collectors.joining());
   }
 
@@ -245,7 +288,10 @@ public final class Simulation {
   }
 
   private void recordHiddenCommits() {
-    cluster.getHiddenReceipts().forEach(receipt -> monitor.addCommittedHeader(receipt.blockProof().header(), "the adversary"));
+    cluster
+        .getHiddenReceipts()
+        .forEach(
+            receipt -> monitor.addCommittedHeader(receipt.blockProof().header(), "the adversary"));
   }
 
   private void checkPeriodicInvariants() {
@@ -260,7 +306,8 @@ public final class Simulation {
   /** Each bank has a gateway on each side, so that both sides spend from the same accounts. */
   private void splitGateways(List<Host> firstSide, List<Host> secondSide) {
     for (Gateway gateway : cluster.getGateways()) {
-      gateway.setReachableHosts(Ids.getGatewayIndex(gateway.getGatewayId()) % 2 == 0 ? firstSide : secondSide);
+      gateway.setReachableHosts(
+          Ids.getGatewayIndex(gateway.getGatewayId()) % 2 == 0 ? firstSide : secondSide);
     }
   }
 }

@@ -2,13 +2,13 @@ package org.zinnia.testbed.simulation;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import org.zinnia.protocol.entry.Disposition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.zinnia.protocol.entry.Disposition;
 
 /** The totals of many runs. Thread-safe; the result does not depend on the order of the runs. */
 final class SimulationSummary {
@@ -24,8 +24,10 @@ final class SimulationSummary {
 
   /** Returns the number of runs so far. */
   synchronized long addResult(RunResult result) {
-    Map<String, Long> counts = countsByGroup.computeIfAbsent(
-        new Group(result.options().replicaCount(), result.options().malicious().size()), _ -> new LinkedHashMap<>());
+    Map<String, Long> counts =
+        countsByGroup.computeIfAbsent(
+            new Group(result.options().replicaCount(), result.options().malicious().size()),
+            _ -> new LinkedHashMap<>());
     Map<Disposition, Integer> dispositions = result.dispositions();
     counts.merge("runs", 1L, Long::sum);
     counts.merge("failed", result.violation() == null ? 0L : 1L, Long::sum);
@@ -62,13 +64,14 @@ final class SimulationSummary {
   /** Returns one row for each pair of replica count and malicious count. */
   synchronized List<Map<String, Long>> listRows() {
     List<Map<String, Long>> rows = new ArrayList<>();
-    countsByGroup.forEach((group, counts) -> {
-      Map<String, Long> row = new LinkedHashMap<>();
-      row.put("replicas", (long) group.replicas);
-      row.put("malicious", (long) group.malicious);
-      row.putAll(counts);
-      rows.add(row);
-    });
+    countsByGroup.forEach(
+        (group, counts) -> {
+          Map<String, Long> row = new LinkedHashMap<>();
+          row.put("replicas", (long) group.replicas);
+          row.put("malicious", (long) group.malicious);
+          row.putAll(counts);
+          rows.add(row);
+        });
     return rows;
   }
 }

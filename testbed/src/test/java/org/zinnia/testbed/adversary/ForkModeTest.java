@@ -1,25 +1,24 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.Disposition;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import org.zinnia.testbed.simulation.world.MessageFilter;
-import java.util.Set;
-import org.zinnia.testbed.simulation.Simulation;
-import org.junit.jupiter.api.Test;
-import org.zinnia.protocol.chain.Vote;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.zinnia.testbed.simulation.Clusters.EIGHT_HONEST;
 import static org.zinnia.testbed.simulation.Clusters.FOURTEEN;
 import static org.zinnia.testbed.simulation.Clusters.NINE_HONEST;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.testbed.simulation.Clusters;
+import org.zinnia.testbed.simulation.Simulation;
+import org.zinnia.testbed.simulation.world.MessageFilter;
 
 /** The forks of the example scenarios, at 31 replicas. */
 class ForkModeTest {
@@ -28,7 +27,8 @@ class ForkModeTest {
   void keepsBothSidesCommittingWithoutEvidenceUntilHealed(ForkMode mode) {
     var simulation = Clusters.startCluster(1, 31, FOURTEEN);
     var sidesByView = recordVotedSides(simulation);
-    simulation.startFork(new AdversaryCommand.Fork(mode, FOURTEEN, NINE_HONEST, EIGHT_HONEST, BankSet.EMPTY));
+    simulation.startFork(
+        new AdversaryCommand.Fork(mode, FOURTEEN, NINE_HONEST, EIGHT_HONEST, BankSet.EMPTY));
     simulation.runFor(Adversary.PARTITION_DEADLINE_MILLIS);
     sidesByView.clear();
     simulation.runUntil(simulation.getMonitor()::hasForked, 15_000);
@@ -40,7 +40,8 @@ class ForkModeTest {
       assertThat(simulation.getStatus(2).entryCount()).isGreaterThan(secondCount);
     }
     assertThat(simulation.getMonitor().getProvenBanks()).isEqualTo(BankSet.EMPTY);
-    assertThat(sidesByView.values().stream().filter(sides -> sides.size() == 2)).hasSize(mode == ForkMode.SAME_VIEW ? 1 : 0);
+    assertThat(sidesByView.values().stream().filter(sides -> sides.size() == 2))
+        .hasSize(mode == ForkMode.SAME_VIEW ? 1 : 0);
 
     simulation.healNetwork();
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
@@ -52,7 +53,9 @@ class ForkModeTest {
   @Test
   void hidesTheCertificateUntilItIsPresented() {
     var simulation = Clusters.startCluster(2, 31, FOURTEEN);
-    simulation.startFork(new AdversaryCommand.Fork(ForkMode.HIDDEN_CERTIFICATE, FOURTEEN, NINE_HONEST, EIGHT_HONEST, BankSet.EMPTY));
+    simulation.startFork(
+        new AdversaryCommand.Fork(
+            ForkMode.HIDDEN_CERTIFICATE, FOURTEEN, NINE_HONEST, EIGHT_HONEST, BankSet.EMPTY));
     simulation.runUntil(simulation.getMonitor()::hasForked, 15_000);
     simulation.healNetwork();
     simulation.runUntilCommitted(15);
@@ -68,8 +71,13 @@ class ForkModeTest {
     var accomplices = BankSet.of(1, 3, 4);
     var firstSide = BankSet.of(0, 2, 5, 7, 8, 10, 12);
     var simulation = Clusters.startCluster(3, 31, FOURTEEN);
-    simulation.startFork(new AdversaryCommand.Fork(
-        ForkMode.SAME_VIEW, FOURTEEN, firstSide, simulation.getCluster().getHonestBanks().subtract(firstSide), accomplices));
+    simulation.startFork(
+        new AdversaryCommand.Fork(
+            ForkMode.SAME_VIEW,
+            FOURTEEN,
+            firstSide,
+            simulation.getCluster().getHonestBanks().subtract(firstSide),
+            accomplices));
     simulation.runUntil(simulation.getMonitor()::hasForked, 15_000);
     simulation.runFor(3_000);
     simulation.healNetwork();
@@ -82,20 +90,34 @@ class ForkModeTest {
   @Test
   void rejectsOverlappingSides() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new AdversaryCommand.Fork(ForkMode.SAME_VIEW, FOURTEEN, NINE_HONEST, BankSet.of(0), BankSet.EMPTY))
+        .isThrownBy(
+            () ->
+                new AdversaryCommand.Fork(
+                    ForkMode.SAME_VIEW, FOURTEEN, NINE_HONEST, BankSet.of(0), BankSet.EMPTY))
         .withMessageContaining("must be disjoint");
   }
 
-  /** Records, for each view, whether malicious block votes went to the first side, the second or both. */
+  /**
+   * Records, for each view, whether malicious block votes went to the first side, the second or
+   * both.
+   */
   private static Map<Long, Set<Boolean>> recordVotedSides(Simulation simulation) {
     Map<Long, Set<Boolean>> sidesByView = new HashMap<>();
-    simulation.getNetwork().addFilter((sender, receiver, message) -> {
-      Vote vote = Messages.findVote(message);
-      if (sender.isMalicious() && !receiver.isMalicious() && vote != null && vote.statement().kind().isBlockVote()) {
-        sidesByView.computeIfAbsent(vote.statement().getView(), _ -> new HashSet<>()).add(NINE_HONEST.contains(receiver.getBank()));
-      }
-      return MessageFilter.Verdict.DELIVER;
-    });
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, message) -> {
+              Vote vote = Messages.findVote(message);
+              if (sender.isMalicious()
+                  && !receiver.isMalicious()
+                  && vote != null
+                  && vote.statement().kind().isBlockVote()) {
+                sidesByView
+                    .computeIfAbsent(vote.statement().getView(), _ -> new HashSet<>())
+                    .add(NINE_HONEST.contains(receiver.getBank()));
+              }
+              return MessageFilter.Verdict.DELIVER;
+            });
     return sidesByView;
   }
 }

@@ -1,19 +1,20 @@
 package org.zinnia.testbed.adversary;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.simulation.world.ClusterOptions;
-import org.zinnia.testbed.simulation.world.MemoryDisk;
-import org.zinnia.consensus.ReplicaConfig;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.simulation.Clusters;
+import org.zinnia.testbed.simulation.world.ClusterOptions;
+import org.zinnia.testbed.simulation.world.MemoryDisk;
 
-/** Each mode really deviates, and within the fault bound it neither stops writes nor reverts any. */
+/**
+ * Each mode really deviates, and within the fault bound it neither stops writes nor reverts any.
+ */
 class MisbehaviorModeTest {
   private static final BankSet MALICIOUS = BankSet.of(2, 5);
 
@@ -26,7 +27,8 @@ class MisbehaviorModeTest {
     simulation.runUntil(() -> simulation.getStatus(0).view() >= finalView, 60_000);
 
     assertThat(simulation.finishRun()).isEmpty();
-    assertThat(simulation.getCluster().getAdversaryEvents()).contains(new AdversaryEvent.Misbehaved(mode));
+    assertThat(simulation.getCluster().getAdversaryEvents())
+        .contains(new AdversaryEvent.Misbehaved(mode));
     assertThat(simulation.getMonitor().getProvenBanks()).isEqualTo(BankSet.EMPTY);
   }
 
@@ -37,7 +39,8 @@ class MisbehaviorModeTest {
     simulation.runFor(3_000);
 
     assertThat(simulation.finishRun()).isEmpty();
-    assertThat(simulation.getStatus(0).committee().getBanks()).isEqualTo(simulation.getCluster().getHonestBanks());
+    assertThat(simulation.getStatus(0).committee().getBanks())
+        .isEqualTo(simulation.getCluster().getHonestBanks());
   }
 
   @Test
@@ -53,23 +56,29 @@ class MisbehaviorModeTest {
     }
 
     assertThat(simulation.finishRun()).isEmpty();
-    assertThat(simulation.getCluster().getAdversaryEvents()).contains(new AdversaryEvent.Misbehaved(MisbehaviorMode.CORRUPT_SYNC));
+    assertThat(simulation.getCluster().getAdversaryEvents())
+        .contains(new AdversaryEvent.Misbehaved(MisbehaviorMode.CORRUPT_SYNC));
   }
 
   @Test
   void finishesAnEpochChangeDespiteSplitMessages() {
     var simulation = Clusters.startCluster(1, 7, MALICIOUS);
-    simulation.setMisbehavior(BankSet.of(2), new AdversaryCommand.Misbehave(MisbehaviorMode.EQUIVOCATE));
-    simulation.setMisbehavior(BankSet.of(5), new AdversaryCommand.Misbehave(MisbehaviorMode.SPLIT_RECOVERY));
+    simulation.setMisbehavior(
+        BankSet.of(2), new AdversaryCommand.Misbehave(MisbehaviorMode.EQUIVOCATE));
+    simulation.setMisbehavior(
+        BankSet.of(5), new AdversaryCommand.Misbehave(MisbehaviorMode.SPLIT_RECOVERY));
     simulation.runUntil(() -> simulation.getMonitor().getEpochChangeCount() > 0, 60_000);
 
     assertThat(simulation.finishRun()).isEmpty();
-    assertThat(simulation.getCluster().getAdversaryEvents()).contains(new AdversaryEvent.Misbehaved(MisbehaviorMode.SPLIT_RECOVERY));
+    assertThat(simulation.getCluster().getAdversaryEvents())
+        .contains(new AdversaryEvent.Misbehaved(MisbehaviorMode.SPLIT_RECOVERY));
   }
 
   @Test
   void parsesScenarioNames() {
     assertThat(MisbehaviorMode.parseName("corrupt-sync")).isEqualTo(MisbehaviorMode.CORRUPT_SYNC);
-    assertThatIllegalArgumentException().isThrownBy(() -> ForkMode.parseName("SAME_VIEW")).withMessageContaining("same-view");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ForkMode.parseName("SAME_VIEW"))
+        .withMessageContaining("same-view");
   }
 }

@@ -1,10 +1,10 @@
 package org.zinnia.testbed.simulation.invariant;
 
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.ledger.BlockSource;
 import java.util.HashMap;
 import java.util.Map;
+import org.zinnia.ledger.BlockSource;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 
 /** The parent of every block that an honest replica has proposed, stored or committed. */
 final class BlockRegistry {

@@ -1,38 +1,36 @@
 package org.zinnia.testbed.simulation.invariant;
 
-import org.zinnia.consensus.sync.Branch;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-
-import org.zinnia.consensus.ChainReader;
-
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.testbed.simulation.world.Cluster;
-import org.zinnia.testbed.simulation.world.ClusterOptions;
 import java.util.Collections;
 import java.util.Comparator;
-import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.EntryContent;
 import java.util.EnumMap;
-import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.testbed.simulation.world.Gateway;
 import java.util.HashMap;
-import org.zinnia.testbed.simulation.world.Host;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.codec.InvalidDataException;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ChainReader;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.protocol.receipt.ReversalProof;
-import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.testbed.simulation.world.Cluster;
+import org.zinnia.testbed.simulation.world.ClusterOptions;
+import org.zinnia.testbed.simulation.world.Gateway;
+import org.zinnia.testbed.simulation.world.Host;
 import org.zinnia.testbed.simulation.world.Trace;
 
 /**
@@ -70,8 +68,12 @@ public final class FinalAudit {
   }
 
   public void checkProofs() {
-    Invariant.CONFLICT_YIELDS_PROOF.check(options, !isProofOutstanding(),
-        () -> "honest replicas or receipts conflict, but the proven banks are " + hosts.stream().map(FinalAudit::getProvenBanks).toList());
+    Invariant.CONFLICT_YIELDS_PROOF.check(
+        options,
+        !isProofOutstanding(),
+        () ->
+            "honest replicas or receipts conflict, but the proven banks are "
+                + hosts.stream().map(FinalAudit::getProvenBanks).toList());
   }
 
   /** Presents each receipt that a random honest replica does not have in its history. */
@@ -116,18 +118,30 @@ public final class FinalAudit {
     Host reference = Collections.max(hosts, Comparator.comparingLong(FinalAudit::getHeight));
     long entryCount = reference.getReplica().getStatus().entryCount();
     for (Host host : hosts) {
-      boolean isIdentical = host.getReplica().getStatus().entryCount() == entryCount && listCorruptHeights(host).isEmpty();
+      boolean isIdentical =
+          host.getReplica().getStatus().entryCount() == entryCount
+              && listCorruptHeights(host).isEmpty();
       for (long height = getHeight(host); height >= 0 && isIdentical; height--) {
         BlockId id = host.getDisk().getCommittedId(height);
         isIdentical = id != null && id.equals(reference.getDisk().getCommittedId(height));
       }
-      Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE.check(options, isIdentical,
-          () -> "%s with heights %d..%d differs from %s with heights %d..%d".formatted(
-              host, host.getDisk().getLowestHeight(), getHeight(host), reference, reference.getDisk().getLowestHeight(), getHeight(reference)));
+      Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE.check(
+          options,
+          isIdentical,
+          () ->
+              "%s with heights %d..%d differs from %s with heights %d..%d"
+                  .formatted(
+                      host,
+                      host.getDisk().getLowestHeight(),
+                      getHeight(host),
+                      reference,
+                      reference.getDisk().getLowestHeight(),
+                      getHeight(reference)));
     }
     for (BlockId checkpoint : monitor.getCheckpoints()) {
       Invariant.CHECKPOINT_IS_NEVER_REVERTED.check(
-          options, checkpoint.equals(reference.getDisk().getCommittedId(checkpoint.height())),
+          options,
+          checkpoint.equals(reference.getDisk().getCommittedId(checkpoint.height())),
           () -> "checkpoint %s is not in the history of %s".formatted(checkpoint, reference));
     }
     cluster.listReceipts().forEach(receipt -> checkReceipt(selectHost(), receipt));
@@ -139,7 +153,10 @@ public final class FinalAudit {
     Map<Disposition, Integer> counts = new EnumMap<>(Disposition.class);
     ChainReader reader = hosts.getFirst().createReader();
     for (Receipt receipt : cluster.listReceipts()) {
-      ReversalProof proof = isInHistory(hosts.getFirst(), receipt.blockProof().header()) ? null : reader.findReversalProof(receipt);
+      ReversalProof proof =
+          isInHistory(hosts.getFirst(), receipt.blockProof().header())
+              ? null
+              : reader.findReversalProof(receipt);
       Disposition disposition = proof == null ? null : proof.getDisposition();
       if (disposition != null) {
         counts.merge(disposition, 1, Integer::sum);
@@ -151,26 +168,41 @@ public final class FinalAudit {
   private void checkReceipt(Host host, Receipt receipt) {
     BlockHeader header = receipt.blockProof().header();
     EntryContent content = receipt.content();
-    String name = "receipt of gateway %s #%d in epoch %d at height %d".formatted(
-        Ids.formatGatewayId(content.gatewayId()), content.sequence(), header.epoch(), header.height());
+    String name =
+        "receipt of gateway %s #%d in epoch %d at height %d"
+            .formatted(
+                Ids.formatGatewayId(content.gatewayId()),
+                content.sequence(),
+                header.epoch(),
+                header.height());
     if (isInHistory(host, header)) {
       Receipt current = host.createReader().findReceipt(content.gatewayId(), content.sequence());
       Invariant.LEDGER_IS_CORRECT.check(
-          options, current != null && current.content().equals(content) && current.outcome() == receipt.outcome(),
+          options,
+          current != null
+              && current.content().equals(content)
+              && current.outcome() == receipt.outcome(),
           () -> "%s answers the %s with %s".formatted(host, name, current));
       return;
     }
-    Invariant.SAVED_TRANSFER_IS_NEVER_REVERTED.check(options, false, () -> "the %s is not in the history of %s".formatted(name, host));
+    Invariant.SAVED_TRANSFER_IS_NEVER_REVERTED.check(
+        options, false, () -> "the %s is not in the history of %s".formatted(name, host));
     ReversalProof proof = host.createReader().findReversalProof(receipt);
     try {
       InvalidDataException.require(proof != null, "it has none");
       Objects.requireNonNull(proof).verify(host.getReplica().getHead().history());
     } catch (InvalidDataException exception) {
       Invariant.REVERSAL_HAS_PROOF.check(
-          options, false, () -> "%s cannot prove the reversal of the %s: %s".formatted(host, name, exception.getMessage()));
+          options,
+          false,
+          () ->
+              "%s cannot prove the reversal of the %s: %s"
+                  .formatted(host, name, exception.getMessage()));
     }
     Invariant.SAVED_TRANSFER_IS_FOUND.check(
-        options, proof != null && proof.current() != null, () -> "%s has no current entry for the %s".formatted(host, name));
+        options,
+        proof != null && proof.current() != null,
+        () -> "%s has no current entry for the %s".formatted(host, name));
   }
 
   private void checkLedger(Host reference) {
@@ -178,14 +210,16 @@ public final class FinalAudit {
     for (long height = 0; height <= getHeight(reference); height++) {
       FullBlock block = reference.getDisk().getCommittedBlock(height);
       if (block == null) {
-        Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE.check(options, false, () -> reference + " lacks a committed block");
+        Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE.check(
+            options, false, () -> reference + " lacks a committed block");
         return;
       }
       model.applyBlock(block);
     }
     BlockId tip = reference.getDisk().getCommittedTip();
     for (Host host : hosts) {
-      if (Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE.isPromised(options) || Objects.equals(host.getDisk().getCommittedTip(), tip)) {
+      if (Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE.isPromised(options)
+          || Objects.equals(host.getDisk().getCommittedTip(), tip)) {
         model.checkBalances(host);
       }
     }
@@ -199,16 +233,24 @@ public final class FinalAudit {
       cluster.listReceipts().forEach(receipt -> candidates.add(receipt.blockProof().header()));
       for (Host host : hosts) {
         for (long height = host.getDisk().getLowestHeight(); height <= getHeight(host); height++) {
-          Stream.ofNullable(host.getDisk().getCommittedBlock(height)).map(FullBlock::getHeader).forEach(candidates::add);
+          Stream.ofNullable(host.getDisk().getCommittedBlock(height))
+              .map(FullBlock::getHeader)
+              .forEach(candidates::add);
         }
       }
     }
-    return candidates.stream().anyMatch(header ->
-        !headers.computeIfAbsent(List.of((long) header.epoch(), header.height()), _ -> header).equals(header));
+    return candidates.stream()
+        .anyMatch(
+            header ->
+                !headers
+                    .computeIfAbsent(List.of((long) header.epoch(), header.height()), _ -> header)
+                    .equals(header));
   }
 
   private boolean isForkProven() {
-    return hosts.stream().anyMatch(host -> getProvenBanks(host).size() > Thresholds.getFaultBound(options.replicaCount()));
+    return hosts.stream()
+        .anyMatch(
+            host -> getProvenBanks(host).size() > Thresholds.getFaultBound(options.replicaCount()));
   }
 
   private Host selectHost() {

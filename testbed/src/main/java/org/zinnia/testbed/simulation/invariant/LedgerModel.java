@@ -1,19 +1,19 @@
 package org.zinnia.testbed.simulation.invariant;
 
-import org.zinnia.ledger.Account;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.testbed.simulation.world.ClusterOptions;
-import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.protocol.committee.Genesis;
 import java.util.HashSet;
-import org.zinnia.testbed.simulation.world.Host;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.Outcome;
 import java.util.Set;
 import java.util.TreeMap;
+import org.zinnia.ledger.Account;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.testbed.simulation.world.ClusterOptions;
+import org.zinnia.testbed.simulation.world.Host;
 
 /** Recomputes the balances of a history of transfers, independently of the ledger module. */
 final class LedgerModel {
@@ -32,24 +32,32 @@ final class LedgerModel {
 
   void applyBlock(FullBlock block) {
     BlockHeader header = block.getHeader();
-    block.visitResults((batch, index, outcome, _) -> {
-      EntryContent content = batch.getEntry(index).content();
-      boolean isFirstUse = usedNumbers.add(List.of((long) content.gatewayId(), content.sequence()));
-      boolean isCorrect =
-          !(content.operation() instanceof Operation.Transfer transfer)
-              || applyTransfer(transfer, outcome, header.hasFlag(BlockHeader.REPLAY));
-      Invariant.LEDGER_IS_CORRECT.check(options, isFirstUse && isCorrect,
-          () -> "%s has outcome=%s at height=%d with isFirstUse=%b and balances=%s".formatted(
-              content, outcome, header.height(), isFirstUse, balances));
-    });
+    block.visitResults(
+        (batch, index, outcome, _) -> {
+          EntryContent content = batch.getEntry(index).content();
+          boolean isFirstUse =
+              usedNumbers.add(List.of((long) content.gatewayId(), content.sequence()));
+          boolean isCorrect =
+              !(content.operation() instanceof Operation.Transfer transfer)
+                  || applyTransfer(transfer, outcome, header.hasFlag(BlockHeader.REPLAY));
+          Invariant.LEDGER_IS_CORRECT.check(
+              options,
+              isFirstUse && isCorrect,
+              () ->
+                  "%s has outcome=%s at height=%d with isFirstUse=%b and balances=%s"
+                      .formatted(content, outcome, header.height(), isFirstUse, balances));
+        });
   }
 
   void checkBalances(Host host) {
-    balances.forEach((accountId, balance) -> {
-      Account account = host.getReplica().readAccount(accountId).account();
-      Invariant.LEDGER_IS_CORRECT.check(options, account != null && account.balance() == balance,
-          () -> "%s reads %s, expected balance=%d".formatted(host, account, balance));
-    });
+    balances.forEach(
+        (accountId, balance) -> {
+          Account account = host.getReplica().readAccount(accountId).account();
+          Invariant.LEDGER_IS_CORRECT.check(
+              options,
+              account != null && account.balance() == balance,
+              () -> "%s reads %s, expected balance=%d".formatted(host, account, balance));
+        });
   }
 
   /** A replay repeats an earlier rejection even if the funds now suffice. */

@@ -1,47 +1,45 @@
 package org.zinnia.testbed.simulation.invariant;
 
-import org.zinnia.consensus.AccountReading;
-import org.zinnia.consensus.Replica;
-
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
-
-import org.zinnia.protocol.committee.BankSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.zinnia.consensus.AccountReading;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.testbed.simulation.world.ClusterObserver;
-import org.zinnia.testbed.simulation.world.ClusterOptions;
-import java.util.Collection;
-import java.util.Collections;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
-import org.zinnia.testbed.simulation.world.Consortium;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.protocol.chain.FullBlock;
-import java.util.HashMap;
-import java.util.HashSet;
-import org.zinnia.testbed.simulation.world.Host;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.chain.Instance;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.Map;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.testbed.adversary.Messages;
-import java.util.NavigableMap;
 import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.consensus.ReplicaState;
-import org.zinnia.consensus.ReplicaStatus;
-import java.util.Set;
-import org.zinnia.protocol.chain.Statement;
-import org.zinnia.protocol.chain.StatementKind;
-import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.testbed.adversary.Messages;
+import org.zinnia.testbed.simulation.world.ClusterObserver;
+import org.zinnia.testbed.simulation.world.ClusterOptions;
+import org.zinnia.testbed.simulation.world.Consortium;
+import org.zinnia.testbed.simulation.world.Host;
 import org.zinnia.testbed.simulation.world.Trace;
-import java.util.TreeMap;
-import org.zinnia.protocol.chain.Vote;
 
 /** Checks the invariants that must hold at every instant. */
 public final class SafetyMonitor implements ClusterObserver {
@@ -53,11 +51,11 @@ public final class SafetyMonitor implements ClusterObserver {
   private final Map<Integer, Decision> decisions = new HashMap<>();
   private final NavigableMap<Long, BlockId> checkpoints = new TreeMap<>();
   private final Set<Proof> verifiedProofs = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final Set<EpochRecord> verifiedRecords = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<EpochRecord> verifiedRecords =
+      Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<PublicKey> maliciousKeys = new HashSet<>();
   private final Set<Integer> forkedEpochs = new HashSet<>();
   private BankSet provenBanks = BankSet.EMPTY;
-  
 
   private record SignerId(int bank, int epoch, Instance instance) {}
 
@@ -96,12 +94,16 @@ public final class SafetyMonitor implements ClusterObserver {
   public void addCommittedHeader(BlockHeader header, Object source) {
     BlockId id = header.computeId();
     blocks.addHeader(id, header);
-    if (!committedIds.computeIfAbsent(new Position(header.epoch(), id.height()), _ -> id).equals(id)) {
- forkedEpochs.add(header.epoch());
- }
+    if (!committedIds
+        .computeIfAbsent(new Position(header.epoch(), id.height()), _ -> id)
+        .equals(id)) {
+      forkedEpochs.add(header.epoch());
+    }
     BlockId firstId = firstCommittedIds.computeIfAbsent(id.height(), _ -> id);
     Invariant.SAVED_TRANSFER_IS_NEVER_REVERTED.check(
-        options, firstId.equals(id), () -> "%s committed %s after a commit of %s".formatted(source, id, firstId));
+        options,
+        firstId.equals(id),
+        () -> "%s committed %s after a commit of %s".formatted(source, id, firstId));
   }
 
   @Override
@@ -140,11 +142,13 @@ public final class SafetyMonitor implements ClusterObserver {
     try {
       receipt.verify(head.history());
     } catch (InvalidDataException exception) {
-      Invariant.LEDGER_IS_CORRECT.check(options, false, () -> host + " served an invalid receipt: " + exception.getMessage());
+      Invariant.LEDGER_IS_CORRECT.check(
+          options, false, () -> host + " served an invalid receipt: " + exception.getMessage());
     }
     addCertificate(host, receipt.blockProof().certificate());
     Invariant.CONFLICT_REFUSES_WRITES.check(
-        options, !head.isStale() || receipt.blockProof().isFinal(),
+        options,
+        !head.isStale() || receipt.blockProof().isFinal(),
         () -> host + " is stale but served a receipt that no checkpoint covers");
   }
 
@@ -158,17 +162,25 @@ public final class SafetyMonitor implements ClusterObserver {
         status.state() == ReplicaState.CONFLICT
             || status.state() == ReplicaState.RECOVERING
             || (!head.proofs().isEmpty()
-                && committee.findBanks(Proof.collectKeys(head.proofs())).size() >= Thresholds.getFreezeCount(committee.getSize()));
+                && committee.findBanks(Proof.collectKeys(head.proofs())).size()
+                    >= Thresholds.getFreezeCount(committee.getSize()));
     if (!isFrozen || status.state() == ReplicaState.SYNCING) {
       return;
     }
     AccountReading reading = replica.readAccount(Ids.createAccountId(0, 0));
-    long checkpointHeight = head.checkpoint() == null ? 0 : head.checkpoint().checkpoint().getBlockId().height();
+    long checkpointHeight =
+        head.checkpoint() == null ? 0 : head.checkpoint().checkpoint().getBlockId().height();
     Invariant.CONFLICT_REFUSES_WRITES.check(
         options,
-        !status.isWritable() && status.isStale() && head.isStale() && reading.isStale() && reading.height() == checkpointHeight,
-        () -> "%s has %s, head.isStale=%b, checkpointHeight=%d, status %s".formatted(
-            host, reading, head.isStale(), checkpointHeight, Trace.formatStatus(status)));
+        !status.isWritable()
+            && status.isStale()
+            && head.isStale()
+            && reading.isStale()
+            && reading.height() == checkpointHeight,
+        () ->
+            "%s has %s, head.isStale=%b, checkpointHeight=%d, status %s"
+                .formatted(
+                    host, reading, head.isStale(), checkpointHeight, Trace.formatStatus(status)));
   }
 
   private void addCertificate(Host host, Certificate certificate) {
@@ -186,11 +198,18 @@ public final class SafetyMonitor implements ClusterObserver {
     blocks.addChain(statement.getBlockId(), host.getDisk());
     Statement earlier =
         signatureLogs
-            .computeIfAbsent(new SignerId(host.getBank(), statement.epoch(), statement.instance()), _ -> new SignatureLog())
+            .computeIfAbsent(
+                new SignerId(host.getBank(), statement.epoch(), statement.instance()),
+                _ -> new SignatureLog())
             .addStatement(statement, blocks);
     if (earlier != null) {
-      Invariant.HONEST_SIGNATURES_ARE_NOT_EVIDENCE.check(options, false,
-          () -> "%s signed %s after %s".formatted(host, Trace.formatStatement(statement), Trace.formatStatement(earlier)));
+      Invariant.HONEST_SIGNATURES_ARE_NOT_EVIDENCE.check(
+          options,
+          false,
+          () ->
+              "%s signed %s after %s"
+                  .formatted(
+                      host, Trace.formatStatement(statement), Trace.formatStatement(earlier)));
     }
   }
 
@@ -201,13 +220,21 @@ public final class SafetyMonitor implements ClusterObserver {
     try {
       proof.verify(history.getVerifier());
     } catch (InvalidDataException exception) {
-      Invariant.NO_EXCLUSION_WITHOUT_PROOF.check(options, false, () -> host + " holds an invalid proof: " + exception.getMessage());
+      Invariant.NO_EXCLUSION_WITHOUT_PROOF.check(
+          options, false, () -> host + " holds an invalid proof: " + exception.getMessage());
     }
     for (Proof.Culprit culprit : proof.culprits()) {
       Integer bank = history.findBank(culprit.key());
-      Invariant.NO_EXCLUSION_WITHOUT_PROOF.check(options, maliciousKeys.contains(culprit.key()),
-          () -> "%s holds a proof against honest bank %d: %s and %s".formatted(
-              host, bank, Trace.formatStatement(proof.first()), Trace.formatStatement(proof.second())));
+      Invariant.NO_EXCLUSION_WITHOUT_PROOF.check(
+          options,
+          maliciousKeys.contains(culprit.key()),
+          () ->
+              "%s holds a proof against honest bank %d: %s and %s"
+                  .formatted(
+                      host,
+                      bank,
+                      Trace.formatStatement(proof.first()),
+                      Trace.formatStatement(proof.second())));
       provenBanks = bank == null ? provenBanks : provenBanks.add(bank);
     }
   }
@@ -217,16 +244,24 @@ public final class SafetyMonitor implements ClusterObserver {
     Decision decision = record.decision();
     Decision firstDecision = decisions.computeIfAbsent(epoch, _ -> decision);
     Invariant.EPOCH_HAS_ONE_SUCCESSOR.check(
-        options, firstDecision.equals(decision), () -> "%s holds a second decision for epoch %d".formatted(host, epoch));
+        options,
+        firstDecision.equals(decision),
+        () -> "%s holds a second decision for epoch %d".formatted(host, epoch));
     record.getAllProofs().forEach(proof -> checkProof(host, proof, history));
     Committee closed = history.getCommittee(epoch);
     BankSet unexplained =
-        closed.getBanks()
+        closed
+            .getBanks()
             .subtract(history.getCommittee(epoch + 1).getBanks())
             .subtract(closed.findBanks(Proof.collectKeys(decision.proofs())))
-            .filter(bank -> decision.change() == null || decision.change().applyTo(closed).containsKey(bank));
+            .filter(
+                bank ->
+                    decision.change() == null
+                        || decision.change().applyTo(closed).containsKey(bank));
     Invariant.NO_EXCLUSION_WITHOUT_PROOF.check(
-        options, unexplained.isEmpty(), () -> "epoch %d excludes banks %s without proof".formatted(epoch, unexplained));
+        options,
+        unexplained.isEmpty(),
+        () -> "epoch %d excludes banks %s without proof".formatted(epoch, unexplained));
   }
 
   private void checkCheckpoint(Host host, BlockId checkpoint) {
@@ -235,8 +270,12 @@ public final class SafetyMonitor implements ClusterObserver {
     }
     blocks.addChain(checkpoint, host.getDisk());
     for (BlockId other : checkpoints.values()) {
-      Invariant.CHECKPOINT_IS_NEVER_REVERTED.check(options, !blocks.isConflicting(checkpoint, other),
-          () -> "checkpoint %s of %s conflicts with checkpoint %s".formatted(checkpoint, host, other));
+      Invariant.CHECKPOINT_IS_NEVER_REVERTED.check(
+          options,
+          !blocks.isConflicting(checkpoint, other),
+          () ->
+              "checkpoint %s of %s conflicts with checkpoint %s"
+                  .formatted(checkpoint, host, other));
     }
     checkpoints.put(checkpoint.height(), checkpoint);
   }

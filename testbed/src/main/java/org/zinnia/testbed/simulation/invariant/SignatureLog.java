@@ -1,17 +1,16 @@
 package org.zinnia.testbed.simulation.invariant;
 
-import java.util.function.BinaryOperator;
-
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.evidence.Offense;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
-import java.util.TreeMap;
+import org.zinnia.protocol.evidence.Offense;
 
 /**
  * The statements that one honest replica has released in one epoch and instance. For each view it
@@ -26,15 +25,19 @@ final class SignatureLog {
   private final NavigableMap<Long, Statement> lowestJustified = new TreeMap<>();
   private final Set<Statement> statements = new HashSet<>();
 
-  /** Adds a block vote or a report, and returns an earlier statement that it contradicts, or null. */
+  /**
+   * Adds a block vote or a report, and returns an earlier statement that it contradicts, or null.
+   */
   @Nullable Statement addStatement(Statement statement, BlockRegistry blocks) {
     if (!statements.add(statement)) {
       return null;
     }
     long view = statement.kind() == StatementKind.REPORT ? REPORT_VIEW : statement.getView();
     Statement contradiction = findContradiction(statement, view, blocks);
-    lowestJustified.merge(view, statement, BinaryOperator.minBy(Comparator.comparing(Statement::justifyRank)));
-    BinaryOperator<Statement> selectHigher = BinaryOperator.maxBy(Comparator.comparing(Statement::rank));
+    lowestJustified.merge(
+        view, statement, BinaryOperator.minBy(Comparator.comparing(Statement::justifyRank)));
+    BinaryOperator<Statement> selectHigher =
+        BinaryOperator.maxBy(Comparator.comparing(Statement::rank));
     if (statement.kind().isBlockVote()) {
       highestBlockVotes.merge(view, statement, selectHigher);
     }
@@ -44,7 +47,8 @@ final class SignatureLog {
     return contradiction;
   }
 
-  private @Nullable Statement findContradiction(Statement statement, long view, BlockRegistry blocks) {
+  private @Nullable Statement findContradiction(
+      Statement statement, long view, BlockRegistry blocks) {
     Statement sameView = highestBlockVotes.get(view);
     if (sameView != null && blocks.isConflicting(sameView.getBlockId(), statement.getBlockId())) {
       return sameView;

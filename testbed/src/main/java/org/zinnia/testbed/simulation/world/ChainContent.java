@@ -1,20 +1,22 @@
 package org.zinnia.testbed.simulation.world;
 
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.FullBlock;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.TreeMap;
 
-/** What a simulated disk holds after some sequence of writes. It rejects misuse of {@link ChainStore}. */
+/**
+ * What a simulated disk holds after some sequence of writes. It rejects misuse of {@link
+ * ChainStore}.
+ */
 final class ChainContent {
   final Map<BlockId, FullBlock> blocks = new HashMap<>();
   final NavigableMap<Long, BlockId> committedIds = new TreeMap<>();
@@ -34,7 +36,10 @@ final class ChainContent {
 
   void commitBlock(BlockId id, FullBlock block) {
     BlockId tip = getTip();
-    checkUsage(tip == null ? id.height() == 0 : block.getHeader().getParentId().equals(tip), "commitBlock", id);
+    checkUsage(
+        tip == null ? id.height() == 0 : block.getHeader().getParentId().equals(tip),
+        "commitBlock",
+        id);
     addCommitted(id, block);
   }
 
@@ -52,7 +57,8 @@ final class ChainContent {
   }
 
   void resetToCheckpoint(BlockId id, FullBlock block, MerkleFrontier history) {
-    checkUsage(history.computeRoot().equals(block.getHeader().historyRoot()), "resetToCheckpoint", id);
+    checkUsage(
+        history.computeRoot().equals(block.getHeader().historyRoot()), "resetToCheckpoint", id);
     committedIds.clear();
     entryHeights.clear();
     historyNodes.clear();
@@ -97,13 +103,16 @@ final class ChainContent {
   private void addCommitted(BlockId id, FullBlock block) {
     blocks.put(id, block);
     committedIds.put(id.height(), id);
-    block.visitResults((batch, index, _, _) ->
-        entryHeights.put(new EntryId(batch.getGatewayId(index), batch.getSequence(index)), id.height()));
+    block.visitResults(
+        (batch, index, _, _) ->
+            entryHeights.put(
+                new EntryId(batch.getGatewayId(index), batch.getSequence(index)), id.height()));
   }
 
   private void checkUsage(boolean condition, String operation, Object argument) {
     if (!condition) {
-      throw new IllegalStateException("%s with argument=%s is invalid at tip=%s".formatted(operation, argument, getTip()));
+      throw new IllegalStateException(
+          "%s with argument=%s is invalid at tip=%s".formatted(operation, argument, getTip()));
     }
   }
 }

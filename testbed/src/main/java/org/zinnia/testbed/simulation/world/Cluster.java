@@ -1,25 +1,26 @@
 package org.zinnia.testbed.simulation.world;
 
-import org.zinnia.consensus.signer.SignerState;
-
-import org.zinnia.testbed.adversary.AdversaryEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.zinnia.protocol.committee.BankSet;
 import java.util.Collections;
-import java.util.function.Consumer;
-import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.committee.Genesis;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
-import java.util.random.RandomGenerator;
-import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.crypto.SigningKey;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.testbed.adversary.AdversaryEvent;
 
-/** Everything in one simulated world. It is a function of its options and of the calls made on it. */
+/**
+ * Everything in one simulated world. It is a function of its options and of the calls made on it.
+ */
 public final class Cluster {
   private static final int GATEWAY_TICK_MILLIS = 300;
 
@@ -38,7 +39,11 @@ public final class Cluster {
   private double transferProbability;
 
   /** Creates one stopped host for each bank, with a new disk. */
-  public Cluster(ClusterOptions options, ClusterObserver observer, Trace.Level traceLevel, Consumer<String> traceOutput) {
+  public Cluster(
+      ClusterOptions options,
+      ClusterObserver observer,
+      Trace.Level traceLevel,
+      Consumer<String> traceOutput) {
     this.options = options;
     this.observer = observer;
     random = new SplittableRandom(options.seed());
@@ -47,7 +52,10 @@ public final class Cluster {
     genesisHistory = Consortium.createHistory(options.seed(), options.replicaCount());
     newestHistory = genesisHistory;
     for (int bank = 0; bank < options.replicaCount(); bank++) {
-      addHost(bank, Consortium.getTransportKey(bank), List.of(Consortium.getReplicaKey(bank)),
+      addHost(
+          bank,
+          Consortium.getTransportKey(bank),
+          List.of(Consortium.getReplicaKey(bank)),
           new MemoryDisk(SignerState.createInitial().encode()));
     }
     for (Genesis.Gateway registration : genesisHistory.getGenesis().gateways()) {
@@ -58,7 +66,8 @@ public final class Cluster {
   }
 
   /** Adds a stopped host. With a transport key that is in use, it is a twin. */
-  public Host addHost(int bank, PublicKey transportKey, List<SigningKey> replicaKeys, MemoryDisk disk) {
+  public Host addHost(
+      int bank, PublicKey transportKey, List<SigningKey> replicaKeys, MemoryDisk disk) {
     Host host = new Host(this, getHosts().size(), bank, transportKey, replicaKeys, disk);
     network.addHost(host);
     return host;
@@ -68,7 +77,10 @@ public final class Cluster {
   public Host addTwin(Host original) {
     MemoryDisk disk = original.getDisk();
     return addHost(
-        original.getBank(), original.getTransportKey(), original.getReplicaKeys(), disk.copyWithSignerState(disk.getSignerState()));
+        original.getBank(),
+        original.getTransportKey(),
+        original.getReplicaKeys(),
+        disk.copyWithSignerState(disk.getSignerState()));
   }
 
   /** Sets the mean number of new transfers a second of each gateway, at most about 3. */
@@ -112,7 +124,10 @@ public final class Cluster {
 
   /** Returns every receipt that a gateway holds, withheld ones included. */
   public List<Receipt> listReceipts() {
-    return Stream.concat(gateways.stream().flatMap(gateway -> gateway.getReceipts().stream()), hiddenReceipts.stream()).toList();
+    return Stream.concat(
+            gateways.stream().flatMap(gateway -> gateway.getReceipts().stream()),
+            hiddenReceipts.stream())
+        .toList();
   }
 
   public List<Receipt> getHiddenReceipts() {
@@ -181,7 +196,10 @@ public final class Cluster {
   void addAdversaryEvent(Host host, AdversaryEvent event) {
     adversaryEvents.add(event);
     if (event instanceof AdversaryEvent.HiddenReceipt(Receipt receipt)) {
-      trace.recordEvent(host, "hidden receipt " + Trace.formatStatement(receipt.blockProof().certificate().statement()));
+      trace.recordEvent(
+          host,
+          "hidden receipt "
+              + Trace.formatStatement(receipt.blockProof().certificate().statement()));
       receipt.verify(host.getReplica().getHead().history());
       hiddenReceipts.add(receipt);
       gateways.stream()
@@ -193,12 +211,14 @@ public final class Cluster {
   }
 
   private void scheduleGateway(Gateway gateway) {
-    scheduler.scheduleAfter(random.nextInt(GATEWAY_TICK_MILLIS / 2, GATEWAY_TICK_MILLIS * 3 / 2), () -> {
-      if (random.nextDouble() < transferProbability) {
-        gateway.createTransfer();
-      }
-      gateway.contactRandomReplica();
-      scheduleGateway(gateway);
-    });
+    scheduler.scheduleAfter(
+        random.nextInt(GATEWAY_TICK_MILLIS / 2, GATEWAY_TICK_MILLIS * 3 / 2),
+        () -> {
+          if (random.nextDouble() < transferProbability) {
+            gateway.createTransfer();
+          }
+          gateway.contactRandomReplica();
+          scheduleGateway(gateway);
+        });
   }
 }

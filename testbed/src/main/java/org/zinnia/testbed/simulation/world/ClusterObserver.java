@@ -1,8 +1,8 @@
 package org.zinnia.testbed.simulation.world;
 
 import org.zinnia.consensus.ChainHead;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Sees what honest replicas and gateways do, while they do it. */

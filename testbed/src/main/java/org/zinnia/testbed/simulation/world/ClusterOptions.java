@@ -1,7 +1,7 @@
 package org.zinnia.testbed.simulation.world;
 
-import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.protocol.committee.BankSet;
 
 /**
  * The fixed properties of one simulated cluster.
@@ -11,16 +11,22 @@ import org.zinnia.consensus.ReplicaConfig;
  * @param isEncodingMessages whether messages pass through the wire codec, which is slower
  */
 public record ClusterOptions(
-    long seed, int replicaCount, BankSet malicious, ReplicaConfig config, int maximumDelayMillis,
+    long seed,
+    int replicaCount,
+    BankSet malicious,
+    ReplicaConfig config,
+    int maximumDelayMillis,
     boolean isEncodingMessages) {
   /** Long intervals keep the number of events in a simulated second low. */
-  public static final ReplicaConfig DEFAULT_CONFIG = new ReplicaConfig(150, 400, 1_500, 1_500, 2_000, 400, 4_096, 1 << 20);
+  public static final ReplicaConfig DEFAULT_CONFIG =
+      new ReplicaConfig(150, 400, 1_500, 1_500, 2_000, 400, 4_096, 1 << 20);
 
   public ClusterOptions(long seed, int replicaCount, BankSet malicious) {
     this(seed, replicaCount, malicious, DEFAULT_CONFIG, 30, true);
   }
 
   public ClusterOptions withConfig(ReplicaConfig otherConfig) {
-    return new ClusterOptions(seed, replicaCount, malicious, otherConfig, maximumDelayMillis, isEncodingMessages);
+    return new ClusterOptions(
+        seed, replicaCount, malicious, otherConfig, maximumDelayMillis, isEncodingMessages);
   }
 }

@@ -1,21 +1,22 @@
 package org.zinnia.testbed.simulation.world;
 
-import java.nio.ByteOrder;
-import org.zinnia.protocol.hash.Digest;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.crypto.SigningKey;
-import java.nio.charset.StandardCharsets;
-import java.lang.invoke.VarHandle;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * A signature scheme that costs one pass of a 64-bit hash. Anyone could forge it; simulated parties
  * sign only through the keys that they hold.
  */
 public final class FakeSignatures implements SignatureVerifier {
-  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private record FakeKey(PublicKey publicKey) implements SigningKey {
     @Override
@@ -33,7 +34,8 @@ public final class FakeSignatures implements SignatureVerifier {
 
   /** Equal names give equal keys. */
   public static SigningKey createKey(String name) {
-    return new FakeKey(PublicKey.of(Digest.compute(name.getBytes(StandardCharsets.UTF_8)).encode()));
+    return new FakeKey(
+        PublicKey.of(Digest.compute(name.getBytes(StandardCharsets.UTF_8)).encode()));
   }
 
   @Override

@@ -1,25 +1,23 @@
 package org.zinnia.testbed.simulation.world;
 
-import org.zinnia.consensus.ChainReader;
-
-import java.util.UUID;
-
 import java.util.ArrayList;
-import org.zinnia.protocol.entry.Batch;
 import java.util.Collections;
-import org.zinnia.protocol.entry.Entry;
-import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.protocol.entry.Ids;
 import java.util.List;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.Operation;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
-import org.zinnia.protocol.receipt.Receipt;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ChainReader;
 import org.zinnia.consensus.ReplicaState;
 import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.protocol.crypto.SigningKey;
-import java.util.TreeMap;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * A bank's gateway. It retries each transfer until it holds a receipt, and never afterwards, so a
@@ -53,14 +51,20 @@ public final class Gateway {
   /** Queues a random transfer, which the next {@link #contactReplica} submits. */
   public void createTransfer() {
     RandomGenerator random = cluster.getRandom();
-    addOperation(new Operation.Transfer(
-        Ids.createAccountId(Ids.getGatewayBank(gatewayId), random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
-        Ids.createAccountId(random.nextInt(Consortium.TRADING_BANK_COUNT), random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
-        1 + random.nextInt(MAXIMUM_AMOUNT), new UUID(gatewayId, nextSequence)));
+    addOperation(
+        new Operation.Transfer(
+            Ids.createAccountId(
+                Ids.getGatewayBank(gatewayId), random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
+            Ids.createAccountId(
+                random.nextInt(Consortium.TRADING_BANK_COUNT),
+                random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
+            1 + random.nextInt(MAXIMUM_AMOUNT),
+            new UUID(gatewayId, nextSequence)));
   }
 
   public void addOperation(Operation operation) {
-    pendingEntries.put(nextSequence, new PendingEntry(new EntryContent(gatewayId, nextSequence, operation), 0));
+    pendingEntries.put(
+        nextSequence, new PendingEntry(new EntryContent(gatewayId, nextSequence, operation), 0));
     nextSequence++;
   }
 
@@ -109,8 +113,18 @@ public final class Gateway {
     for (long sequence : List.copyOf(pendingEntries.keySet())) {
       Receipt receipt = reader.findReceipt(gatewayId, sequence);
       if (receipt != null) {
-        cluster.getTrace().record(Trace.Level.COMMITS, this, () -> "saved #%d %s at height %d by %s".formatted(
-            sequence, receipt.outcome(), receipt.blockProof().header().height(), host));
+        cluster
+            .getTrace()
+            .record(
+                Trace.Level.COMMITS,
+                this,
+                () ->
+                    "saved #%d %s at height %d by %s"
+                        .formatted(
+                            sequence,
+                            receipt.outcome(),
+                            receipt.blockProof().header().height(),
+                            host));
         pendingEntries.remove(sequence);
         receipts.add(receipt);
         cluster.getObserver().onReceiptServed(host, receipt);
@@ -123,22 +137,36 @@ public final class Gateway {
     List<Entry> entries = new ArrayList<>();
     for (PendingEntry pending : pendingEntries.values()) {
       if (pending.retryMillis <= nowMillis) {
-        entries.add(Entry.sign(cluster.getGenesisHistory().getChainId(), epoch, pending.content, key));
+        entries.add(
+            Entry.sign(cluster.getGenesisHistory().getChainId(), epoch, pending.content, key));
       }
     }
     if (entries.isEmpty()) {
       return;
     }
-    host.callReplica(replica -> {
-      Batch batch = Batch.of(epoch, replica.getBank(), entries);
-      replica.getGatewayKeys().checkSignatures(batch);
-      if (replica.submitBatch(batch)) {
-        cluster.getTrace().record(Trace.Level.COMMITS, this, () -> "submitted %s to %s as %s".formatted(
-            entries.stream().map(entry -> entry.content().sequence()).toList(), host, batch.getDigest()));
-        entries.forEach(entry ->
-            pendingEntries.put(entry.content().sequence(), new PendingEntry(entry.content(), nowMillis + RETRY_MILLIS)));
-      }
-    });
+    host.callReplica(
+        replica -> {
+          Batch batch = Batch.of(epoch, replica.getBank(), entries);
+          replica.getGatewayKeys().checkSignatures(batch);
+          if (replica.submitBatch(batch)) {
+            cluster
+                .getTrace()
+                .record(
+                    Trace.Level.COMMITS,
+                    this,
+                    () ->
+                        "submitted %s to %s as %s"
+                            .formatted(
+                                entries.stream().map(entry -> entry.content().sequence()).toList(),
+                                host,
+                                batch.getDigest()));
+            entries.forEach(
+                entry ->
+                    pendingEntries.put(
+                        entry.content().sequence(),
+                        new PendingEntry(entry.content(), nowMillis + RETRY_MILLIS)));
+          }
+        });
   }
 
   @Override

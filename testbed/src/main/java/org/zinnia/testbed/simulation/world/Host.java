@@ -1,14 +1,13 @@
 package org.zinnia.testbed.simulation.world;
 
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ChainReader;
 import org.zinnia.consensus.Replica;
-
-import org.zinnia.testbed.adversary.AdversaryCommand;
-import java.util.function.Consumer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.testbed.adversary.AdversaryCommand;
 
 /** A simulated machine: its keys, its disk, and the replica process that runs on it, if any. */
 public final class Host {
@@ -21,14 +20,22 @@ public final class Host {
   private MemoryDisk disk;
   private @Nullable ReplicaProcess process;
 
-  Host(Cluster cluster, int index, int bank, PublicKey transportKey, List<SigningKey> replicaKeys, MemoryDisk disk) {
+  Host(
+      Cluster cluster,
+      int index,
+      int bank,
+      PublicKey transportKey,
+      List<SigningKey> replicaKeys,
+      MemoryDisk disk) {
     this.cluster = cluster;
     this.index = index;
     this.bank = bank;
     this.transportKey = transportKey;
     this.replicaKeys = replicaKeys;
     this.disk = disk;
-    isMalicious = cluster.getOptions().malicious().contains(bank) && transportKey.equals(Consortium.getTransportKey(bank));
+    isMalicious =
+        cluster.getOptions().malicious().contains(bank)
+            && transportKey.equals(Consortium.getTransportKey(bank));
   }
 
   /** Does nothing if the replica is running. */
@@ -54,8 +61,14 @@ public final class Host {
   /** Crashes the replica and exchanges its disk. */
   public void replaceDisk(MemoryDisk otherDisk) {
     crashReplica();
-    cluster.getTrace().recordEvent(
-        this, "disk replaced: tip=" + otherDisk.getCommittedTip() + " hasSignerState=" + (otherDisk.getSignerState() != null));
+    cluster
+        .getTrace()
+        .recordEvent(
+            this,
+            "disk replaced: tip="
+                + otherDisk.getCommittedTip()
+                + " hasSignerState="
+                + (otherDisk.getSignerState() != null));
     disk = otherDisk;
   }
 

@@ -1,21 +1,23 @@
 package org.zinnia.testbed.simulation.world;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.ledger.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.consensus.port.ChainStore;
-import java.util.function.Consumer;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.ledger.LedgerSnapshot;
-import java.util.List;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
 
-/** One replica's store and signer state. A crash keeps the synced writes and a prefix of the others. */
+/**
+ * One replica's store and signer state. A crash keeps the synced writes and a prefix of the others.
+ */
 public final class MemoryDisk implements ChainStore {
   private final List<Consumer<ChainContent>> writes;
   private ChainContent content = new ChainContent();
@@ -62,7 +64,9 @@ public final class MemoryDisk implements ChainStore {
     syncSignerState = nextSignerState == null ? signerState : nextSignerState.clone();
   }
 
-  /** An offered snapshot is written only now, so a crash can lose it although later writes survive. */
+  /**
+   * An offered snapshot is written only now, so a crash can lose it although later writes survive.
+   */
   void completeSync() {
     durableWriteCount = syncWriteCount;
     signerState = syncSignerState;
@@ -70,15 +74,19 @@ public final class MemoryDisk implements ChainStore {
     CertifiedSnapshot snapshot = offeredSnapshot;
     offeredSnapshot = null;
     if (snapshot != null) {
-      applyWrite(target -> {
-        target.snapshot = snapshot;
-        target.needsSnapshot = false;
-      });
+      applyWrite(
+          target -> {
+            target.snapshot = snapshot;
+            target.needsSnapshot = false;
+          });
     }
   }
 
   void loseUnsyncedWrites(RandomGenerator random) {
-    int keptCount = random.nextBoolean() ? durableWriteCount : random.nextInt(durableWriteCount, writes.size() + 1);
+    int keptCount =
+        random.nextBoolean()
+            ? durableWriteCount
+            : random.nextInt(durableWriteCount, writes.size() + 1);
     if (isSyncing() && keptCount >= syncWriteCount && random.nextBoolean()) {
       signerState = syncSignerState;
     }

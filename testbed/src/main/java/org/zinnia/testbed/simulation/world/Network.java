@@ -1,16 +1,16 @@
 package org.zinnia.testbed.simulation.world;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.codec.ByteWriter;
 import java.util.Collections;
-import org.zinnia.protocol.entry.Ids;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
+import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
-import java.util.random.RandomGenerator;
+import org.zinnia.protocol.entry.Ids;
 
 /** Links with delay, loss, reordering, partitions and scripted filters. */
 public final class Network {
@@ -76,7 +76,8 @@ public final class Network {
 
   /** Cuts both directions. Unless {@code isSilent}, the replicas see their connections close. */
   public void partitionHosts(List<Host> firstSide, List<Host> secondSide, boolean isSilent) {
-    trace.recordEvent("net", "partition " + firstSide + " from " + secondSide + (isSilent ? " silently" : ""));
+    trace.recordEvent(
+        "net", "partition " + firstSide + " from " + secondSide + (isSilent ? " silently" : ""));
     cutLinks(firstSide, secondSide, !isSilent);
     cutLinks(secondSide, firstSide, !isSilent);
     updateConnections();
@@ -101,12 +102,19 @@ public final class Network {
 
   /** Sends as {@code sender}, whether or not it is running. Filters and partitions apply. */
   public void sendMessage(Host sender, List<PublicKey> peers, Message message) {
-    trace.record(Trace.Level.MESSAGES, sender, () ->
-        (peers.size() > 3 ? "-> " + peers.size() + " peers" : "-> " + peers.stream().map(hostsByKey::get).toList())
-            + " " + Trace.formatMessage(message));
+    trace.record(
+        Trace.Level.MESSAGES,
+        sender,
+        () ->
+            (peers.size() > 3
+                    ? "-> " + peers.size() + " peers"
+                    : "-> " + peers.stream().map(hostsByKey::get).toList())
+                + " "
+                + Trace.formatMessage(message));
     Message received =
         options.isEncodingMessages()
-            ? MessageCodec.decodeMessage(MessageCodec.writeMessage(new ByteWriter(), message).toBuffer())
+            ? MessageCodec.decodeMessage(
+                MessageCodec.writeMessage(new ByteWriter(), message).toBuffer())
             : message;
     for (PublicKey peer : peers) {
       for (Host receiver : hostsByKey.getOrDefault(peer, List.of())) {
@@ -133,11 +141,12 @@ public final class Network {
   void updateConnections() {
     for (Host host : hosts) {
       if (host.isRunning()) {
-        hostsByKey.forEach((peer, twins) -> {
-          if (!peer.equals(host.getTransportKey())) {
-            host.setConnected(peer, isAnyConnected(host, twins));
-          }
-        });
+        hostsByKey.forEach(
+            (peer, twins) -> {
+              if (!peer.equals(host.getTransportKey())) {
+                host.setConnected(peer, isAnyConnected(host, twins));
+              }
+            });
       }
     }
   }
@@ -167,20 +176,24 @@ public final class Network {
     if (link.isCut || process == null || random.nextDouble() < conditions.lossProbability) {
       return;
     }
-    long arrivalMillis = scheduler.getTimeMillis() + link.delayMillis + random.nextInt(conditions.jitterMillis + 1);
+    long arrivalMillis =
+        scheduler.getTimeMillis() + link.delayMillis + random.nextInt(conditions.jitterMillis + 1);
     arrivalMillis = Math.ceilDiv(arrivalMillis, TIME_STEP_MILLIS) * TIME_STEP_MILLIS;
     if (random.nextDouble() >= conditions.reorderProbability) {
       if (message.isBulk()) {
         arrivalMillis = link.bulkArrivalMillis = Math.max(arrivalMillis, link.bulkArrivalMillis);
       } else {
-        arrivalMillis = link.consensusArrivalMillis = Math.max(arrivalMillis, link.consensusArrivalMillis);
+        arrivalMillis =
+            link.consensusArrivalMillis = Math.max(arrivalMillis, link.consensusArrivalMillis);
       }
     }
-    scheduler.scheduleAt(arrivalMillis, () -> {
-      if (!link.isCut) {
-        process.receiveMessage(sender.getTransportKey(), message);
-      }
-    });
+    scheduler.scheduleAt(
+        arrivalMillis,
+        () -> {
+          if (!link.isCut) {
+            process.receiveMessage(sender.getTransportKey(), message);
+          }
+        });
   }
 
   private void cutLinks(List<Host> senders, List<Host> receivers, boolean isDisconnected) {

@@ -2,30 +2,28 @@ package org.zinnia.testbed.simulation.world;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.Replica;
-
+import org.zinnia.consensus.ReplicaSetup;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.port.Environment;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.testbed.adversary.Adversary;
 import org.zinnia.testbed.adversary.AdversaryCommand;
 import org.zinnia.testbed.adversary.AdversaryEvent;
 import org.zinnia.testbed.adversary.AdversaryHost;
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.consensus.ChainHead;
-import java.util.function.Consumer;
-import org.zinnia.consensus.port.Environment;
-import org.zinnia.protocol.chain.FullBlock;
-import java.util.HashSet;
-import java.util.List;
-import org.zinnia.protocol.hash.MerkleTree;
-import org.zinnia.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.consensus.port.ReplicaListener;
-import org.zinnia.consensus.ReplicaSetup;
-import org.zinnia.consensus.ReplicaStatus;
-import java.util.Set;
-import java.util.function.Supplier;
 
 /** One run of a replica from its start to its crash, with the environment that it sees. */
 final class ReplicaProcess implements Environment, ReplicaListener {
@@ -53,9 +51,17 @@ final class ReplicaProcess implements Environment, ReplicaListener {
     scheduler = cluster.getScheduler();
     trace = cluster.getTrace();
     clockOffsetMillis = cluster.getRandom().nextInt(MAXIMUM_CLOCK_SKEW_MILLIS);
-    replica = new Replica(new ReplicaSetup(
-        cluster.getOptions().config(), cluster.getGenesisHistory(), host.getTransportKey(), host.getReplicaKeys(),
-        host.getDisk().getSignerState(), host.getDisk(), this, this));
+    replica =
+        new Replica(
+            new ReplicaSetup(
+                cluster.getOptions().config(),
+                cluster.getGenesisHistory(),
+                host.getTransportKey(),
+                host.getReplicaKeys(),
+                host.getDisk().getSignerState(),
+                host.getDisk(),
+                this,
+                this));
     scheduleTasks();
   }
 
@@ -78,10 +84,15 @@ final class ReplicaProcess implements Environment, ReplicaListener {
 
   void executeCommand(AdversaryCommand command) {
     if (!host.isMalicious()) {
-      throw new IllegalStateException("host=" + host + " is honest and cannot execute command=" + command);
+      throw new IllegalStateException(
+          "host=" + host + " is honest and cannot execute command=" + command);
     }
     if (adversary == null) {
-      adversary = new Adversary(host.getReplicaKeys().getFirst(), cluster.getOptions().config(), new AdversaryAdapter());
+      adversary =
+          new Adversary(
+              host.getReplicaKeys().getFirst(),
+              cluster.getOptions().config(),
+              new AdversaryAdapter());
       runAdversaryTasks(adversary);
     }
     adversary.executeCommand(command);
@@ -89,19 +100,25 @@ final class ReplicaProcess implements Environment, ReplicaListener {
 
   void setConnected(PublicKey peer, boolean isConnected) {
     if (isConnected ? connectedPeers.add(peer) : connectedPeers.remove(peer)) {
-      scheduleEvent(0, isConnected ? () -> replica.onPeerConnected(peer) : () -> replica.onPeerDisconnected(peer));
+      scheduleEvent(
+          0,
+          isConnected
+              ? () -> replica.onPeerConnected(peer)
+              : () -> replica.onPeerDisconnected(peer));
     }
   }
 
   void receiveMessage(PublicKey peer, Message message) {
-    runEvent(() -> {
-      if ((adversary == null || adversary.acceptInbound(peer, message)) && !replica.isQuarantined(peer)) {
-        if (message instanceof Message.BatchMessage(Batch batch)) {
-          replica.getGatewayKeys().checkSignatures(batch);
-        }
-        replica.onMessage(peer, message);
-      }
-    });
+    runEvent(
+        () -> {
+          if ((adversary == null || adversary.acceptInbound(peer, message))
+              && !replica.isQuarantined(peer)) {
+            if (message instanceof Message.BatchMessage(Batch batch)) {
+              replica.getGatewayKeys().checkSignatures(batch);
+            }
+            replica.onMessage(peer, message);
+          }
+        });
   }
 
   /** Runs the replica's tasks once, after the other events of this instant. */
@@ -142,26 +159,41 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   @Override
   public void syncStorage(byte @Nullable [] signerState, Runnable onDurable) {
     host.getDisk().beginSync(signerState);
-    scheduleEvent(1 + cluster.getRandom().nextInt(MAXIMUM_SYNC_MILLIS), () -> {
-      host.getDisk().completeSync();
-      onDurable.run();
-    });
+    scheduleEvent(
+        1 + cluster.getRandom().nextInt(MAXIMUM_SYNC_MILLIS),
+        () -> {
+          host.getDisk().completeSync();
+          onDurable.run();
+        });
   }
 
   /** The work and its result are separate events, so the replica can change between them. */
   @Override
   public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
-    scheduleEvent(cluster.getRandom().nextInt(MAXIMUM_BACKGROUND_MILLIS), () -> {
-      T result = work.get();
-      scheduleEvent(cluster.getRandom().nextInt(MAXIMUM_BACKGROUND_MILLIS), () -> onResult.accept(result));
-    });
+    scheduleEvent(
+        cluster.getRandom().nextInt(MAXIMUM_BACKGROUND_MILLIS),
+        () -> {
+          T result = work.get();
+          scheduleEvent(
+              cluster.getRandom().nextInt(MAXIMUM_BACKGROUND_MILLIS),
+              () -> onResult.accept(result));
+        });
   }
 
   @Override
   public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
     BlockHeader header = block.getHeader();
-    trace.record(Trace.Level.COMMITS, host, () -> "commit e%d v%d h%d %.6s results=%d".formatted(
-        header.epoch(), header.view(), header.height(), header.computeId().hash(), header.resultCount()));
+    trace.record(
+        Trace.Level.COMMITS,
+        host,
+        () ->
+            "commit e%d v%d h%d %.6s results=%d"
+                .formatted(
+                    header.epoch(),
+                    header.view(),
+                    header.height(),
+                    header.computeId().hash(),
+                    header.resultCount()));
     if (!host.isMalicious()) {
       cluster.getObserver().onBlockCommitted(host, block);
     }
@@ -182,33 +214,42 @@ final class ReplicaProcess implements Environment, ReplicaListener {
 
   @Override
   public void onStatusChanged(ReplicaStatus status) {
-    trace.record(host.isMalicious() ? Trace.Level.COMMITS : Trace.Level.EVENTS, host, () -> Trace.formatStatus(status));
+    trace.record(
+        host.isMalicious() ? Trace.Level.COMMITS : Trace.Level.EVENTS,
+        host,
+        () -> Trace.formatStatus(status));
   }
 
   @Override
   public void onMessageRejected(PublicKey peer, String messageType, String reason) {
     Host sender = cluster.findHost(peer);
-    trace.record(sender.isMalicious() ? Trace.Level.MESSAGES : Trace.Level.EVENTS, host,
+    trace.record(
+        sender.isMalicious() ? Trace.Level.MESSAGES : Trace.Level.EVENTS,
+        host,
         () -> "rejected from " + sender + " " + messageType + ": " + reason);
   }
 
   private void runTasks() {
     hasScheduledTasks = false;
-    long dueMillis = Math.max(replica.runTasks() - clockOffsetMillis, scheduler.getTimeMillis() + 1);
+    long dueMillis =
+        Math.max(replica.runTasks() - clockOffsetMillis, scheduler.getTimeMillis() + 1);
     if (dueMillis < timerMillis) {
       timerMillis = dueMillis;
-      scheduler.scheduleAt(dueMillis, () -> {
-        if (timerMillis == dueMillis) {
-          timerMillis = Long.MAX_VALUE;
-          scheduleTasks();
-        }
-      });
+      scheduler.scheduleAt(
+          dueMillis,
+          () -> {
+            if (timerMillis == dueMillis) {
+              timerMillis = Long.MAX_VALUE;
+              scheduleTasks();
+            }
+          });
     }
   }
 
   private void runAdversaryTasks(Adversary current) {
     current.runTasks();
-    scheduler.scheduleAfter(Adversary.TICK_MILLIS, () -> runWhenResumed(() -> runAdversaryTasks(current)));
+    scheduler.scheduleAfter(
+        Adversary.TICK_MILLIS, () -> runWhenResumed(() -> runAdversaryTasks(current)));
   }
 
   private void scheduleEvent(long delayMillis, Runnable event) {
@@ -216,10 +257,11 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   }
 
   private void runEvent(Runnable event) {
-    runWhenResumed(() -> {
-      event.run();
-      scheduleTasks();
-    });
+    runWhenResumed(
+        () -> {
+          event.run();
+          scheduleTasks();
+        });
   }
 
   private void runWhenResumed(Runnable event) {

@@ -1,15 +1,15 @@
 package org.zinnia.testbed.simulation.world;
 
-import org.zinnia.protocol.entry.Batch;
-import java.util.function.Consumer;
-import org.zinnia.protocol.chain.Instance;
 import java.util.Locale;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.testbed.adversary.Messages;
-import org.zinnia.consensus.ReplicaStatus;
-import org.zinnia.protocol.chain.Statement;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.testbed.adversary.Messages;
 
 /** The readable record of one run. Recording never changes the run. */
 public final class Trace {
@@ -36,7 +36,13 @@ public final class Trace {
 
   public void record(Level lineLevel, Object source, Supplier<String> text) {
     if (lineLevel.compareTo(level) <= 0) {
-      output.accept(String.format(Locale.ROOT, "%8.3f %-6s %s", scheduler.getTimeMillis() / 1000.0, source, text.get()));
+      output.accept(
+          String.format(
+              Locale.ROOT,
+              "%8.3f %-6s %s",
+              scheduler.getTimeMillis() / 1000.0,
+              source,
+              text.get()));
     }
   }
 
@@ -45,10 +51,18 @@ public final class Trace {
   }
 
   public static String formatStatus(ReplicaStatus status) {
-    return "%s epoch=%d view=%d leader=%d height=%d checkpoint=%d signing=%b proven=%s%s: %s".formatted(
-        status.state(), status.epoch(), status.view(), status.leader(), status.committedTip().height(),
-        status.checkpointHeight(), status.isSigning(), status.provenFaulty(),
-        status.recovery() == null ? "" : " " + status.recovery(), status.reason());
+    return "%s epoch=%d view=%d leader=%d height=%d checkpoint=%d signing=%b proven=%s%s: %s"
+        .formatted(
+            status.state(),
+            status.epoch(),
+            status.view(),
+            status.leader(),
+            status.committedTip().height(),
+            status.checkpointHeight(),
+            status.isSigning(),
+            status.provenFaulty(),
+            status.recovery() == null ? "" : " " + status.recovery(),
+            status.reason());
   }
 
   static String formatMessage(Message message) {
@@ -59,24 +73,41 @@ public final class Trace {
     }
     text.append(
         switch (message) {
-          case Message.Status status -> " nonce=%d epoch=%d proven=%s reporters=%s".formatted(
-              status.nonce(), status.epoch(), status.provenSeats(), status.reporters());
+          case Message.Status status ->
+              " nonce=%d epoch=%d proven=%s reporters=%s"
+                  .formatted(
+                      status.nonce(), status.epoch(), status.provenSeats(), status.reporters());
           case Message.Proposal proposal -> " results=" + proposal.block().header().resultCount();
           case Message.BatchMessage(Batch batch) -> " " + batch.getDigest();
-          case Message.BlockResponse response -> " " + response.firstId() + " count=" + response.blocks().size();
-          case Message.HeaderResponse response -> " " + response.tip() + " count=" + response.headers().size();
-          case Message.Hello _, Message.HeaderRequest _, Message.BlockRequest _, Message.BatchRequest _,
-              Message.BatchAcknowledgement _, Message.ChunkRequest _ -> " " + message;
+          case Message.BlockResponse response ->
+              " " + response.firstId() + " count=" + response.blocks().size();
+          case Message.HeaderResponse response ->
+              " " + response.tip() + " count=" + response.headers().size();
+          case Message.Hello _,
+              Message.HeaderRequest _,
+              Message.BlockRequest _,
+              Message.BatchRequest _,
+              Message.BatchAcknowledgement _,
+              Message.ChunkRequest _ ->
+              " " + message;
           default -> "";
         });
-    Messages.listCertificates(message).forEach(certificate -> text.append(" +").append(formatStatement(certificate.statement())));
+    Messages.listCertificates(message)
+        .forEach(certificate -> text.append(" +").append(formatStatement(certificate.statement())));
     return text.toString();
   }
 
   public static String formatStatement(Statement statement) {
-    return "%s(e%d%s v%d h%d %.6s justify=v%dh%d%s)".formatted(
-        statement.kind(), statement.epoch(), statement.instance() == Instance.MAIN ? "" : " change",
-        statement.getView(), statement.getHeight(), statement.blockHash(), statement.justifyRank().view(),
-        statement.justifyRank().height(), statement.isLastInView() ? " last" : "");
+    return "%s(e%d%s v%d h%d %.6s justify=v%dh%d%s)"
+        .formatted(
+            statement.kind(),
+            statement.epoch(),
+            statement.instance() == Instance.MAIN ? "" : " change",
+            statement.getView(),
+            statement.getHeight(),
+            statement.blockHash(),
+            statement.justifyRank().view(),
+            statement.justifyRank().height(),
+            statement.isLastInView() ? " last" : "");
   }
 }

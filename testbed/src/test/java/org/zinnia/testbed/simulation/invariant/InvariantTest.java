@@ -1,16 +1,15 @@
 package org.zinnia.testbed.simulation.invariant;
 
-import org.zinnia.protocol.hash.Digest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
-import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.protocol.hash.Digest;
 
 class InvariantTest {
   @ParameterizedTest
@@ -35,12 +34,21 @@ class InvariantTest {
     assertThat(forward.addStatement(commit, blocks)).isNull();
     assertThat(forward.addStatement(lawful, blocks)).isNull();
     assertThat(forward.addStatement(unlawful, blocks)).isEqualTo(commit);
-    assertThat(forward.addStatement(Statement.forReport(0, new Rank(2, 4), Digest.ZERO), blocks)).isEqualTo(commit);
+    assertThat(forward.addStatement(Statement.forReport(0, new Rank(2, 4), Digest.ZERO), blocks))
+        .isEqualTo(commit);
     assertThat(backward.addStatement(unlawful, blocks)).isNull();
     assertThat(backward.addStatement(commit, blocks)).isEqualTo(unlawful);
   }
 
   private static Statement createStatement(StatementKind kind, Rank rank, Rank justifyRank) {
-    return new Statement(kind, 0, Instance.MAIN, rank, new Digest(rank.view(), rank.height(), 0, 0), justifyRank, false, Digest.ZERO);
+    return new Statement(
+        kind,
+        0,
+        Instance.MAIN,
+        rank,
+        new Digest(rank.view(), rank.height(), 0, 0),
+        justifyRank,
+        false,
+        Digest.ZERO);
   }
 }
