@@ -198,7 +198,8 @@ class GatewayClientTest {
     waitUntil(() -> cluster.replicas.get(0).entryCount.get() == 6);
 
     // The first block survives, the next two are replayed, and the recovery misses the last two.
-    synchronized (cluster.chain) {
+    var chain = cluster.chain;
+    synchronized (chain) {
       var executions = cluster.chain.listExecutions();
       cluster.chain.recoverFromFork(1);
       cluster.chain.appendBlock(executions.get(1).entry(), Outcome.APPLIED);

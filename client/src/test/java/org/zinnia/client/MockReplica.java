@@ -96,8 +96,9 @@ final class MockReplica extends GatewayServiceGrpc.GatewayServiceImplBase {
   public void resolveBlocks(
       Wire.ResolveBlocksRequest request, StreamObserver<Wire.ResolveBlocksResponse> responses) {
     Wire.ResolveBlocksResponse.Builder response;
-    synchronized (chain) {
-      response = chain.resolveBlocks(request).setView(createView(request.getKnownEpoch()));
+    MockChain current = chain;
+    synchronized (current) {
+      response = current.resolveBlocks(request).setView(createView(request.getKnownEpoch()));
     }
     if (behavior == Behavior.FORGE_FINALITY) {
       response.setCheckpoint(WireCodec.encodeValue(chain.findReceipt(0).blockProof()));

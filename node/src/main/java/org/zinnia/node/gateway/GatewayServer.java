@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.NettyTransport;
 import org.zinnia.client.tls.TlsIdentity;
@@ -17,6 +19,7 @@ import org.zinnia.node.SocketAddresses;
 
 /** The gateway API of one replica, on the host's I/O loops. */
 public final class GatewayServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayServer.class);
   private static final int MAXIMUM_CALLS_PER_CONNECTION = 128;
   private static final int FLOW_CONTROL_WINDOW = 256 << 10;
   private static final long KEEPALIVE_SECONDS = 60;
@@ -87,7 +90,10 @@ public final class GatewayServer implements AutoCloseable {
   static void stopScheduler(ScheduledThreadPoolExecutor scheduler) {
     scheduler.shutdown();
     scheduler.getQueue().clear();
-    Uninterruptibles.awaitTerminationUninterruptibly(
-        scheduler, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    if (!Uninterruptibles.awaitTerminationUninterruptibly(
+        scheduler, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      LOGGER.warn(
+          "a gateway thread is still running {} s after the shutdown", SHUTDOWN_TIMEOUT_SECONDS);
+    }
   }
 }

@@ -1,0 +1,190 @@
+package org.zinnia.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.node.TestNetwork.waitUntil;
+import static org.zinnia.node.gateway.Gateways.createTransfer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.EventFeed;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.LinkShaper;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.SequenceConflictException;
+import org.zinnia.client.Submission;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.node.NodeHooks;
+import org.zinnia.node.TestCluster;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * Replicas 2 and 3 fork the chain: each commits with replica 0, and then from a copy of its disk
+ * with replica 1.
+ */
+@Timeout(180)
+class GatewayRecoveryTest {
+  private static final long REPLAYED_AMOUNT = 1;
+  private static final long REVERTED_AMOUNT = 2;
+  private static final long KEPT_AMOUNT = 3;
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private Gateways gateways;
+  private volatile boolean isCut;
+
+  @Test
+  void reportsEachDispositionToThePayerAndThePayee() throws Exception {
+    cluster = new TestCluster(directory, 4);
+    gateways = new Gateways(cluster.network);
+    var history = new EpochHistory(cluster.network.genesis(), LibraryVerifier.INSTANCE);
+    try (var _ = cluster;
+        var runtime = new ClientRuntime(history, 1, (_, _, _) -> isCut ? LinkShaper.CUT : 0)) {
+      cluster.startAllNodes();
+      waitUntil(
+          "a checkpoint",
+          () ->
+              IntStream.range(0, 4)
+                  .allMatch(index -> cluster.getHost(index).getHead().checkpoint() != null));
+      List.of(0, 1, 2, 3).forEach(cluster::stopNode);
+      for (int index : List.of(2, 3)) {
+        copyDirectory(directory.resolve("node" + index), directory.resolve("copy" + index));
+      }
+
+      startNodes(0, 2, 3);
+      try (var payer = GatewayClient.builder(runtime, gateways.getGateway(0)).open()) {
+        var submissions = new ArrayList<Submission>();
+        for (long amount : List.of(REPLAYED_AMOUNT, REVERTED_AMOUNT, KEPT_AMOUNT)) {
+          submissions.add(payer.submit(createTransfer(0, 1, amount)));
+          submissions.getLast().getSaved().get();
+        }
+        var payee = new QueryClient(runtime, gateways.getGateway(1));
+        var displacedCursor =
+            Gateways.readBatches(
+                    payee.atBank(0).watchEvents(Wire.EventCursor.getDefaultInstance(), true),
+                    read -> Gateways.listAmounts(read).size() == 3)
+                .getLast()
+                .cursor();
+        isCut = true;
+        commitSecondBranch();
+        startNodes(0);
+        isCut = false;
+
+        assertThat(submissions.get(0).getFinal().get().disposition())
+            .isEqualTo(Disposition.REPLAYED);
+        assertThatThrownBy(submissions.get(1).getFinal()::get)
+            .hasCauseInstanceOf(SequenceConflictException.class);
+        assertThat(submissions.get(2).getFinal().get().disposition()).isEqualTo(Disposition.KEPT);
+        assertThat(runtime.getHistory().getCommittee().getBanks()).isEqualTo(BankSet.of(0, 1));
+        checkReads(runtime, submissions.get(1).getSaved().get().receipt());
+        checkFeeds(payee, displacedCursor);
+      }
+    }
+  }
+
+  /**
+   * The second branch has more entries, so it wins. It uses the reverted transfer's number to pay
+   * bank 2.
+   */
+  private void commitSecondBranch() throws Exception {
+    List.of(0, 2, 3).forEach(cluster::stopNode);
+    for (int index : List.of(2, 3)) {
+      Files.move(directory.resolve("node" + index), directory.resolve("used" + index));
+      Files.move(directory.resolve("copy" + index), directory.resolve("node" + index));
+    }
+    startNodes(1, 2, 3);
+    try (var runtime = new ClientRuntime(cluster.network.genesis());
+        var client =
+            GatewayClient.builder(runtime, gateways.getGateway(0))
+                .setFirstSequence(1)
+                .setFailoverOrder(List.of(1))
+                .open()) {
+      var submissions =
+          Stream.of(
+                  createTransfer(0, 2, 9),
+                  createTransfer(0, 1, KEPT_AMOUNT),
+                  createTransfer(0, 2, 10),
+                  createTransfer(0, 2, 11))
+              .map(client::submit)
+              .toList();
+      submissions.forEach(submission -> submission.getSaved().join());
+    }
+    waitUntil("the second branch", () -> cluster.getHost(1).getStatus().entryCount() == 4);
+  }
+
+  private void checkReads(ClientRuntime runtime, Receipt reverted) {
+    var owner = new QueryClient(runtime, gateways.getAdmin(0));
+    var response =
+        owner.getTransfer(reverted.content().gatewayId(), reverted.content().sequence()).response();
+    assertThat(response.getDisposition()).isEqualTo(Wire.Disposition.DISPOSITION_REVERTED);
+    assertThat(response.getPreviousOutcome()).isEqualTo(Wire.Outcome.OUTCOME_APPLIED);
+    assertThat(owner.getTransfer(reverted.content().gatewayId(), 3).response().getDisposition())
+        .isEqualTo(Wire.Disposition.DISPOSITION_UNSPECIFIED);
+    assertThat(owner.submitReceipt(reverted).reversal().getDisposition())
+        .isEqualTo(Disposition.REVERTED);
+    assertThat(new QueryClient(runtime, null).submitReceipt(reverted).reversal().current())
+        .isNull();
+    assertThat(Proof.collectKeys(owner.listProofs())).hasSize(2);
+  }
+
+  private void checkFeeds(QueryClient payee, Wire.EventCursor displacedCursor)
+      throws InterruptedException {
+    Predicate<List<EventFeed.Batch>> hasReplay =
+        read -> Gateways.listAmounts(read).contains(REPLAYED_AMOUNT);
+    var finalEvents =
+        Gateways.readBatches(
+            payee.watchEvents(Wire.EventCursor.getDefaultInstance(), false), hasReplay);
+    assertThat(Gateways.listAmounts(finalEvents)).containsExactly(KEPT_AMOUNT, REPLAYED_AMOUNT);
+    assertThat(listReversals(finalEvents)).containsExactly("2 REVERTED");
+
+    var savedEvents = Gateways.readBatches(payee.watchEvents(displacedCursor, true), hasReplay);
+    assertThat(Gateways.listAmounts(savedEvents)).containsExactly(KEPT_AMOUNT, REPLAYED_AMOUNT);
+    assertThat(listReversals(savedEvents)).containsExactly("1 REPLAYED", "2 REVERTED", "3 KEPT");
+
+    var resumed =
+        Gateways.readBatches(
+            payee.atBank(0).watchEvents(savedEvents.getLast().cursor(), true),
+            read -> read.size() == 2);
+    assertThat(resumed)
+        .allMatch(batch -> batch.transfers().isEmpty() && batch.reversals().isEmpty());
+  }
+
+  private void startNodes(int... indexes) throws IOException {
+    for (int index : indexes) {
+      cluster.startNode(index, Map.of(), NodeHooks.NONE);
+    }
+  }
+
+  private static List<String> listReversals(List<EventFeed.Batch> batches) {
+    return batches.stream()
+        .flatMap(batch -> batch.reversals().stream())
+        .map(proof -> Gateways.getAmount(proof.displacedReceipt()) + " " + proof.getDisposition())
+        .toList();
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(
+            path, target.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+}

@@ -1,0 +1,301 @@
+package org.zinnia.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.node.TestNetwork.OPENING_BALANCE;
+import static org.zinnia.node.TestNetwork.waitUntil;
+import static org.zinnia.node.gateway.Gateways.createTransfer;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.Wire.Refusal.Reason;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.node.TestCluster;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.Waiver;
+
+@Timeout(120)
+class GatewayServerTest {
+  private TestCluster cluster;
+  private Gateways gateways;
+  private ClientRuntime runtime;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 4);
+    cluster.startAllNodes();
+    gateways = new Gateways(cluster.network);
+    runtime = new ClientRuntime(cluster.network.genesis());
+  }
+
+  @AfterEach
+  void stopCluster() {
+    runtime.close();
+    cluster.close();
+  }
+
+  @Test
+  void settlesTransfersAndServesVerifiedReadsToTheirBankOnly() throws Exception {
+    try (var client = openClient(gateways.getGateway(0))) {
+      var submissions =
+          IntStream.rangeClosed(1, 500)
+              .mapToObj(amount -> client.submit(createTransfer(0, 1, amount)))
+              .toList();
+      for (var submission : submissions) {
+        assertThat(submission.getFinal().get().getOutcome())
+            .isEqualTo(SubmissionResult.Kind.APPLIED);
+      }
+      submissions.getFirst().getFinal().get().receipt().verify(runtime.getHistory());
+      var status =
+          new QueryClient(runtime, null)
+              .submitReceipt(submissions.getFirst().getSaved().get().receipt());
+      assertThat(status.inHistory().blockProof().isFinal()).isTrue();
+    }
+
+    var queries = new QueryClient(runtime, gateways.getAdmin(0));
+    long accountId = Ids.createAccountId(0, 0);
+    long expectedBalance = OPENING_BALANCE - 500 * 501 / 2;
+    waitUntil(
+        "the proven balance",
+        () -> queries.getProvenAccount(accountId).proof().getBalance() == expectedBalance);
+    assertThat(queries.getAccount(accountId).getAccount().getBalance()).isEqualTo(expectedBalance);
+    assertThat(queries.getAccount(accountId).getView().getStale()).isFalse();
+    assertThat(queries.getAccount(Ids.createAccountId(0, 9)).hasAccount()).isFalse();
+    int gatewayId = gateways.getGateway(0).gatewayId();
+    assertThat(Gateways.getAmount(queries.getTransfer(gatewayId, 41).receipt())).isEqualTo(42);
+    assertThat(queries.getTransfer(gatewayId, 500)).isNull();
+    assertThat(queries.findNextSequence(gatewayId)).isEqualTo(500);
+    assertThat(queries.listGateways().getGatewaysList())
+        .anyMatch(gateway -> gateway.getGatewayId() == gatewayId);
+
+    var otherBank = new QueryClient(runtime, gateways.getGateway(1));
+    assertThatThrownBy(() -> otherBank.getAccount(accountId))
+        .hasMessageContaining("cannot read data of bank 0");
+    assertThatThrownBy(() -> otherBank.getTransfer(gatewayId, 0))
+        .hasMessageContaining("cannot read data of bank 0");
+    assertThatThrownBy(() -> otherBank.getGateway(gatewayId))
+        .hasMessageContaining("cannot read data of bank 0");
+    assertThatThrownBy(() -> new QueryClient(runtime, null).getAccount(accountId))
+        .hasMessageContaining("authorization");
+    var wrongKey =
+        new QueryClient(runtime, new Credentials(gatewayId, SoftwareSigningKey.generate()));
+    assertThatThrownBy(() -> wrongKey.getAccount(accountId))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContaining("not signed");
+  }
+
+  @Test
+  void answersARetryThroughAnotherReplicaWithTheOriginalRejection() throws Exception {
+    Entry tooLarge = signEntry(0, 0, createTransfer(0, 1, OPENING_BALANCE + 1));
+    try (var first = openStream(0);
+        var second = openStream(2);
+        var funder = openClient(gateways.getGateway(1))) {
+      var original = first.submitEntry(tooLarge).getBlocks(0).getResults(0);
+      assertThat(original.getReason())
+          .isEqualTo(Wire.RejectionReason.REJECTION_REASON_INSUFFICIENT_FUNDS);
+      funder
+          .submit(
+              new Operation.Transfer(
+                  Ids.createAccountId(1, 0), Ids.createAccountId(0, 0), 1, new UUID(0, 0)))
+          .getFinal()
+          .get();
+
+      assertThat(second.submitEntry(tooLarge).getBlocks(0).getResults(0)).isEqualTo(original);
+      assertThat(
+              second
+                  .submitEntry(signEntry(0, 0, createTransfer(0, 1, 5)))
+                  .getBlocks(0)
+                  .getResults(0))
+          .isEqualTo(original.toBuilder().setConflict(true).build());
+    }
+    cluster.waitForBalance(2, Ids.createAccountId(0, 0), OPENING_BALANCE + 1);
+  }
+
+  @Test
+  void batchesARepeatedEntryOnceAndEndsAHalfClosedStream() throws Exception {
+    Entry entry = signEntry(0, 0, createTransfer(0, 1, 1));
+    try (var stream = openStream(0)) {
+      stream.sendEntries(List.of(entry, entry, entry));
+      stream.call.halfClose();
+
+      var receipts = stream.readAnswer().getBlocks(0);
+      assertThat(receipts.getResultsCount()).isEqualTo(1);
+      assertThat(stream.call.read()).isNull();
+      long height =
+          WireCodec.decodeValue(receipts.getBlockProof(), BlockProof::read).header().height();
+      assertThat(cluster.getHost(0).getStore().getCommittedBlock(height).getOutcomes()).hasSize(1);
+    }
+  }
+
+  @Test
+  void refusesEntriesThatTheLedgerWouldSkip() throws Exception {
+    var transfer = createTransfer(0, 1, 1);
+    Entry valid = signEntry(0, 0, transfer);
+    Entry ofOtherGateway =
+        new Entry(
+            0,
+            new EntryContent(gateways.getGateway(1).gatewayId(), 0, transfer),
+            valid.signature());
+    try (var stream = openStream(1)) {
+      assertRefusal(stream, signEntry(1, 0, transfer), Reason.REASON_WRONG_EPOCH, true);
+      assertRefusal(stream, signEntry(0, 100_000, transfer), Reason.REASON_SEQUENCE_GAP, true);
+      assertRefusal(stream, signEntry(0, -1, transfer), Reason.REASON_SEQUENCE_GAP, true);
+      assertRefusal(
+          stream,
+          new Entry(0, valid.content(), Signature.of(new byte[64])),
+          Reason.REASON_INVALID_SIGNATURE,
+          false);
+      assertRefusal(stream, ofOtherGateway, Reason.REASON_UNKNOWN_KEY, false);
+      assertThat(stream.submitEntry(valid).getBlocks(0).getResults(0).getOutcome())
+          .isEqualTo(Wire.Outcome.OUTCOME_APPLIED);
+
+      stream.call.write(
+          Wire.SubmitRequest.newBuilder().setEntries(ByteString.copyFromUtf8("short")).build());
+      assertThatThrownBy(stream::readAnswer)
+          .hasMessageContaining("INVALID_ARGUMENT")
+          .hasMessageContaining("5 entry bytes");
+    }
+  }
+
+  @Test
+  void refusesBeyondItsLimitAndRefusesPendingEntriesWhenItLosesTheQuorum() throws Exception {
+    var entries =
+        IntStream.range(0, Limits.MAXIMUM_REQUEST_ENTRY_COUNT)
+            .mapToObj(sequence -> signEntry(0, sequence, new Operation.Cancel()))
+            .toList();
+    try (var stream = openStream(0)) {
+      stream.sendEntries(entries);
+      var overload = stream.readAnswer().getRefusals(0);
+      assertThat(overload.getReason()).isEqualTo(Reason.REASON_OVERLOADED);
+      assertThat(overload.getRetryable()).isTrue();
+      assertThat(overload.getRetryAfterMillis()).isPositive();
+    }
+    try (var stream = openStream(0)) {
+      cluster.stopNode(2);
+      cluster.stopNode(3);
+      Wire.Refusal refusal;
+      do {
+        stream.sendEntries(List.of(entries.getLast()));
+        refusal = stream.readAnswer().getRefusals(0);
+      } while (refusal.getReason() != Reason.REASON_NOT_WRITABLE);
+      assertThat(refusal.getState()).isEqualTo(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM);
+    }
+  }
+
+  @Test
+  void registersAndRevokesAGatewayThroughTheAdminIdentity() throws Exception {
+    var credentials = new Credentials(Ids.createGatewayId(0, 2), SoftwareSigningKey.generate());
+    try (var admin = openClient(gateways.getAdmin(0))) {
+      admin
+          .submit(
+              new Operation.RegisterGateway(
+                  credentials.gatewayId(), credentials.key().getPublicKey()))
+          .getFinal()
+          .get();
+      try (var client = openClient(credentials)) {
+        assertThat(client.submit(createTransfer(0, 1, 1)).getSaved().get().getOutcome())
+            .isEqualTo(SubmissionResult.Kind.APPLIED);
+        admin.submit(new Operation.RevokeGateway(credentials.gatewayId())).getFinal().get();
+
+        var refused = client.submit(createTransfer(0, 1, 2));
+        waitUntil("the cause", () -> client.getStatus().lastError().contains("unknown or revoked"));
+        assertThat(refused.getSaved()).isNotDone();
+      }
+    }
+  }
+
+  @Test
+  void failsOverWhenTheHomeReplicaStops() throws Exception {
+    try (var client = openClient(gateways.getGateway(0))) {
+      client.submit(createTransfer(0, 1, 1)).getSaved().get();
+      var inFlight = client.submit(createTransfer(0, 1, 2));
+      cluster.stopNode(0);
+
+      assertThat(inFlight.getSaved().get().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+      assertThat(client.submit(createTransfer(0, 1, 4)).getSaved().get().getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+    cluster.waitForBalance(1, Ids.createAccountId(1, 1), OPENING_BALANCE + 7);
+  }
+
+  @Test
+  void resumesAnEventFeedAtAnotherReplica() throws Exception {
+    var payee = new QueryClient(runtime, gateways.getGateway(1));
+    try (var client = openClient(gateways.getGateway(0))) {
+      client.submit(createTransfer(0, 2, 1));
+      client.submit(createTransfer(0, 1, OPENING_BALANCE + 1));
+      client.submit(createTransfer(0, 1, 2));
+      var first =
+          Gateways.readBatches(
+              payee.watchEvents(Wire.EventCursor.getDefaultInstance(), false),
+              read -> !Gateways.listAmounts(read).isEmpty());
+      assertThat(Gateways.listAmounts(first)).containsExactly(2L);
+
+      client.submit(createTransfer(0, 1, 3));
+      var second =
+          Gateways.readBatches(
+              payee.atBank(3).watchEvents(first.getLast().cursor(), true),
+              read -> !Gateways.listAmounts(read).isEmpty());
+      assertThat(Gateways.listAmounts(second)).containsExactly(3L);
+    }
+  }
+
+  @Test
+  void refusesInvalidGovernanceDocuments() {
+    assertThatThrownBy(
+            () ->
+                new QueryClient(runtime, null)
+                    .submitWaiver(new Waiver(0, BankSet.of(0, 1, 2), List.of())))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContaining("0 admin signatures");
+  }
+
+  private GatewayClient openClient(Credentials credentials) {
+    return GatewayClient.builder(runtime, credentials).open();
+  }
+
+  private RawStream openStream(int bank) {
+    return new RawStream(cluster.network, bank, gateways.getGateway(0));
+  }
+
+  private Entry signEntry(int epoch, long sequence, Operation operation) {
+    Credentials credentials = gateways.getGateway(0);
+    return Entry.sign(
+        runtime.getHistory().getChainId(),
+        epoch,
+        new EntryContent(credentials.gatewayId(), sequence, operation),
+        credentials.key());
+  }
+
+  private static void assertRefusal(
+      RawStream stream, Entry entry, Reason reason, boolean isRetryable) throws Exception {
+    var refusal = stream.submitEntry(entry).getRefusals(0);
+    assertThat(refusal.getReason()).isEqualTo(reason);
+    assertThat(refusal.getRetryable()).isEqualTo(isRetryable);
+    assertThat(refusal.getSequencesList()).containsExactly(entry.content().sequence());
+  }
+}

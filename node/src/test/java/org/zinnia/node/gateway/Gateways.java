@@ -1,0 +1,54 @@
+package org.zinnia.node.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.EventFeed;
+import org.zinnia.node.TestNetwork;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
+
+/** The callers and transfers of a {@link TestNetwork}. */
+record Gateways(TestNetwork network) {
+  static Operation.Transfer createTransfer(int debitBank, int creditBank, long amount) {
+    return new Operation.Transfer(
+        Ids.createAccountId(debitBank, 0),
+        Ids.createAccountId(creditBank, 1),
+        amount,
+        new UUID(debitBank, amount));
+  }
+
+  /** Reads batches until {@code isComplete} accepts the list of all that were read. */
+  static List<EventFeed.Batch> readBatches(
+      EventFeed feed, Predicate<List<EventFeed.Batch>> isComplete) throws InterruptedException {
+    var batches = new ArrayList<EventFeed.Batch>();
+    try (feed) {
+      while (!isComplete.test(batches)) {
+        batches.add(feed.readBatch());
+      }
+    }
+    return batches;
+  }
+
+  static List<Long> listAmounts(List<EventFeed.Batch> batches) {
+    return batches.stream()
+        .flatMap(batch -> batch.transfers().stream())
+        .map(Gateways::getAmount)
+        .toList();
+  }
+
+  static long getAmount(Receipt receipt) {
+    return ((Operation.Transfer) receipt.content().operation()).amount();
+  }
+
+  Credentials getGateway(int bank) {
+    return new Credentials(Ids.createGatewayId(bank, 1), network.banks().get(bank).gatewayKey());
+  }
+
+  Credentials getAdmin(int bank) {
+    return new Credentials(Ids.createAdminId(bank), network.banks().get(bank).adminKey());
+  }
+}

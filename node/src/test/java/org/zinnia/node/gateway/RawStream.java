@@ -1,0 +1,89 @@
+package org.zinnia.node.gateway;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.StatusException;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.MetadataUtils;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.tls.AccessToken;
+import org.zinnia.client.tls.TlsIdentity;
+import org.zinnia.node.SocketAddresses;
+import org.zinnia.node.TestNetwork;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+
+/**
+ * A SubmitTransfers stream without the client library, as a program in another language opens it.
+ */
+final class RawStream implements AutoCloseable {
+  final BlockingClientCall<Wire.SubmitRequest, Wire.SubmitResponse> call;
+
+  private final ManagedChannel channel;
+
+  RawStream(TestNetwork network, int bank, Credentials credentials) {
+    PublicKey transportKey = network.banks().get(bank).transportKey().getPublicKey();
+    channel =
+        NettyChannelBuilder.forAddress(
+                SocketAddresses.resolveAddress(network.banks().get(bank).gatewayAddress()))
+            .sslContext(TlsIdentity.createGrpcClientContext(transportKey))
+            .build();
+    var token =
+        AccessToken.sign(
+            network.genesis().computeChainId(),
+            transportKey,
+            credentials.gatewayId(),
+            Instant.now().plusSeconds(600),
+            credentials.key());
+    var headers = new Metadata();
+    headers.put(AccessToken.HEADER, token.formatHeader());
+    call =
+        GatewayServiceGrpc.newBlockingV2Stub(channel)
+            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+            .submitTransfers();
+  }
+
+  void sendEntries(List<Entry> entries) throws InterruptedException, StatusException {
+    call.write(
+        Wire.SubmitRequest.newBuilder()
+            .setEntries(ByteString.copyFrom(Batch.of(0, 0, entries).getEntryBytes()))
+            .build());
+  }
+
+  /** Returns the next response with a receipt or a refusal. */
+  Wire.SubmitResponse readAnswer() throws InterruptedException, StatusException {
+    Wire.SubmitResponse response;
+    do {
+      response = call.read();
+    } while (response.getBlocksCount() + response.getRefusalsCount() == 0);
+    return response;
+  }
+
+  /** Sends {@code entry} again after each refusal that concerns the replica and not the entry. */
+  Wire.SubmitResponse submitEntry(Entry entry) throws InterruptedException, StatusException {
+    var transientReasons =
+        Set.of(Wire.Refusal.Reason.REASON_NOT_WRITABLE, Wire.Refusal.Reason.REASON_EXPIRED);
+    while (true) {
+      sendEntries(List.of(entry));
+      var response = readAnswer();
+      if (response.getRefusalsList().stream()
+          .noneMatch(refusal -> transientReasons.contains(refusal.getReason()))) {
+        return response;
+      }
+      Thread.sleep(response.getRefusals(0).getRetryAfterMillis());
+    }
+  }
+
+  @Override
+  public void close() {
+    channel.shutdownNow();
+  }
+}
