@@ -52,6 +52,7 @@ final class ReceiptAuditor {
   private int unaccountedCount;
   private int accountedEpoch;
   private boolean isQueryOutstanding;
+  private boolean isClosed;
   private long nextRoundMillis;
   private long nextPresentationMillis;
   private long nextRotationMillis;
@@ -72,6 +73,10 @@ final class ReceiptAuditor {
     groups.getLast().submissions.add(submission);
     submissionCount++;
     unaccountedCount += block.getCertificateEpoch() < accountedEpoch ? 1 : 0;
+  }
+
+  void close() {
+    isClosed = true;
   }
 
   int getSubmissionCount() {
@@ -229,6 +234,9 @@ final class ReceiptAuditor {
 
   private void finishQuery(
       int bank, List<Group> claimed, @Nullable Group conflicting, @Nullable Throwable failure) {
+    if (isClosed) {
+      return;
+    }
     isQueryOutstanding = false;
     nextRoundMillis = failure == null ? nextRoundMillis : 0;
     if (conflicting != null) {

@@ -68,6 +68,7 @@ final class SubmissionTracker implements Outbox.ReceiptHandler, ReceiptAuditor.H
   void close(String cause) {
     isClosed = true;
     sender.close();
+    auditor.close();
     UnavailableException exception = new UnavailableException(cause + "; the outcome is unknown");
     for (Submission submission : registry.close(cause)) {
       submission.getSaved().completeExceptionally(exception);

@@ -38,10 +38,11 @@ final class EventReader {
   private final int bank;
   private final boolean includeSaved;
   private final Map<ByteString, Long> segmentHeights = new LinkedHashMap<>();
+  private final long startHeight;
   private long height;
   private long finalHeight;
 
-  /** Null if the caller gave only a height. */
+  /** Null at the start, and after a rewind to the final height. */
   private @Nullable Digest blockHash;
 
   EventReader(
@@ -51,7 +52,8 @@ final class EventReader {
     this.bank = bank;
     includeSaved = request.getIncludeSaved();
     Wire.EventCursor cursor = request.getCursor();
-    height = cursor.getHeight();
+    startHeight = cursor.getStartHeight();
+    height = Math.max(cursor.getHeight(), startHeight);
     blockHash =
         cursor.getBlockHash().isEmpty()
             ? null
@@ -70,6 +72,7 @@ final class EventReader {
   Wire.EventCursor getCursor() {
     Wire.EventCursor.Builder cursor =
         Wire.EventCursor.newBuilder()
+            .setStartHeight(startHeight)
             .setHeight(height)
             .setFinalHeight(finalHeight)
             .setBlockHash(blockHash == null ? ByteString.EMPTY : WireCodec.encodeValue(blockHash));
@@ -103,7 +106,7 @@ final class EventReader {
     long checkpointHeight =
         head.checkpoint() == null ? 0 : head.checkpoint().checkpoint().getRank().height();
     boolean isSavedReadable = includeSaved && chain.isReconciled(head);
-    long startHeight = height;
+    long previousHeight = height;
     long endHeight =
         Math.min(
             height + MAXIMUM_BATCH_BLOCK_COUNT,
@@ -138,7 +141,7 @@ final class EventReader {
       blockHash = header.computeId().hash();
       finalHeight = Math.max(finalHeight, Math.min(height, checkpointHeight));
     }
-    return height > startHeight;
+    return height > previousHeight;
   }
 
   /**
@@ -170,8 +173,7 @@ final class EventReader {
     DisplacedBranch branch = view.getBranch();
     BlockId tip = branch.certificate().getBlockId();
     ByteString tipHash = WireCodec.encodeValue(tip.hash());
-    if (blockHash == null && segmentHeights.isEmpty() && tip.height() <= height) {
-      // The caller starts above this branch.
+    if (tip.height() <= startHeight) {
       return false;
     }
     long firstHeight = branch.listOwnBlocks().getFirst().height();

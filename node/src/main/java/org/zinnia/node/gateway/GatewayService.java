@@ -42,6 +42,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     accounting = new ReceiptAccounting(host, views, chain, branches, authenticator);
     events = new EventStreams(host, views, chain, branches);
     host.addListener(intake);
+    host.addListener(new OwnCertificateRecorder(host.getHead(), branches, queryThreads));
     // A change between the construction of the intake and its registration would be missed.
     host.getCoreLoop().execute(() -> intake.onStatusChanged(host.getStatus()));
   }

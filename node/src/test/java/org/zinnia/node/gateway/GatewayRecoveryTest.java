@@ -26,7 +26,9 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.ChainReader;
 import org.zinnia.node.NodeHooks;
+import org.zinnia.node.ReplicaHost;
 import org.zinnia.node.TestCluster;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.LibraryVerifier;
@@ -49,6 +51,7 @@ class GatewayRecoveryTest {
   private TestCluster cluster;
   private Gateways gateways;
   private volatile boolean isCut;
+  private long firstBranchHeight;
 
   @Test
   void reportsEachDispositionToThePayerAndThePayee() throws Exception {
@@ -104,7 +107,10 @@ class GatewayRecoveryTest {
    * bank 2.
    */
   private void commitSecondBranch() throws Exception {
+    ReplicaHost firstHost = cluster.getHost(0);
     List.of(0, 2, 3).forEach(cluster::stopNode);
+    firstBranchHeight =
+        new ChainReader(firstHost.getStore(), firstHost.getHead()).getReadableHeight();
     for (int index : List.of(2, 3)) {
       Files.move(directory.resolve("node" + index), directory.resolve("used" + index));
       Files.move(directory.resolve("copy" + index), directory.resolve("node" + index));
@@ -157,6 +163,14 @@ class GatewayRecoveryTest {
     var savedEvents = Gateways.readBatches(payee.watchEvents(displacedCursor, true), hasReplay);
     assertThat(Gateways.listAmounts(savedEvents)).containsExactly(KEPT_AMOUNT, REPLAYED_AMOUNT);
     assertThat(listReversals(savedEvents)).containsExactly("1 REPLAYED", "2 REVERTED", "3 KEPT");
+
+    long startHeight = Math.max(firstBranchHeight, savedEvents.getLast().cursor().getHeight());
+    var later =
+        Gateways.readBatches(
+            payee.watchEvents(
+                Wire.EventCursor.newBuilder().setStartHeight(startHeight).build(), true),
+            read -> read.size() == 3);
+    assertThat(later).allMatch(batch -> batch.transfers().isEmpty() && batch.reversals().isEmpty());
 
     var resumed =
         Gateways.readBatches(

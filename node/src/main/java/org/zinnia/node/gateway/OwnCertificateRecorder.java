@@ -1,0 +1,31 @@
+package org.zinnia.node.gateway;
+
+import java.util.concurrent.Executor;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.protocol.chain.Certificate;
+
+/**
+ * Keeps this replica's last commit certificate of each epoch. A decision need not contain the
+ * replica's report, and its event feeds may have delivered every block under that certificate.
+ */
+final class OwnCertificateRecorder implements ReplicaListener {
+  private final BranchRegistry branches;
+  private final Executor executor;
+  private ChainHead lastHead;
+
+  OwnCertificateRecorder(ChainHead head, BranchRegistry branches, Executor executor) {
+    this.lastHead = head;
+    this.branches = branches;
+    this.executor = executor;
+  }
+
+  @Override
+  public void onHeadChanged(ChainHead head) {
+    Certificate certificate = lastHead.commitCertificate();
+    if (certificate != null && head.history().getEpoch() > lastHead.history().getEpoch()) {
+      executor.execute(() -> branches.addCertificate(head, certificate));
+    }
+    lastHead = head;
+  }
+}
