@@ -5,7 +5,6 @@ import static org.zinnia.storage.TestData.CHAIN_ID;
 import static org.zinnia.storage.TestData.computeId;
 import static org.zinnia.storage.TestData.createBlock;
 import static org.zinnia.storage.TestData.createCertificate;
-import static org.zinnia.storage.TestData.deleteDirectory;
 import static org.zinnia.storage.TestData.getTipHeight;
 
 import java.io.IOException;
@@ -15,12 +14,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.entry.Batch;
@@ -35,12 +32,10 @@ public final class StorageBenchmark {
 
   private StorageBenchmark() {}
 
-  public static void main(String[] arguments) throws Exception {
+  public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[1]);
     switch (arguments[0]) {
-      case "peak" ->
-          measurePeakLoad(
-              directory, Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
+      case "peak" -> measurePeakLoad(directory, Integer.parseInt(arguments[2]));
       case "fill" -> fillStore(directory, Long.parseLong(arguments[2]));
       case "read" -> measureReads(directory);
       default ->
@@ -64,47 +59,29 @@ public final class StorageBenchmark {
     return createBlock(height, 1, batches, new byte[ENTRY_COUNT], JUSTIFY);
   }
 
-  private static void measurePeakLoad(Path directory, int replicaCount, int seconds)
-      throws Exception {
-    // The replicas share the blocks, which are created first so that their cost is not counted.
+  /** Acts as one replica. The first third of the run is warm-up. */
+  private static void measurePeakLoad(Path directory, int seconds) throws IOException {
     List<FullBlock> blocks =
         IntStream.range(0, seconds * BLOCKS_PER_SECOND)
             .mapToObj(StorageBenchmark::createPeakBlock)
             .toList();
-    var results = new ArrayList<Future<long[]>>();
-    long startCpuNanos = getProcessCpuNanos();
-    try (var executor = Executors.newCachedThreadPool()) {
-      for (int replica = 0; replica < replicaCount; replica++) {
-        Path replicaDirectory = directory.resolve("replica" + replica);
-        results.add(executor.submit(() -> runReplica(replicaDirectory, blocks)));
-      }
-    }
-    double transferCount = (double) replicaCount * blocks.size() * ENTRY_COUNT;
-    System.out.printf(
-        "CPU %.3f us a transfer%n", (getProcessCpuNanos() - startCpuNanos) / 1e3 / transferCount);
-    var latencies = LongStream.builder();
-    for (var result : results) {
-      Arrays.stream(result.get()).forEach(latencies);
-    }
-    printPercentiles("log sync and signer write", latencies.build().toArray());
-    deleteDirectory(directory);
-  }
-
-  private static long[] runReplica(Path directory, List<FullBlock> blocks) throws IOException {
+    List<BlockId> ids = blocks.stream().map(TestData::computeId).toList();
+    ManagementFactory.getMemoryMXBean().gc();
     long[] latencies = new long[2 * blocks.size()];
+    int firstStep = latencies.length / 3;
     byte[] signerState = new byte[6000];
     try (var store = FileChainStore.open(directory, CHAIN_ID);
         var signer = FileSignerStore.open(directory.resolve("signer"))) {
-      signer.writeAndSync(signerState);
-      long startNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(25_000_000);
+      long startNanos = System.nanoTime();
+      long startCpuNanos = 0;
       for (int step = 0; step < latencies.length; step++) {
+        startCpuNanos = step == firstStep ? getProcessCpuNanos() : startCpuNanos;
         LockSupport.parkNanos(
             startNanos + step * 500_000_000L / BLOCKS_PER_SECOND - System.nanoTime());
-        FullBlock block = blocks.get(step / 2);
         if (step % 2 == 0) {
-          store.putBlock(computeId(block), block);
+          store.putBlock(ids.get(step / 2), blocks.get(step / 2));
         } else {
-          store.commitBlock(computeId(block), block);
+          store.commitBlock(ids.get(step / 2), blocks.get(step / 2));
           store.putDocument("head", new byte[1500]);
         }
         long syncStartNanos = System.nanoTime();
@@ -112,11 +89,13 @@ public final class StorageBenchmark {
         signer.writeAndSync(signerState);
         latencies[step] = System.nanoTime() - syncStartNanos;
       }
-      if (directory.endsWith("replica0")) {
-        printAmplification(store);
-      }
+      double transferCount = (latencies.length - firstStep) / 2.0 * ENTRY_COUNT;
+      System.out.printf(
+          "CPU %.3f us a transfer%n", (getProcessCpuNanos() - startCpuNanos) / 1e3 / transferCount);
+      printPercentiles(
+          "log sync and signer write", Arrays.copyOfRange(latencies, firstStep, latencies.length));
+      printAmplification(store);
     }
-    return latencies;
   }
 
   private static void fillStore(Path directory, long byteCount) throws IOException {
