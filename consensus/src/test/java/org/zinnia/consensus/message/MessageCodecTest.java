@@ -1,0 +1,139 @@
+package org.zinnia.consensus.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.Digest;
+
+class MessageCodecTest {
+  private static final String SAMPLES =
+      "org.zinnia.consensus.message.MessageSamples#createMessages";
+
+  @Test
+  void eachMessageTypeHasItsReleasedCode() throws IOException {
+    List<Message> messages = MessageSamples.createMessages();
+
+    assertThat(messages.stream().<Class<?>>map(Message::getClass))
+        .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
+    for (int code = 0; code < messages.size(); code++) {
+      assertThat(encodeMessage(messages.get(code))).startsWith(1, code);
+    }
+  }
+
+  @ParameterizedTest(name = "message {index}")
+  @MethodSource(SAMPLES)
+  void decodesItsOwnEncodingWithoutKeepingTheFrame(Message message) {
+    byte[] frame = encodeMessage(message);
+    Message decoded = decodeMessage(frame);
+    Arrays.fill(frame, (byte) 0);
+
+    assertThat(decoded)
+        .usingRecursiveComparison()
+        .withEqualsForType(
+            (Batch first, Batch second) -> Arrays.equals(first.encode(), second.encode()),
+            Batch.class)
+        .isEqualTo(message);
+  }
+
+  @ParameterizedTest(name = "message {index}")
+  @MethodSource(SAMPLES)
+  void rejectsEveryOtherLength(Message message) {
+    byte[] frame = encodeMessage(message);
+
+    IntStream.rangeClosed(0, frame.length + 1)
+        .filter(length -> length != frame.length)
+        .forEach(
+            length ->
+                assertThatThrownBy(() -> decodeMessage(Arrays.copyOf(frame, length)))
+                    .isInstanceOf(InvalidDataException.class));
+  }
+
+  @Property(tries = 3000)
+  void decodesOnlyCanonicalFrames(
+      @ForAll("provideMessages") Message message,
+      @ForAll @IntRange(max = 9999) int offset,
+      @ForAll byte value) {
+    byte[] frame = encodeMessage(message);
+    frame[offset % frame.length] = value;
+
+    checkFrame(frame);
+  }
+
+  @FuzzTest(maxDuration = "40s")
+  @MethodSource("createSeeds")
+  void decodesArbitraryFrames(byte[] frame) {
+    checkFrame(frame == null ? new byte[0] : frame);
+  }
+
+  @Test
+  void rejectsAnUnknownVersionOrCode() {
+    assertThatThrownBy(() -> decodeMessage(new byte[] {2, 18}))
+        .hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> decodeMessage(new byte[] {1, 127})).hasMessageContaining("code=127");
+  }
+
+  @Test
+  void rejectsRequestsAboveTheirLimits() {
+    BlockId id = new BlockId(1, Digest.ZERO);
+
+    for (Message request :
+        List.of(
+            new Message.HeaderRequest(id, Message.MAXIMUM_HEADER_COUNT + 1),
+            new Message.ChunkRequest(Digest.ZERO, 0, Message.MAXIMUM_CHUNK_COUNT + 1),
+            new Message.ChunkRequest(Digest.ZERO, -1, 1),
+            new Message.BlockRequest(
+                Instance.MAIN, Collections.nCopies(Message.MAXIMUM_BLOCK_COUNT + 1, id)),
+            new Message.BatchRequest(
+                Collections.nCopies(Message.MAXIMUM_DIGEST_COUNT + 1, Digest.ZERO)))) {
+      assertThatThrownBy(() -> decodeMessage(encodeMessage(request)))
+          .hasMessageContaining("is outside 0..");
+    }
+  }
+
+  @Provide
+  Arbitrary<Message> provideMessages() throws IOException {
+    return Arbitraries.of(MessageSamples.createMessages());
+  }
+
+  static Stream<byte[]> createSeeds() throws IOException {
+    return MessageSamples.createMessages().stream().map(MessageCodecTest::encodeMessage);
+  }
+
+  private static void checkFrame(byte[] frame) {
+    try {
+      assertThat(encodeMessage(decodeMessage(frame))).isEqualTo(frame);
+    } catch (InvalidDataException exception) {
+      assertThat(exception.getMessage()).isNotBlank();
+    }
+  }
+
+  private static byte[] encodeMessage(Message message) {
+    return MessageCodec.writeMessage(new ByteWriter(), message).toBytes();
+  }
+
+  private static Message decodeMessage(byte[] frame) {
+    return MessageCodec.decodeMessage(ByteBuffer.wrap(frame));
+  }
+}

@@ -1,0 +1,72 @@
+package org.zinnia.consensus.message;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
+
+/** One message of each type in the order of their codes, with values from the test vectors. */
+final class MessageSamples {
+  private MessageSamples() {}
+
+  static List<Message> createMessages() throws IOException {
+    ReceiptDocument document =
+        Documents.read(
+            Path.of("..", "test-vectors", "valid", "epoch-after-waiver.json"),
+            ReceiptDocument.class);
+    Decision decision = document.epochRecords().getFirst().decision();
+    EpochRecord record = document.epochRecords().getLast();
+    Certificate certificate = record.blockProof().certificate();
+    Vote vote = decision.reports().getFirst().toVote();
+    BlockHeader header = decision.winner();
+    BlockId id = header.computeId();
+    List<Digest> digests = List.of(id.hash(), header.parentHash());
+    Batch batch =
+        Batch.of(3, 1, List.of(new Entry(3, document.receipt().content(), vote.signature())));
+    var block =
+        new FullBlock(
+            new Block(header, new EntryPayload(digests, new byte[] {2}), certificate),
+            List.of(batch));
+    return List.of(
+        new Message.Proposal(
+            new Block(record.blockProof().header(), record.decision(), null), vote),
+        new Message.VoteMessage(vote),
+        new Message.Timeout(vote, certificate),
+        new Message.NewView(certificate, null),
+        new Message.Hello(-5),
+        new Message.Status(
+            7, 2, BankSet.of(1), 3, BankSet.of(100), -1, true, List.of(certificate), List.of(vote)),
+        new Message.ProofMessage(decision.proofs().getFirst()),
+        new Message.ReportMessage(decision.reports().getFirst()),
+        new Message.EpochRecordMessage(record),
+        new Message.CommitteeChangeMessage(record.decision().change()),
+        new Message.WaiverMessage(record.waiver()),
+        new Message.BatchMessage(batch),
+        new Message.BatchRequest(digests),
+        new Message.BatchAcknowledgement(digests),
+        new Message.HeaderRequest(id, 9),
+        new Message.HeaderResponse(id, List.of(header)),
+        new Message.BlockRequest(Instance.EPOCH_CHANGE, List.of(id)),
+        new Message.BlockResponse(id, List.of(block)),
+        new Message.ManifestRequest(),
+        new Message.ManifestResponse(certificate, block, new MerkleFrontier(3, digests), digests),
+        new Message.ChunkRequest(id.hash(), 4, 2),
+        new Message.ChunkResponse(id.hash(), 4, List.of(new byte[] {1, 2}, new byte[0])));
+  }
+}
