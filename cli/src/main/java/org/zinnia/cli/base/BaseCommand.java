@@ -79,7 +79,8 @@ public abstract class BaseCommand implements Callable<Integer> {
   /** Keeps text from files and servers from forging output lines or controlling the terminal. */
   static String escapeControlCharacters(String line) {
     StringBuilder escaped = new StringBuilder();
-    for (char character : line.toCharArray()) {
+    for (int index = 0; index < line.length(); index++) {
+      char character = line.charAt(index);
       boolean isControl =
           Character.isISOControl(character) || Character.getType(character) == Character.FORMAT;
       escaped.append(isControl ? "\\u%04x".formatted((int) character) : character);

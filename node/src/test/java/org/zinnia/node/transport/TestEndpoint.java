@@ -3,6 +3,7 @@ package org.zinnia.node.transport;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,7 +57,7 @@ final class TestEndpoint implements TransportListener, LinkShaper, AutoCloseable
                 history.getChainId(),
                 transportKey,
                 statement,
-                "bbr",
+                System.getProperty("congestionControl", "bbr"),
                 3_000,
                 this,
                 coreGroup.next(),
@@ -74,6 +75,20 @@ final class TestEndpoint implements TransportListener, LinkShaper, AutoCloseable
           messages.forEach(message -> transport.sendMessage(peer.key, message));
           transport.flushMessages();
         });
+  }
+
+  /** Sends {@code message} to all connected peers at a fixed rate, and forgets what has arrived. */
+  void broadcastPeriodically(Message message, long periodMicros) {
+    List<PublicKey> peers = List.copyOf(connectedPeers);
+    Runnable broadcast =
+        () -> {
+          peers.forEach(peer -> transport.sendMessage(peer, message));
+          transport.flushMessages();
+          received.clear();
+          checkedBatches.clear();
+        };
+    coreGroup.scheduleAtFixedRate(
+        broadcast, new Random().nextLong(periodMicros), periodMicros, TimeUnit.MICROSECONDS);
   }
 
   void runOnCore(Runnable task) {
