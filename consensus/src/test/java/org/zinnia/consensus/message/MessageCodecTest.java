@@ -81,8 +81,8 @@ class MessageCodecTest {
     checkFrame(frame);
   }
 
-  @FuzzTest(maxDuration = "40s")
   @MethodSource("createSeeds")
+  @FuzzTest(maxDuration = "40s")
   void decodesArbitraryFrames(byte[] frame) {
     checkFrame(frame == null ? new byte[0] : frame);
   }

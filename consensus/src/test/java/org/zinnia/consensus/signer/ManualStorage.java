@@ -28,6 +28,10 @@ final class ManualStorage implements Environment {
     return pendingCallback != null;
   }
 
+  boolean isWritingState() {
+    return isSyncing() && pendingState != null;
+  }
+
   void completeSync() {
     Runnable callback = pendingCallback;
     pendingCallback = null;

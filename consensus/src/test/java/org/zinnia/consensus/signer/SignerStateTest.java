@@ -56,8 +56,8 @@ class SignerStateTest {
             SignerDriver.createAttestation(second));
   }
 
-  @FuzzTest(maxDuration = "40s")
   @MethodSource("createSeeds")
+  @FuzzTest(maxDuration = "40s")
   void decodesOnlyCanonicalInput(byte[] input) {
     byte[] bytes = input == null ? new byte[0] : input;
     try {

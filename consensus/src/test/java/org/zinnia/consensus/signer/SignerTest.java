@@ -217,6 +217,7 @@ class SignerTest {
     driver.signAttestation(first);
     driver.signer.flush();
     assertThat(driver.storage.isSyncing()).isTrue();
+    assertThat(driver.storage.isWritingState()).isFalse();
     assertThat(driver.votes).hasSize(1);
   }
 

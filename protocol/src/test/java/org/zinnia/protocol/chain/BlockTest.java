@@ -1,5 +1,6 @@
 package org.zinnia.protocol.chain;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
 import static org.zinnia.protocol.fixture.Scenario.CHECKPOINT;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.fixture.ChainBlock;
 import org.zinnia.protocol.hash.Digest;
@@ -72,6 +74,27 @@ class BlockTest {
             checkpointProof.verify(
                 history.getVerifier(), Instance.EPOCH_CHANGE, history.getCommittee()),
         "a CONFIRM certificate does not commit");
+  }
+
+  @Test
+  void aCheckpointIsABlockAboveTheGenesisThatNamesItsOwnHeight() {
+    assertThat(
+            Stream.of(ROOT, FIRST, CHECKPOINT, SURVIVING)
+                .map(block -> block.getHeader().isCheckpoint()))
+        .containsExactly(false, false, true, false);
+  }
+
+  @Test
+  void aVoteCarriesOnlyTheLastInViewFlag() {
+    byte[] bytes = FIRST.getHeader().encode();
+    int flagsOffset = bytes.length - Long.BYTES - 1;
+
+    for (int flags = 0; flags < 8; flags++) {
+      bytes[flagsOffset] = (byte) flags;
+      Statement vote =
+          Statement.forBlock(StatementKind.PREPARE, ByteReader.decode(bytes, BlockHeader::read));
+      assertThat(vote.getProvenView()).isEqualTo(flags % 2 == 1 ? 2 : 1);
+    }
   }
 
   static Stream<Statement> createWrongJustifyStatements() {

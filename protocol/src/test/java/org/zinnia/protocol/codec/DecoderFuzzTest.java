@@ -46,8 +46,8 @@ class DecoderFuzzTest {
       Documents.appendRecords(GENESIS_HISTORY, RECORDS.subList(0, 2));
 
   /** The first byte selects the format. */
-  @FuzzTest(maxDuration = "40s")
   @MethodSource("createBinarySeeds")
+  @FuzzTest(maxDuration = "40s")
   void decodesAndVerifiesBinaryInput(byte[] input) {
     if (input != null && input.length > 0) {
       FORMATS
@@ -56,8 +56,8 @@ class DecoderFuzzTest {
     }
   }
 
-  @FuzzTest(maxDuration = "40s")
   @MethodSource("readJsonSeeds")
+  @FuzzTest(maxDuration = "40s")
   void parsesAndVerifiesJsonDocuments(byte[] input) {
     Document document;
     try {

@@ -157,6 +157,16 @@ class EpochHistoryTest {
   }
 
   @Test
+  void aRetiringSeatStillSignsTheEpochChange() {
+    EpochRecord record =
+        CONSORTIUM.createRecord(
+            2, RECORDS.get(2).decision(), createBankRange(1, 7), Scenario::getLatestKey, null);
+
+    assertThat(createHistory(2).appendRecord(record).getCommittee().getBanks())
+        .isEqualTo(SUPERMAJORITY);
+  }
+
+  @Test
   void proofsAloneDoNotCertifyADecision() {
     EpochRecord record = createRecord(createDecisionProving(SUPERMAJORITY), BankSet.EMPTY, null);
 

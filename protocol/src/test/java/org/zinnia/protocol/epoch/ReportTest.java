@@ -40,6 +40,12 @@ class ReportTest {
   }
 
   @Test
+  void listsEveryCitedCertificate() {
+    assertThat(REPORT.body().getCertificates())
+        .containsExactly(PREPARED, REPORT.body().committedTip());
+  }
+
+  @Test
   void rejectsAnotherEpochOrSigner() {
     assertRejected(
         () -> verifyBody(new Report.Body(1, BankSet.EMPTY, null, null, null, List.of())),

@@ -84,6 +84,15 @@ class ProofTest {
   }
 
   @Test
+  void aLockDoesNotBindInTheNextEpoch() {
+    assertRejected(
+        () -> verifyPair(LOCK, WINNER.appendEntries(1, 2).getPrepare(), null), NO_CONTRADICTION);
+    assertRejected(
+        () -> verifyPair(LOCK, Statement.forReport(1, Rank.ZERO, Digest.ZERO), null),
+        NO_CONTRADICTION);
+  }
+
+  @Test
   void votesForAnotherChainAreNotEvidence() {
     CertificateVerifier otherChain = new Consortium("Same keys", 7).getVerifier();
 

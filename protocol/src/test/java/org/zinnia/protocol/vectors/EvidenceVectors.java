@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.document.Document;
@@ -28,6 +29,7 @@ import org.zinnia.protocol.document.EvidenceDocument;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.fixture.ChainBlock;
 import org.zinnia.protocol.fixture.Keys;
+import org.zinnia.protocol.hash.Digest;
 
 final class EvidenceVectors {
   private static final String NO_CONTRADICTION = "do not contradict";
@@ -98,6 +100,10 @@ final class EvidenceVectors {
         createInvalid(
             "evidence-two-epochs",
             createDocument(LOCK, CHECKPOINT.appendEntries(1, 1).getCommit(), null),
+            NO_CONTRADICTION),
+        createInvalid(
+            "evidence-report-of-next-epoch",
+            createDocument(LOCK, Statement.forReport(1, Rank.ZERO, Digest.ZERO), null),
             NO_CONTRADICTION),
         createInvalid(
             "evidence-two-instances",
