@@ -79,6 +79,11 @@ final class ReportPool {
     for (Certificate cited : report.body().getCertificates()) {
       Branch branch = fetcher.getDownload(cited).pollBlocks();
       isHeld &= branch != null && branch.forkHeight() >= start.height();
+      if (branch != null && fetcher.getHeader(cited.getBlockId()) == null) {
+        // The block was stored and has become unreadable.
+        fetcher.requestBlocks(List.of(cited.getBlockId()), cited.signers());
+        isHeld = false;
+      }
     }
     return isHeld;
   }
