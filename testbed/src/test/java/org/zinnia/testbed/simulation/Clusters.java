@@ -1,10 +1,16 @@
 package org.zinnia.testbed.simulation;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.adversary.AdversaryCommand;
 import org.zinnia.testbed.adversary.ForkMode;
+import org.zinnia.testbed.adversary.Messages;
 import org.zinnia.testbed.adversary.MisbehaviorMode;
 import org.zinnia.testbed.simulation.world.ClusterOptions;
+import org.zinnia.testbed.simulation.world.MessageFilter;
 import org.zinnia.testbed.simulation.world.Trace;
 
 /** Starting points for scripted tests. */
@@ -50,7 +56,21 @@ public final class Clusters {
         simulation.getCluster().getOptions().malicious(), new AdversaryCommand.Misbehave(mode, 40));
   }
 
-  public static long getHeight(Simulation simulation, int bank) {
-    return simulation.getStatus(bank).committedTip().height();
+  /** Returns a list that receives the block votes of {@code bank} until the filters are removed. */
+  public static List<Statement> recordBlockVotes(Simulation simulation, int bank) {
+    List<Statement> votes = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, message) -> {
+              Vote vote = Messages.findVote(message);
+              if (sender.getBank() == bank
+                  && vote != null
+                  && vote.statement().kind().isBlockVote()) {
+                votes.add(vote.statement());
+              }
+              return MessageFilter.Verdict.DELIVER;
+            });
+    return votes;
   }
 }

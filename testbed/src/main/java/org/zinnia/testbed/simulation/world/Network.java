@@ -210,7 +210,7 @@ public final class Network {
     Link link = links[sender.getIndex()][receiver.getIndex()];
     if (link == null) {
       link = new Link();
-      link.delayMillis = 1 + random.nextInt(options.maximumDelayMillis());
+      link.delayMillis = 1L + random.nextInt(options.maximumDelayMillis());
       links[sender.getIndex()][receiver.getIndex()] = link;
     }
     return link;
