@@ -83,7 +83,10 @@ public final class BlockResults {
 
   private int findSlot(int gatewayId, long sequence) {
     int mask = slots.length - 1;
-    int slot = (int) hashIdentity(gatewayId, sequence) & mask;
+    // Senders choose their identities, but cannot predict the root, so they cannot force
+    // collisions.
+    long seed = block.getHeader().resultsRoot().word0();
+    int slot = (int) hashIdentity(gatewayId, sequence + seed) & mask;
     for (int leaf = slots[slot] - 1; leaf >= 0; leaf = slots[slot] - 1) {
       if (batches[leaf].getGatewayId(indexes[leaf]) == gatewayId
           && batches[leaf].getSequence(indexes[leaf]) == sequence) {
