@@ -32,7 +32,6 @@ import org.zinnia.protocol.hash.Digest;
 public final class Dissemination {
   private static final int ACKNOWLEDGED_DIGEST_COUNT = 1_024;
   private static final int MISSING_DIGEST_COUNT = 16 * EntryPayload.MAXIMUM_BATCH_COUNT;
-  private static final int RESEND_BYTES = 1 << 20;
 
   /** A batch is dropped after this many progress timeouts; its gateways have retried by then. */
   private static final int EXPIRY_TIMEOUT_COUNT = 15;
@@ -51,6 +50,7 @@ public final class Dissemination {
   private final Map<Digest, MissingBatch> missingBatches = new BoundedMap<>(MISSING_DIGEST_COUNT);
   private final Map<Integer, Set<Digest>> acknowledgements = new TreeMap<>();
   private final Map<Integer, BankSet> requestersByOrigin = new HashMap<>();
+  private final Set<Digest> resentDigests = BoundedMap.createSet(ACKNOWLEDGED_DIGEST_COUNT);
   private Map<Digest, Long> quorumSinceMillis = Map.of();
   private long spareRoomMillis = Long.MIN_VALUE;
 
@@ -222,7 +222,8 @@ public final class Dissemination {
         pool.getBatches().stream()
             .takeWhile(pooled -> nowMillis - pooled.arrivalMillis() > timeoutMillis / 2)
             .toList();
-    List<Digest> digests = selectEvenly(unordered);
+    List<PooledBatch> acknowledged = selectEvenly(unordered);
+    List<Digest> digests = acknowledged.stream().map(pooled -> pooled.batch().getDigest()).toList();
     if (!digests.isEmpty()) {
       context.getPeers().broadcast(new Message.BatchAcknowledgement(digests));
     }
@@ -234,36 +235,41 @@ public final class Dissemination {
                 Collectors.toMap(
                     digest -> digest, digest -> previous.getOrDefault(digest, nowMillis)));
     if (spareRoomMillis > nowMillis - timeoutMillis / 2) {
-      resendOwnBatches(unordered, nowMillis - timeoutMillis);
+      resendOwnBatches(acknowledged, nowMillis - timeoutMillis);
     }
   }
 
   /** Takes the oldest batches of each origin, so that one origin cannot crowd out the others. */
-  private List<Digest> selectEvenly(List<PooledBatch> unordered) {
+  private List<PooledBatch> selectEvenly(List<PooledBatch> unordered) {
     int limit = ACKNOWLEDGED_DIGEST_COUNT / context.getCommittee().getSize();
     Map<Integer, Integer> counts = new HashMap<>();
-    List<Digest> digests = new ArrayList<>();
+    List<PooledBatch> selected = new ArrayList<>();
     for (PooledBatch pooled : unordered) {
       if (counts.merge(pooled.batch().getOrigin(), 1, Integer::sum) <= limit
-          && digests.size() < ACKNOWLEDGED_DIGEST_COUNT) {
-        digests.add(pooled.batch().getDigest());
+          && selected.size() < ACKNOWLEDGED_DIGEST_COUNT) {
+        selected.add(pooled);
       }
     }
-    return digests;
+    return selected;
   }
 
-  /** A batch that was sent while a link was down reaches that peer only this way. */
-  private void resendOwnBatches(List<PooledBatch> unordered, long arrivedBeforeMillis) {
+  /**
+   * A batch that was sent while a link was down reaches that peer only this way. A backlogged peer
+   * also lacks it, so each batch is sent again at most once, and only to peers that lack it.
+   */
+  private void resendOwnBatches(List<PooledBatch> acknowledged, long arrivedBeforeMillis) {
     int ownBank = context.getPeers().getOwnBank();
-    long byteCount = 0;
-    for (PooledBatch pooled : unordered) {
-      Batch batch = pooled.batch();
-      if (batch.getOrigin() == ownBank
+    for (PooledBatch pooled : acknowledged) {
+      Digest digest = pooled.batch().getDigest();
+      if (pooled.batch().getOrigin() == ownBank
           && pooled.arrivalMillis() < arrivedBeforeMillis
-          && byteCount < RESEND_BYTES
-          && !isHeldByQuorum(batch.getDigest())) {
-        context.getPeers().broadcast(new Message.BatchMessage(batch));
-        byteCount += batch.getEntryBytes().length;
+          && !isHeldByQuorum(digest)
+          && resentDigests.add(digest)) {
+        Message message = new Message.BatchMessage(pooled.batch());
+        context.getPeers().getReachablePeers().stream()
+            .filter(
+                peer -> !acknowledgements.getOrDefault(peer.getBank(), Set.of()).contains(digest))
+            .forEach(peer -> context.getPeers().send(peer, message));
       }
     }
   }
