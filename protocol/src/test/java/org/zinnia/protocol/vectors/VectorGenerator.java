@@ -29,16 +29,20 @@ import tools.jackson.databind.node.ObjectNode;
 final class VectorGenerator {
   private VectorGenerator() {}
 
-  /** Returns the content of each file by its relative path. */
-  static Map<String, JsonNode> generateFiles() {
-    Map<String, JsonNode> files = new TreeMap<>();
-    ArrayNode index = JsonNodeFactory.instance.arrayNode();
-    Stream.of(
+  static Stream<DocumentVector> createVectors() {
+    return Stream.of(
             ReceiptVectors.createVectors(),
             EvidenceVectors.createVectors(),
             EpochVectors.createVectors(),
             ReversalVectors.createVectors())
-        .flatMap(Function.identity())
+        .flatMap(Function.identity());
+  }
+
+  /** Returns the content of each file by its relative path. */
+  static Map<String, JsonNode> generateFiles() {
+    Map<String, JsonNode> files = new TreeMap<>();
+    ArrayNode index = JsonNodeFactory.instance.arrayNode();
+    createVectors()
         .forEach(
             vector -> {
               files.put(vector.getFileName(), vector.json());
