@@ -13,10 +13,12 @@ import org.zinnia.client.grpc.Limits;
  * outlasts the clients' timeouts. Intake thread only.
  */
 final class PendingTable {
-  private static final int MINIMUM_ENTRY_LIMIT = 2048;
+  /** Every replica verifies what all replicas admit, so the floors count once for each member. */
+  private static final int MINIMUM_ENTRY_LIMIT = 256;
+
   private static final int MAXIMUM_ENTRY_COUNT = 131_072;
   private static final int MAXIMUM_LOOKUP_COUNT = 262_144;
-  private static final int MINIMUM_GATEWAY_SHARE = 4;
+  private static final int MINIMUM_GATEWAY_SHARE = 1;
 
   private final Int2ObjectOpenHashMap<Long2ObjectOpenHashMap<PendingEntry>> byGateway =
       new Int2ObjectOpenHashMap<>();

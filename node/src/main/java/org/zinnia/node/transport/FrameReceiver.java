@@ -1,5 +1,9 @@
 package org.zinnia.node.transport;
 
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.protocol.hash.Digest;
+import java.util.Set;
+
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +26,7 @@ import org.zinnia.protocol.entry.Batch;
 final class FrameReceiver {
   private static final int COST_PER_FRAME = 256;
   private static final int COST_PER_ROUND = 128 << 10;
+  private static final int CHECKED_DIGEST_COUNT = 16_384;
 
   record Delivery(Connection connection, Message message, int cost) {}
 
@@ -30,6 +35,13 @@ final class FrameReceiver {
   private final Consumer<List<Delivery>> consumer;
   private final PriorityQueue<Connection> readyConnections =
       new PriorityQueue<>(Comparator.comparingLong(connection -> connection.virtualTime));
+
+  /**
+   * An origin sends a batch again while it stays unordered, which is mostly when verification is
+   * overloaded already. If the core keeps an unchecked copy, execution verifies it.
+   */
+  private final Set<Digest> checkedDigests = BoundedMap.createSet(CHECKED_DIGEST_COUNT);
+
   private long virtualTime;
   private boolean isRoundScheduled;
 
@@ -96,7 +108,8 @@ final class FrameReceiver {
   private void checkSignatures(List<Delivery> deliveries) {
     List<Batch> batches = new ArrayList<>();
     for (Delivery delivery : deliveries) {
-      if (delivery.message instanceof Message.BatchMessage(Batch batch)) {
+      if (delivery.message instanceof Message.BatchMessage(Batch batch)
+          && checkedDigests.add(batch.getDigest())) {
         batches.add(batch);
       }
     }
