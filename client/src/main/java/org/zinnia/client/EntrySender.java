@@ -26,6 +26,10 @@ final class EntrySender implements ReplicaSelector.Handler {
   private final long timeoutMillis;
   private EpochHistory history;
   private @Nullable SubmitStream stream;
+
+  /** Lengthens the timeout: if every replica is slow, leaving each too early gets no receipt. */
+  private int consecutiveTimeoutCount;
+
   private boolean isFlushScheduled;
   private boolean isClosed;
   private Wire.ReplicaState lastState = Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED;
@@ -80,6 +84,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     if (current == null || !current.isWritable) {
       selector.searchReplicas(getBank(), nowMillis);
     } else if (hasTimedOut(current, nowMillis)) {
+      consecutiveTimeoutCount++;
       abandonReplica(current, "no receipt within the timeout");
     } else {
       selector.searchHome(current.bank, nowMillis);
@@ -127,7 +132,8 @@ final class EntrySender implements ReplicaSelector.Handler {
 
   private boolean hasTimedOut(SubmitStream current, long nowMillis) {
     long waitMillis = outbox.entries.getWaitMillis(nowMillis);
-    return Math.min(waitMillis, nowMillis - current.lastReceiptMillis) > timeoutMillis
+    return Math.min(waitMillis, nowMillis - current.lastReceiptMillis)
+            > timeoutMillis * Math.min(1 + consecutiveTimeoutCount, OMISSION_TIMEOUT_FACTOR)
         || waitMillis > OMISSION_TIMEOUT_FACTOR * timeoutMillis
         || outbox.lookups.getWaitMillis(nowMillis) > LOOKUP_TIMEOUT_FACTOR * timeoutMillis;
   }
@@ -161,6 +167,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     }
     if (current.lastReceiptMillis == nowMillis) {
       lastError = "";
+      consecutiveTimeoutCount = 0;
       selector.recordProgress();
     }
     response.getUnusedSequencesList().forEach(outbox::resubmitUnused);
