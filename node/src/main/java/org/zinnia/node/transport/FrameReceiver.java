@@ -1,18 +1,17 @@
 package org.zinnia.node.transport;
 
-import org.zinnia.consensus.context.BoundedMap;
-import org.zinnia.protocol.hash.Digest;
-import java.util.Set;
-
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * Decodes the frames of the connections of one loop, in rounds of bounded cost, and checks the
