@@ -95,7 +95,8 @@ public final class Signer {
 
   /** Signs a COMMIT vote for the block of {@code prepared} and locks on it. */
   public boolean signCommit(Certificate prepared, Ancestry ancestry, Consumer<Vote> release) {
-    Statement statement = prepared.statement().withKind(StatementKind.COMMIT);
+    Statement statement =
+        requireKind(prepared, StatementKind.PREPARE).withKind(StatementKind.COMMIT);
     VotingState voting = state.getVoting(statement.instance());
     if (!isPermitted(statement, ancestry) || !voting.getLockRank().isBelow(statement.rank())) {
       return false;
@@ -125,7 +126,7 @@ public final class Signer {
 
   /** Stores {@code attested} for a later report, and confirms it. */
   public boolean signConfirmation(Certificate attested, Consumer<Vote> release) {
-    Statement statement = attested.statement();
+    Statement statement = requireKind(attested, StatementKind.ATTEST);
     Certificate previous = state.attested();
     if (!canSign(statement.epoch(), Instance.MAIN)
         || (previous != null && !previous.getRank().isBelow(statement.rank()))) {
@@ -174,7 +175,8 @@ public final class Signer {
    * Ends a rejoin. The view of {@code prepared} must be above any that the lost state had entered.
    */
   public void adoptLock(Certificate prepared) {
-    if (state.isRejoining() && prepared.statement().epoch() == state.epoch()) {
+    if (state.isRejoining()
+        && requireKind(prepared, StatementKind.PREPARE).epoch() == state.epoch()) {
       enterView(prepared);
       state = state.withAdoptedLock(prepared);
     }
@@ -183,6 +185,16 @@ public final class Signer {
   /** Starts a sync for the signatures made since the last one. */
   public void flush() {
     durableQueue.flush(state);
+  }
+
+  /** A certificate of another kind in the state would make the report invalid. */
+  private static Statement requireKind(Certificate certificate, StatementKind expected) {
+    Statement statement = certificate.statement();
+    if (statement.kind() != expected) {
+      throw new IllegalArgumentException(
+          "certificate kind=" + statement.kind() + ", expected " + expected);
+    }
+    return statement;
   }
 
   private boolean isPermitted(Statement vote, Ancestry ancestry) {

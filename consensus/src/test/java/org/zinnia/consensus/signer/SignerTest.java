@@ -1,6 +1,7 @@
 package org.zinnia.consensus.signer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.zinnia.consensus.signer.BlockTree.ROOT;
 import static org.zinnia.consensus.signer.BlockTree.createPrepared;
 
@@ -50,6 +51,16 @@ class SignerTest {
                         Vote.sign(
                             BlockTree.CHAIN_ID, statement, SignerDriver.BANK, SignerDriver.KEY))
                 .toList());
+  }
+
+  @Test
+  void refusesToLockOnACertificateOfAnotherKind() {
+    var committed =
+        new Certificate(Statement.forBlock(StatementKind.COMMIT, first), BankSet.EMPTY, List.of());
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> driver.signer.signCommit(committed, (_, _) -> true, _ -> {}))
+        .withMessageContaining("expected PREPARE");
   }
 
   @Test
