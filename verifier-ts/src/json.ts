@@ -1,0 +1,47 @@
+import { checkRule, InvalidDocumentError } from "./errors.js";
+
+export const MAX_DOCUMENT_BYTES = 128 * 1024 * 1024;
+
+/** In valid JSON: a string with the colon that makes it a key, a brace, or a number. */
+const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]|(-?\d[\d.eE+-]*)/g;
+
+export function checkDocumentSize(byteCount: number): void {
+  checkRule(
+    byteCount <= MAX_DOCUMENT_BYTES,
+    `the file has ${byteCount} bytes; the limit is ${MAX_DOCUMENT_BYTES}`,
+  );
+}
+
+/** Parses UTF-8 JSON without duplicate keys, in which every number is spelled as an integer. */
+export function parseJson(bytes: Uint8Array): unknown {
+  checkDocumentSize(bytes.length);
+  let text: string;
+  let json: unknown;
+  try {
+    text = new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+    json = JSON.parse(text);
+  } catch (error) {
+    throw new InvalidDocumentError(`the file is not JSON in UTF-8: ${(error as Error).message}`);
+  }
+  checkTokens(text);
+  return json;
+}
+
+/** Checks what `JSON.parse` discards: earlier values of a key, and the spelling of numbers. */
+function checkTokens(text: string): void {
+  const keyStack: Set<string>[] = [];
+  for (const [token, stringLiteral, colon, numberLiteral] of text.matchAll(TOKEN_PATTERN)) {
+    if (token === "{") {
+      checkRule(keyStack.push(new Set()) <= 64, "objects are nested more than 64 levels deep");
+    } else if (token === "}") {
+      keyStack.pop();
+    } else if (numberLiteral !== undefined) {
+      checkRule(!/[.eE]/.test(numberLiteral), `the number ${token} has a fraction or an exponent`);
+    } else if (stringLiteral !== undefined && colon !== undefined) {
+      const key: string = JSON.parse(stringLiteral);
+      const keys = keyStack.at(-1);
+      checkRule(keys?.has(key) === false, `the key ${stringLiteral} occurs twice in one object`);
+      keys.add(key);
+    }
+  }
+}

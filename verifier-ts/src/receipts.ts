@@ -1,0 +1,95 @@
+import type { Hex } from "./bytes.js";
+import {
+  type Chain,
+  type Committee,
+  computeQuorum,
+  computeSupermajority,
+  getCommittee,
+  isSignedBy,
+} from "./chain.js";
+import { checkRule } from "./errors.js";
+import { computeBlockId, hasAncestor, hasLeaf, isNamedBy, Tag } from "./hashes.js";
+import {
+  type BlockProof,
+  type Certificate,
+  ENTRY_CONTENT,
+  OUTCOME,
+  type Receipt,
+  STATEMENT,
+} from "./structures.js";
+
+export interface VerifiedReceipt {
+  readonly receipt: Receipt;
+  readonly epoch: number;
+  readonly seatCount: number;
+  readonly finality: "SAVED" | "FINAL";
+}
+
+/** Checks the hashes only. The caller checks the certificate's signatures. */
+export async function verifyBlockProof({
+  header,
+  descendant,
+  certificate,
+}: BlockProof): Promise<void> {
+  checkRule(
+    await isNamedBy(descendant?.header ?? header, certificate.statement),
+    "the certificate names another block than the certified header",
+  );
+  checkRule(
+    descendant === null ||
+      (await hasAncestor(descendant.header, await computeBlockId(header), descendant.history_path)),
+    "history_path does not show that the block is an ancestor of the certified header",
+  );
+}
+
+/** `listExtraKeys` gives the keys with which a seat may sign besides its key in `committee`. */
+export async function verifyCertificateSignatures(
+  chain: Chain,
+  committee: Committee,
+  certificate: Certificate,
+  listExtraKeys: (bank: number) => Hex[] = () => [],
+): Promise<void> {
+  const statement = STATEMENT.encode(certificate.statement);
+  for (const [index, signature] of certificate.signatures.entries()) {
+    const bank = certificate.signers[index] as number;
+    const seat = committee.seats.get(bank);
+    checkRule(seat !== undefined, `signer ${bank} has no seat in epoch ${committee.epoch}`);
+    let isValid = false;
+    for (const key of [seat.replica_key, ...listExtraKeys(bank)]) {
+      isValid ||= await isSignedBy(chain, key, Tag.STATEMENT, statement, signature);
+    }
+    checkRule(isValid, `the certificate's signature of bank ${bank} is invalid`);
+  }
+}
+
+export function encodeResult(receipt: Receipt): Hex {
+  return ENTRY_CONTENT.encode(receipt.content) + OUTCOME.encode(receipt.outcome);
+}
+
+export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<VerifiedReceipt> {
+  const { header, certificate } = receipt.block_proof;
+  const { kind, instance, epoch } = certificate.statement;
+  const committee = getCommittee(chain, epoch);
+  checkRule(
+    await hasLeaf(
+      { root: header.results_root, size: BigInt(header.result_count) },
+      { data: encodeResult(receipt), index: BigInt(receipt.leaf_index) },
+      receipt.results_path,
+    ),
+    "the entry and its outcome are not among the results of the block",
+  );
+  await verifyBlockProof(receipt.block_proof);
+  checkRule(
+    instance === "MAIN" && (kind === "COMMIT" || kind === "CONFIRM"),
+    `the certificate is a ${kind} of ${instance}; expected a COMMIT or CONFIRM of MAIN`,
+  );
+  const seatCount = committee.seats.size;
+  const requiredCount =
+    kind === "COMMIT" ? computeQuorum(seatCount) : computeSupermajority(seatCount);
+  checkRule(
+    certificate.signers.length >= requiredCount,
+    `the certificate has ${certificate.signers.length} signers; a ${kind} needs ${requiredCount}`,
+  );
+  await verifyCertificateSignatures(chain, committee, certificate);
+  return { receipt, epoch, seatCount, finality: kind === "COMMIT" ? "SAVED" : "FINAL" };
+}

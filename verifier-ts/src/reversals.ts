@@ -1,0 +1,83 @@
+import { type Chain, computeFaultBound } from "./chain.js";
+import { checkRule, verifyInContext } from "./errors.js";
+import { computeBlockId, hasAncestor } from "./hashes.js";
+import { listCulprits, type VerifiedProof, verifyProofs } from "./proofs.js";
+import { encodeResult, type VerifiedReceipt, verifyReceipt } from "./receipts.js";
+import type { BlockHeader, ReversalProof } from "./structures.js";
+
+export interface VerifiedReversal {
+  readonly displaced: VerifiedReceipt;
+  readonly proofs: readonly VerifiedProof[];
+  readonly current: VerifiedReceipt | null;
+  readonly disposition: "KEPT" | "REPLAYED" | "REVERTED" | null;
+}
+
+async function verifyDisplacement(
+  { displaced_receipt, displacement }: ReversalProof,
+  winner: BlockHeader,
+): Promise<void> {
+  const { height, hash } = await computeBlockId(displaced_receipt.block_proof.header);
+  if (displacement === null) {
+    checkRule(height >= winner.height, "a block below the winner needs a displacement");
+  } else {
+    checkRule(
+      await hasAncestor(
+        winner,
+        { height, hash: displacement.surviving_hash },
+        displacement.history_path,
+      ),
+      "history_path does not show that surviving_hash is an ancestor of the winner",
+    );
+  }
+  const survivingHash = displacement?.surviving_hash ?? (await computeBlockId(winner)).hash;
+  checkRule(hash !== survivingHash, "the block of displaced_receipt is in the surviving history");
+}
+
+function determineDisposition(
+  displaced: VerifiedReceipt,
+  current: VerifiedReceipt,
+): VerifiedReversal["disposition"] {
+  const [previousContent, currentContent] = [displaced.receipt.content, current.receipt.content];
+  checkRule(
+    previousContent.gateway_id === currentContent.gateway_id &&
+      previousContent.sequence === currentContent.sequence,
+    "current has another gateway_id or sequence than displaced_receipt",
+  );
+  checkRule(
+    current.finality === "FINAL" || current.epoch > displaced.epoch,
+    `current is neither final nor certified after epoch ${displaced.epoch}`,
+  );
+  if (encodeResult(current.receipt) !== encodeResult(displaced.receipt)) {
+    return "REVERTED";
+  }
+  return current.receipt.block_proof.header.epoch > displaced.epoch ? "REPLAYED" : "KEPT";
+}
+
+export async function verifyReversal(
+  chain: Chain,
+  reversal: ReversalProof,
+): Promise<VerifiedReversal> {
+  const displaced = await verifyInContext("displaced_receipt", () =>
+    verifyReceipt(chain, reversal.displaced_receipt),
+  );
+  const winner = chain.winners[displaced.epoch];
+  checkRule(winner !== undefined, `no epoch record closes epoch ${displaced.epoch}`);
+  await verifyDisplacement(reversal, winner);
+  const proofs = await verifyProofs(chain, reversal.proofs);
+  const bankCount = new Set(listCulprits(chain, proofs).map(({ bank }) => bank)).size;
+  const requiredCount = computeFaultBound(displaced.seatCount) + 1;
+  checkRule(
+    bankCount >= requiredCount,
+    `the proven keys belong to ${bankCount} banks; a reversal needs ${requiredCount}`,
+  );
+  const currentReceipt = reversal.current;
+  const current =
+    currentReceipt &&
+    (await verifyInContext("current", () => verifyReceipt(chain, currentReceipt)));
+  return {
+    displaced,
+    proofs,
+    current,
+    disposition: current && determineDisposition(displaced, current),
+  };
+}

@@ -1,0 +1,272 @@
+// The "Structures" and "JSON documents" sections of docs/formats.md. Field order is significant.
+
+import {
+  ACCOUNT,
+  BANK,
+  BANKS,
+  BOOL,
+  COUNTER,
+  CURRENCY,
+  DIGEST,
+  defineArray,
+  defineEnumeration,
+  defineInteger,
+  defineOptional,
+  defineString,
+  defineStructure,
+  EPOCH,
+  GATEWAY,
+  I32,
+  I64,
+  KEY,
+  refineCodec,
+  SIGNATURE,
+  U8,
+  type Value,
+} from "./codec.js";
+import { OPERATION } from "./operation.js";
+
+const INSTANCE = defineEnumeration(["MAIN", "EPOCH_CHANGE"]);
+export const OUTCOME = defineEnumeration([
+  "APPLIED",
+  "CANCELLED",
+  "REJECTED_INSUFFICIENT_FUNDS",
+  "REJECTED_UNKNOWN_ACCOUNT",
+  "REJECTED_NOT_AUTHORIZED",
+  "REJECTED_CURRENCY_MISMATCH",
+  "REJECTED_INVALID_AMOUNT",
+  "REJECTED_BALANCE_OVERFLOW",
+  "REJECTED_MALFORMED",
+  "REJECTED_ALREADY_EXISTS",
+  "REJECTED_UNKNOWN_GATEWAY",
+  "REJECTED_LIMIT_EXCEEDED",
+  "REJECTED_DUPLICATE_REPAYMENT",
+  "REJECTED_GATEWAY_REVOKED",
+  "SKIPPED_WRONG_EPOCH",
+  "SKIPPED_SEQUENCE_GAP",
+  "SKIPPED_SEQUENCE_USED",
+  "SKIPPED_UNKNOWN_KEY",
+  "SKIPPED_INVALID_SIGNATURE",
+  "SKIPPED_DEFERRED",
+]);
+const MERKLE_PATH = defineArray(DIGEST, 64);
+const RESULT_NUMBER = defineInteger(4, 0, 65536);
+
+const REPLICA_IDENTITY = defineStructure({
+  replica_key: KEY,
+  transport_key: KEY,
+  peer_address: defineString(300),
+  gateway_address: defineString(300),
+});
+export const MEMBER = defineStructure({
+  name: defineString(200),
+  bic: defineString(11),
+  admin_key: KEY,
+  replica: REPLICA_IDENTITY,
+});
+const ACCOUNT_RANGE = defineStructure({
+  first_account_id: ACCOUNT,
+  count: I32,
+  currency: CURRENCY,
+  balance: I64,
+  credit_limit: I64,
+});
+export const GENESIS = defineStructure({
+  name: defineString(200),
+  members: defineArray(MEMBER, 128),
+  gateways: defineArray(defineStructure({ gateway_id: GATEWAY, key: KEY }), 2 ** 17),
+  accounts: defineArray(ACCOUNT_RANGE, 2 ** 22),
+});
+
+export const ENTRY_CONTENT = defineStructure({
+  gateway_id: GATEWAY,
+  sequence: I64,
+  operation: OPERATION,
+});
+
+const RANK = defineStructure({ view: COUNTER, height: COUNTER });
+export const BLOCK_ID = defineStructure({ height: COUNTER, hash: DIGEST });
+export const BLOCK_HEADER = defineStructure({
+  chain_id: DIGEST,
+  epoch: EPOCH,
+  instance: INSTANCE,
+  view: COUNTER,
+  height: COUNTER,
+  parent_hash: DIGEST,
+  justify_rank: RANK,
+  justify_hash: DIGEST,
+  payload_digest: DIGEST,
+  results_root: DIGEST,
+  result_count: RESULT_NUMBER,
+  history_root: DIGEST,
+  entry_count: COUNTER,
+  checkpoint_height: COUNTER,
+  flags: U8,
+  timestamp_millis: I64,
+});
+
+const COMMON_STATEMENT_FIELDS = {
+  kind: defineEnumeration(["PREPARE", "COMMIT", "TIMEOUT", "ATTEST", "CONFIRM", "REPORT"]),
+  epoch: EPOCH,
+  instance: INSTANCE,
+  rank: RANK,
+  block_hash: DIGEST,
+  justify_rank: RANK,
+  is_last_in_view: BOOL,
+};
+const SHORT_STATEMENT = defineStructure(COMMON_STATEMENT_FIELDS);
+const KINDS_WITH_DATA_DIGEST = ["ATTEST", "CONFIRM", "REPORT"];
+export const STATEMENT = refineCodec(
+  defineStructure({ ...COMMON_STATEMENT_FIELDS, data_digest: DIGEST }),
+  "have an all-zero data_digest, because its kind does not sign that field",
+  ({ kind, data_digest }) => KINDS_WITH_DATA_DIGEST.includes(kind) || /^0+$/.test(data_digest),
+  (statement) =>
+    SHORT_STATEMENT.encode(statement) +
+    (KINDS_WITH_DATA_DIGEST.includes(statement.kind) ? statement.data_digest : ""),
+);
+const CERTIFICATE = refineCodec(
+  defineStructure({ statement: STATEMENT, signers: BANKS, signatures: defineArray(SIGNATURE) }),
+  "have one signature for each signer",
+  ({ signers, signatures }) => signers.length === signatures.length,
+  ({ statement, signers, signatures }) =>
+    STATEMENT.encode(statement) + BANKS.encode(signers) + signatures.join(""),
+);
+
+const BLOCK_PROOF = defineStructure({
+  header: BLOCK_HEADER,
+  descendant: defineOptional(defineStructure({ header: BLOCK_HEADER, history_path: MERKLE_PATH })),
+  certificate: CERTIFICATE,
+});
+export const RECEIPT = defineStructure({
+  content: ENTRY_CONTENT,
+  outcome: OUTCOME,
+  leaf_index: RESULT_NUMBER,
+  results_path: MERKLE_PATH,
+  block_proof: BLOCK_PROOF,
+});
+const DIVERGENCE = defineStructure({
+  higher_header: BLOCK_HEADER,
+  ancestor_hash: DIGEST,
+  history_path: MERKLE_PATH,
+});
+const PROOF_CULPRIT = defineStructure({
+  key: KEY,
+  first_signature: SIGNATURE,
+  second_signature: SIGNATURE,
+});
+export const PROOF = defineStructure({
+  first: STATEMENT,
+  second: STATEMENT,
+  divergence: defineOptional(DIVERGENCE),
+  culprits: defineArray(PROOF_CULPRIT, 128),
+});
+const PROOFS = defineArray(PROOF, 256);
+const DISPLACEMENT = defineStructure({ surviving_hash: DIGEST, history_path: MERKLE_PATH });
+const REVERSAL_PROOF = defineStructure({
+  displaced_receipt: RECEIPT,
+  displacement: defineOptional(DISPLACEMENT),
+  proofs: PROOFS,
+  current: defineOptional(RECEIPT),
+});
+
+const ADMIN_SIGNATURE = defineStructure({ bank: BANK, signature: SIGNATURE });
+const OCCUPANT = defineStructure({
+  identity: REPLICA_IDENTITY,
+  is_fresh: BOOL,
+  checkpoint: BLOCK_ID,
+  readiness: SIGNATURE,
+});
+const CHANGE_FIELDS = {
+  epoch: EPOCH,
+  number: defineInteger(4, 0, 2 ** 31 - 1),
+  seats: defineArray(defineStructure({ bank: BANK, occupant: defineOptional(OCCUPANT) }), 128),
+};
+export const UNSIGNED_CHANGE = defineStructure(CHANGE_FIELDS);
+export const COMMITTEE_CHANGE = defineStructure({
+  ...CHANGE_FIELDS,
+  signatures: defineArray(ADMIN_SIGNATURE, 128),
+});
+export const WAIVER = defineStructure({
+  epoch: EPOCH,
+  seats: BANKS,
+  signatures: defineArray(ADMIN_SIGNATURE, 128),
+});
+export const REPORT_BODY = defineStructure({
+  epoch: EPOCH,
+  culprits: BANKS,
+  change: defineOptional(COMMITTEE_CHANGE),
+  committed_tip: defineOptional(CERTIFICATE),
+  attested: defineOptional(CERTIFICATE),
+  commit_voted: defineArray(CERTIFICATE, 64),
+});
+const DISPLACED_SEGMENT = defineStructure({
+  tip: BLOCK_ID,
+  parent_height: COUNTER,
+  fork_height: COUNTER,
+  is_committed: BOOL,
+});
+export const DECISION = defineStructure({
+  reports: defineArray(
+    defineStructure({ body: REPORT_BODY, bank: BANK, signature: SIGNATURE }),
+    128,
+  ),
+  proofs: PROOFS,
+  change: defineOptional(COMMITTEE_CHANGE),
+  winner: BLOCK_HEADER,
+  displaced: defineArray(DISPLACED_SEGMENT, 8448),
+  admin_keys: defineArray(KEY, 128),
+});
+export const EPOCH_RECORD = defineStructure({
+  decision: DECISION,
+  block_proof: BLOCK_PROOF,
+  counted_proofs: PROOFS,
+  counted_changes: defineArray(COMMITTEE_CHANGE, 16),
+  waiver: defineOptional(WAIVER),
+});
+
+function defineEnvelope<const Type>(type: Type) {
+  return { type: defineEnumeration([type]), version: defineEnumeration([1]), chain_id: DIGEST };
+}
+
+const CULPRIT = defineStructure({ bank: BANK, name: defineString(200), key: KEY });
+export const GENESIS_DOCUMENT = defineStructure({
+  ...defineEnvelope("genesis"),
+  genesis: GENESIS,
+  approvals: defineArray(ADMIN_SIGNATURE),
+});
+export const DOCUMENTS = {
+  receipt: defineStructure({
+    ...defineEnvelope("receipt"),
+    receipt: RECEIPT,
+    epoch_records: defineArray(EPOCH_RECORD),
+  }),
+  evidence: defineStructure({
+    ...defineEnvelope("evidence"),
+    culprits: defineArray(CULPRIT),
+    proofs: defineArray(PROOF),
+    epoch_records: defineArray(EPOCH_RECORD),
+  }),
+  reversal: defineStructure({
+    ...defineEnvelope("reversal"),
+    culprits: defineArray(CULPRIT),
+    reversal: REVERSAL_PROOF,
+    epoch_records: defineArray(EPOCH_RECORD),
+  }),
+};
+
+export type AdminSignature = Value<typeof ADMIN_SIGNATURE>;
+export type BlockHeader = Value<typeof BLOCK_HEADER>;
+export type BlockId = Value<typeof BLOCK_ID>;
+export type BlockProof = Value<typeof BLOCK_PROOF>;
+export type Certificate = Value<typeof CERTIFICATE>;
+export type CommitteeChange = Value<typeof COMMITTEE_CHANGE>;
+export type Culprit = Value<typeof CULPRIT>;
+export type EpochRecord = Value<typeof EPOCH_RECORD>;
+export type Genesis = Value<typeof GENESIS>;
+export type Proof = Value<typeof PROOF>;
+export type Rank = Value<typeof RANK>;
+export type Receipt = Value<typeof RECEIPT>;
+export type ReplicaIdentity = Value<typeof REPLICA_IDENTITY>;
+export type ReversalProof = Value<typeof REVERSAL_PROOF>;
+export type Statement = Value<typeof STATEMENT>;
+export type Waiver = Value<typeof WAIVER>;

@@ -1,0 +1,163 @@
+// The verdict that the command and the page show.
+
+import { type Chain, verifyGenesis } from "./chain.js";
+import { type VerifiedDocument, verifyDocument } from "./documents.js";
+import { InvalidDocumentError, verifyInContext } from "./errors.js";
+import type { Operation } from "./operation.js";
+import type { VerifiedProof } from "./proofs.js";
+import type { VerifiedReceipt } from "./receipts.js";
+import type { Culprit, Statement } from "./structures.js";
+
+export interface Verdict {
+  readonly verdict: "valid" | "invalid";
+  readonly headline: string;
+  /** One paragraph each, without control characters. */
+  readonly details: readonly string[];
+  /** What a valid document proves, in the form of test-vectors/index.json. */
+  readonly result?: object;
+}
+
+const FINALITY_DESCRIPTIONS = {
+  SAVED: "It is saved, not final: a recovery from a fork can displace it, or may have done so.",
+  FINAL: "It is final: no recovery can change it.",
+};
+const DISPOSITION_DESCRIPTIONS = {
+  KEPT: "KEPT: the surviving history has the same entry with the same outcome.",
+  REPLAYED: "REPLAYED: the entry executed again after the recovery, with the same outcome.",
+  REVERTED: "REVERTED: the displaced outcome no longer holds.",
+};
+const OFFENSE_DESCRIPTIONS = {
+  EQUIVOCATION: "The two votes are for conflicting blocks in one view.",
+  LOCK_VIOLATION: "The second statement ignores the block that the first one voted to commit.",
+};
+
+/** Text from a file must not add lines, move a terminal's cursor or reverse the text direction. */
+function escapeControlCharacters(text: string): string {
+  return text.replace(
+    /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu,
+    (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`,
+  );
+}
+
+function describeOperation(operation: Operation): string {
+  if (operation.kind === "transfer") {
+    const { amount, debit_account, credit_account, reference } = operation;
+    return `a transfer of ${amount} minor units from account ${debit_account} to account ${credit_account}, reference ${reference}`;
+  }
+  const { kind, ...fields } = operation;
+  return [`the operation ${kind}`, ...Object.entries(fields).map((field) => field.join(" "))].join(
+    ", ",
+  );
+}
+
+function describeReceipt({ receipt, epoch, seatCount }: VerifiedReceipt): string {
+  const { content, outcome, block_proof } = receipt;
+  const { signers } = block_proof.certificate;
+  return (
+    `Sequence number ${content.sequence} of gateway ${content.gateway_id} is ${describeOperation(content.operation)}. ` +
+    `Its outcome is ${outcome}, in block ${block_proof.header.height}. ` +
+    `The keys of ${signers.length} of the ${seatCount} seats of epoch ${epoch} certified it: banks ${signers.join(", ")}.`
+  );
+}
+
+function describeStatement({ kind, rank, block_hash, justify_rank }: Statement): string {
+  const justification = `view ${justify_rank.view}, height ${justify_rank.height}`;
+  return kind === "REPORT"
+    ? `a report that its highest commit vote was at ${justification}`
+    : `a ${kind} vote in view ${rank.view} for block ${block_hash.slice(0, 16)} at height ${rank.height} (justified by ${justification})`;
+}
+
+function describeProofs(proofs: readonly VerifiedProof[], culprits: readonly Culprit[]): string[] {
+  const proofDescriptions = proofs.map(({ proof, offense }, index) => {
+    const banks = culprits
+      .filter((culprit) => proof.culprits.some(({ key }) => key === culprit.key))
+      .map(({ bank }) => bank);
+    const signers =
+      banks.length > 0 ? `the keys of banks ${banks.join(", ")}` : "keys without a seat";
+    return (
+      `Proof ${index}: in epoch ${proof.first.epoch}, ${signers} signed both ${describeStatement(proof.first)} ` +
+      `and ${describeStatement(proof.second)}. ${OFFENSE_DESCRIPTIONS[offense]}`
+    );
+  });
+  return [
+    ...culprits.map(
+      ({ bank, name, key }) =>
+        `The key of bank ${bank} (${name}) signed both statements of a proof: ${key}`,
+    ),
+    ...proofDescriptions,
+    "A proof identifies a key. It does not show who controlled that key.",
+  ];
+}
+
+function describeDocument(document: VerifiedDocument): Omit<Verdict, "verdict"> {
+  switch (document.type) {
+    case "receipt":
+      return {
+        headline: `Valid receipt: ${document.receipt.outcome}, ${document.finality}`,
+        details: [describeReceipt(document), FINALITY_DESCRIPTIONS[document.finality]],
+        result: { outcome: document.receipt.outcome, finality: document.finality },
+      };
+    case "evidence":
+      return {
+        headline: "Valid evidence of contradictory signatures",
+        details: describeProofs(document.proofs, document.culprits),
+        result: {
+          offenses: document.proofs.map(({ offense }) => offense),
+          culprits: document.culprits.map(({ bank }) => bank),
+        },
+      };
+    case "reversal": {
+      const { displaced, current, disposition } = document;
+      const currentDetails =
+        current && disposition
+          ? [
+              `Current receipt: ${describeReceipt(current)} ${FINALITY_DESCRIPTIONS[current.finality]}`,
+              DISPOSITION_DESCRIPTIONS[disposition],
+            ]
+          : ["The document does not show what became of the entry."];
+      return {
+        headline: `Valid reversal proof: ${disposition ?? "displaced"}`,
+        details: [
+          `A recovery from a fork displaced this receipt: ${describeReceipt(displaced)}`,
+          ...currentDetails,
+          ...describeProofs(document.proofs, document.culprits),
+        ],
+        result: { disposition },
+      };
+    }
+  }
+}
+
+function describeChain({ genesis, id, approvalCount }: Chain): string {
+  return (
+    `The genesis "${genesis.name}" is approved by ${approvalCount} of its ${genesis.members.length} banks. ` +
+    `Check that you trust its chain id: ${id}`
+  );
+}
+
+export async function createVerdict(
+  genesisBytes: Uint8Array,
+  documentBytes: Uint8Array,
+): Promise<Verdict> {
+  try {
+    const chain = await verifyInContext("the genesis file", () => verifyGenesis(genesisBytes));
+    const description = describeDocument(await verifyDocument(chain, documentBytes));
+    const details = [...description.details, describeChain(chain)].map(escapeControlCharacters);
+    return { verdict: "valid", ...description, details };
+  } catch (error) {
+    return createInvalidVerdict(error);
+  }
+}
+
+/** Rethrows any error but `InvalidDocumentError`, which must not be mistaken for a verdict. */
+export function createInvalidVerdict(error: unknown): Verdict {
+  if (!(error instanceof InvalidDocumentError)) {
+    throw error;
+  }
+  const reason = escapeControlCharacters(error.message.slice(0, 1000));
+  return {
+    verdict: "invalid",
+    headline: "Invalid: the document proves nothing",
+    details: [`Reason: ${reason}`],
+  };
+}

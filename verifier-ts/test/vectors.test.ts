@@ -1,0 +1,51 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Codec } from "../src/codec.js";
+import { OPERATION } from "../src/operation.js";
+import * as structures from "../src/structures.js";
+import { createVerdict } from "../src/verdict.js";
+import { readVector, VECTORS } from "./fixtures.js";
+
+for (const vector of VECTORS) {
+  test(`${vector.file} is ${vector.verdict}`, async () => {
+    const verdict = await createVerdict(readVector("genesis.json"), readVector(vector.file));
+    assert.equal(verdict.verdict, vector.verdict, verdict.details.join("\n"));
+    assert.deepEqual(verdict.result, vector.result);
+  });
+}
+
+const ENCODINGS = JSON.parse(readVector("encodings.json").toString());
+const VECTOR_NAMES: [Codec<unknown>, string[]][] = [
+  [
+    OPERATION,
+    [
+      "cancel",
+      "register_gateway",
+      "revoke_gateway",
+      "open_account",
+      "rotate_admin_key",
+      "approve_funding_account",
+      "malformed",
+    ],
+  ],
+  [structures.STATEMENT, Object.keys(ENCODINGS).filter((name) => name.endsWith("_statement"))],
+  [structures.BLOCK_HEADER, ["genesis_header", "header"]],
+  [structures.BLOCK_ID, ["history_leaf"]],
+  [structures.RECEIPT, ["receipt"]],
+  [structures.PROOF, ["proof"]],
+  [structures.GENESIS, ["genesis"]],
+  [structures.MEMBER, ["member"]],
+  [structures.REPORT_BODY, ["report_body"]],
+  [structures.COMMITTEE_CHANGE, ["committee_change"]],
+  [structures.WAIVER, ["waiver"]],
+  [structures.DECISION, ["decision"]],
+];
+
+for (const [codec, names] of VECTOR_NAMES) {
+  for (const name of names) {
+    test(`encodes ${name}`, () => {
+      const { value, encoding } = ENCODINGS[name];
+      assert.equal(codec.encode(codec.parse(value, name)), encoding);
+    });
+  }
+}
