@@ -137,6 +137,8 @@ final class DecisionBlocks {
       return false;
     }
     for (FullBlock block : response.blocks()) {
+      // A stored root would make every chain end below it, at a block that does not exist.
+      InvalidDataException.require(id.height() > 0, "block response includes the root block");
       InvalidDataException.require(
           block.getHeader().computeId().equals(id),
           "block at height %d does not match its hash",
