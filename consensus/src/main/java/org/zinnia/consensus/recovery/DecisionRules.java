@@ -99,6 +99,13 @@ final class DecisionRules {
    * the change.
    */
   void verifyInputs(Decision decision) {
+    BankSet provenSeats = findProvenSeats(decision);
+    // Every replica and client stores and verifies the decision, so its size must be bounded.
+    InvalidDataException.require(
+        decision.proofs().size() <= provenSeats.size(),
+        "the decision has %d proofs against %d seats",
+        decision.proofs().size(),
+        provenSeats.size());
     for (Proof proof : decision.proofs()) {
       if (!proofs.getProofs().contains(proof)) {
         proof.verify(context.getVerifier());
@@ -109,7 +116,6 @@ final class DecisionRules {
     if (change != null) {
       governance.addChange(change);
     }
-    BankSet provenSeats = findProvenSeats(decision);
     int previousBank = -1;
     for (Report report : decision.reports()) {
       InvalidDataException.require(
