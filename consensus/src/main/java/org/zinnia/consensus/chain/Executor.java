@@ -133,15 +133,20 @@ public final class Executor {
   }
 
   /**
-   * Executes a stored block on top of its executed parent. Returns false if it is unreadable or
-   * diverges.
+   * Executes a stored block on top of its executed parent. Returns false if it is unreadable, is of
+   * another epoch than the ledger, or diverges.
    */
   boolean executeStoredBlock(BlockId id, boolean needsSnapshot) {
     FullBlock block = divergence == null ? store.getBlock(id) : null;
-    if (block == null) {
+    // After a crash, the log can still hold blocks of a closed epoch above that epoch's winner.
+    if (block == null || block.getHeader().epoch() != ledger.getEpoch()) {
       return false;
     }
     undoAbove(id.height() - 1);
+    if (!block.getHeader().historyRoot().equals(getHeadHistory().computeRoot())) {
+      divergence = "the certified block at height " + id.height() + " has a wrong history root";
+      return false;
+    }
     byte[] outcomes = ledger.executeCertified(block.batches(), block.getOutcomes());
     if (!Arrays.equals(outcomes, block.getOutcomes())) {
       ledger.undo(block.batches(), outcomes);

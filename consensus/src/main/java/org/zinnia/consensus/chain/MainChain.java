@@ -158,6 +158,16 @@ public final class MainChain implements InstanceChain {
   }
 
   @Override
+  public boolean hasValidHistoryRoot(BlockId id) {
+    if (executor.isExecuted(id)) {
+      return true;
+    }
+    Branch branch = Branch.find(fetcher, id);
+    return branch != null
+        && branch.findHistoryPath(context.getStore(), id.height() - 1, id.height()) != null;
+  }
+
+  @Override
   public @Nullable Block buildBlock(BlockSlot slot, boolean isDue) {
     boolean isOverLimit =
         slot.parentId().height() - getCommittedHeight() >= UNCOMMITTED_BLOCK_LIMIT;

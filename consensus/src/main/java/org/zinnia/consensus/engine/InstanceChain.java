@@ -40,6 +40,12 @@ public interface InstanceChain extends Ancestry {
   boolean holdBlock(Certificate prepared);
 
   /**
+   * Returns whether a held block's history root is that of its ancestors. A vote for a wrong root
+   * is half of a proof of equivocation, so no certificate replaces this check.
+   */
+  boolean hasValidHistoryRoot(BlockId id);
+
+  /**
    * Builds and stores a block, or returns null if there is nothing to propose yet.
    *
    * @param isDue whether to propose even an empty block

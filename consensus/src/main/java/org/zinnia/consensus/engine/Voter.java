@@ -64,7 +64,9 @@ final class Voter {
         if (!chain.holdBlock(prepared)) {
           return;
         }
-        signer.signCommit(prepared, chain, publishVote);
+        if (chain.hasValidHistoryRoot(prepared.getBlockId())) {
+          signer.signCommit(prepared, chain, publishVote);
+        }
       }
       awaitingCommitVote.pollFirstEntry();
     }

@@ -112,6 +112,12 @@ final class DecisionChain implements InstanceChain {
   }
 
   @Override
+  public boolean hasValidHistoryRoot(BlockId id) {
+    BlockHeader header = blocks.getHeader(id);
+    return header.historyRoot().equals(computeHistory(header.getParentId()).computeRoot());
+  }
+
+  @Override
   public @Nullable Block buildBlock(BlockSlot slot, boolean isDue) {
     if (!blocks.isHeld(slot.parentId())
         || blocks.getHeader(slot.parentId()).view() == slot.view()) {
@@ -134,14 +140,18 @@ final class DecisionChain implements InstanceChain {
     commitCertificate = committed;
   }
 
-  private Block createBlock(BlockSlot slot, Payload payload) {
+  private MerkleFrontier computeHistory(BlockId tip) {
     MerkleFrontier history = MerkleFrontier.EMPTY;
-    for (BlockId id : blocks.listAncestors(slot.parentId())) {
+    for (BlockId id : blocks.listAncestors(tip)) {
       history = history.appendLeaf(id.hashHistoryLeaf());
     }
+    return history;
+  }
+
+  private Block createBlock(BlockSlot slot, Payload payload) {
     return slot.createBlock(
         blocks.getHeader(slot.parentId()),
-        history,
+        computeHistory(slot.parentId()),
         this,
         new BlockSlot.Content(payload, Merkle.EMPTY_ROOT, 0, false, 0));
   }
