@@ -47,6 +47,12 @@ final class RequestTable<K, V> {
     return true;
   }
 
+  /** Returns the peer that has the outstanding request for {@code key}, or null. */
+  @Nullable Peer findPeer(K key) {
+    Request<V> request = requests.get(key);
+    return request == null ? null : request.peer;
+  }
+
   /** Removes the request for {@code key} if it went to {@code peer}, and returns its value. */
   @Nullable V complete(K key, Peer peer) {
     Request<V> request = requests.get(key);

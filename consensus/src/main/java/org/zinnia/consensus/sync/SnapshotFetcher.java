@@ -1,8 +1,10 @@
 package org.zinnia.consensus.sync;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +31,15 @@ public final class SnapshotFetcher {
   private static final int MAXIMUM_REQUESTS = 16;
 
   /**
-   * A transfer without any new chunk for this many request timeouts starts again at a newer
-   * checkpoint.
+   * A transfer without progress for this many request timeouts starts again at a newer checkpoint.
    */
   private static final int STALL_TIMEOUT_COUNT = 3;
+
+  /**
+   * Progress is this many new bytes or one request's new chunks. A correct answer has that much, so
+   * a peer cannot prolong a transfer with single chunks of a state that only it holds.
+   */
+  private static final int PROGRESS_BYTES = 1 << 20;
 
   /** A complete, verified download. */
   public record Result(CertifiedSnapshot state, FullBlock block, MerkleFrontier history) {}
@@ -47,6 +54,11 @@ public final class SnapshotFetcher {
   private final NavigableMap<Integer, byte[]> chunks = new TreeMap<>();
   private long minimumHeight = -1;
   private long lastProgressMillis;
+  private int chunkCountAtProgress;
+  private long bytesSinceProgress;
+
+  /** The peers that may send one manifest, even after the request's timeout. */
+  private final Set<Peer> askedPeers = new HashSet<>();
 
   public SnapshotFetcher(
       ReplicaContext context, BlockFetcher blockFetcher, Consumer<Result> onComplete) {
@@ -96,7 +108,9 @@ public final class SnapshotFetcher {
   public void onManifestResponse(Peer peer, Message.ManifestResponse response) {
     manifestRequests.complete(true, peer);
     Statement statement = response.checkpoint().statement();
-    if (!isActive() || manifest != null) {
+    // Otherwise one peer could answer first at every restart, with a state that no other peer
+    // holds.
+    if (!askedPeers.remove(peer) || !isActive() || manifest != null) {
       return;
     }
     if (statement.getHeight() < minimumHeight || statement.epoch() > context.getEpoch()) {
@@ -121,7 +135,7 @@ public final class SnapshotFetcher {
             context.getHistory().getCommittee(statement.epoch()).getCheckpointRule());
     BlockFetcher.verifyBlock(context.getHistory(), response.block());
     manifest = response;
-    lastProgressMillis = context.getTimeMillis();
+    recordProgress();
     sendRequests();
   }
 
@@ -144,13 +158,23 @@ public final class SnapshotFetcher {
       }
       if (chunks.put(index++, chunk) == null) {
         blockFetcher.addFetchedBytes(chunk.length);
-        lastProgressMillis = context.getTimeMillis();
+        bytesSinceProgress += chunk.length;
       }
+    }
+    if (bytesSinceProgress >= PROGRESS_BYTES
+        || chunks.size() - chunkCountAtProgress >= CHUNKS_PER_REQUEST) {
+      recordProgress();
     }
     if (chunks.size() == current.chunkHashes().size()) {
       finishDownload(current);
     }
     sendRequests();
+  }
+
+  private void recordProgress() {
+    lastProgressMillis = context.getTimeMillis();
+    chunkCountAtProgress = chunks.size();
+    bytesSinceProgress = 0;
   }
 
   private void finishDownload(Message.ManifestResponse complete) {
@@ -168,8 +192,9 @@ public final class SnapshotFetcher {
   private void sendRequests() {
     Message.ManifestResponse current = manifest;
     if (current == null) {
-      if (isActive()) {
-        manifestRequests.send(true, true, BankSet.EMPTY, new Message.ManifestRequest());
+      if (isActive()
+          && manifestRequests.send(true, true, BankSet.EMPTY, new Message.ManifestRequest())) {
+        askedPeers.add(Objects.requireNonNull(manifestRequests.findPeer(true)));
       }
       return;
     }
