@@ -252,6 +252,16 @@ final class StatusTracker {
           "Not signing: votes under this replica's key exist that it did not sign.",
           "Find and stop the second process, then restart this one. If there is none, the key is stolen: re-key the seat.");
     }
+    BankSet disagreeing = parts.checkpointer.findDisagreeingSeats();
+    Committee committee = context.getCommittee();
+    if (disagreeing.size() > committee.getSize() - committee.getSupermajority()) {
+      return new Diagnosis(
+          ReplicaState.ACTIVE,
+          "No checkpoint can be certified: banks "
+              + disagreeing
+              + " attest another state root than this replica. Nobody is accused.",
+          "Compare the replicas' software versions. Keep the data directory of each replica with a wrong state for analysis, and rejoin with an empty one.");
+    }
     if (context.getPeers().getOwnBank() < 0) {
       return new Diagnosis(
           ReplicaState.ACTIVE, "Following the log as an observer, without a seat.", NO_ACTION);

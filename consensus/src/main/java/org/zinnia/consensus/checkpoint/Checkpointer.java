@@ -1,5 +1,7 @@
 package org.zinnia.consensus.checkpoint;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -17,6 +19,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 
 /** Attests committed checkpoint blocks, confirms them, and keeps the highest certified state. */
@@ -34,6 +37,7 @@ public final class Checkpointer {
   private final Runnable onCheckpointChanged;
   private final VotePool votes;
   private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
+  private final Map<Integer, Statement> newestAttestations = new HashMap<>();
   private @Nullable ExecutedBlock nextBlock;
   private boolean isHashing;
   private @Nullable Certificate highestCertificate;
@@ -64,6 +68,24 @@ public final class Checkpointer {
     return checkpointMillis;
   }
 
+  /**
+   * Returns the seats that last attested another state root for an uncertified block of this chain.
+   */
+  public BankSet findDisagreeingSeats() {
+    return context
+        .getCommittee()
+        .getBanks()
+        .filter(
+            bank -> {
+              Statement other = newestAttestations.get(bank);
+              Candidate own = other == null ? null : candidates.get(other.getHeight());
+              return other != null
+                  && own != null
+                  && own.attestation.getBlockId().equals(other.getBlockId())
+                  && !own.attestation.dataDigest().equals(other.dataDigest());
+            });
+  }
+
   /** Adopts a state that was loaded, recomputed at a restart, or fetched. */
   public void setCheckpoint(@Nullable CertifiedSnapshot state) {
     checkpoint = state;
@@ -87,6 +109,9 @@ public final class Checkpointer {
 
   /** {@code vote} is an ATTEST or CONFIRM vote of the current epoch from its signer's link. */
   public void onVote(Vote vote) {
+    if (vote.statement().kind() == StatementKind.ATTEST) {
+      newestAttestations.put(vote.bank(), vote.statement());
+    }
     Certificate certificate =
         isNew(vote.statement())
             ? votes.addVote(vote, context.getCommittee().getCheckpointRule())
