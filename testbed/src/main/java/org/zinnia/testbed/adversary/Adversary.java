@@ -59,6 +59,7 @@ public final class Adversary {
 
   /** Returns whether the host should deliver this received message to the replica. */
   public boolean acceptInbound(PublicKey peer, Message message) {
+    context.observePrepareVotes(message);
     return (fork == null || fork.acceptInbound(peer, message))
         && misbehavior.acceptInbound(peer, message);
   }

@@ -10,7 +10,7 @@ public interface AdversaryHost {
   /** Returns a monotonic time. */
   long getTimeMillis();
 
-  /** Returns the wrapped replica's head. Not called before the first command. */
+  /** Returns the wrapped replica's head. Not called while the replica is being constructed. */
   ChainHead getHead();
 
   /** Sends to the peers with these transport keys, without passing through the adversary. */

@@ -13,6 +13,7 @@ import org.zinnia.consensus.engine.LeaderSchedule;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
@@ -28,6 +29,7 @@ final class AttackContext {
   private final SigningKey key;
   private final ReplicaConfig config;
   private final AdversaryHost host;
+  private final PrepareTracker prepareTracker = new PrepareTracker();
   private ViewTracker viewTracker = new ViewTracker(0);
   private @Nullable Seating seating;
 
@@ -46,6 +48,15 @@ final class AttackContext {
       viewTracker = new ViewTracker(status.epoch());
     }
     viewTracker.observeMessage(message);
+    observePrepareVotes(message);
+  }
+
+  void observePrepareVotes(Message message) {
+    prepareTracker.observeMessage(message, this::getCommittee);
+  }
+
+  @Nullable Certificate getHighestPrepare() {
+    return prepareTracker.getHighestCertificate(getCommittee().getEpoch());
   }
 
   /** Returns the main-chain view of the wrapped replica, as far as its messages show it. */

@@ -79,6 +79,9 @@ final class ForkAttack {
     if (!isActive()) {
       return true;
     }
+    if (split != null) {
+      split.secondSide.exchangeBatches(bank, message);
+    }
     if (split != null && isSecondSide(peer)) {
       if (isDoubleSigner) {
         split.secondSide.onSideMessage(bank, message);

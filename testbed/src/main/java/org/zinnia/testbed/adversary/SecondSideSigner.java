@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
@@ -27,13 +28,21 @@ final class SecondSideSigner {
   private final ViewAssignment views;
   private final BooleanSupplier isSigning;
   private final ViewTracker tracker;
+
+  /**
+   * The side must extend this block, or the malicious commit votes from before the fork would show
+   * a lock violation.
+   */
+  private final @Nullable Certificate commonPrepare;
+
   private final @Nullable HiddenCertificateCollector hiddenCollector;
   private final LinkedHashSet<Statement> signedStatements = new LinkedHashSet<>();
   private final NavigableMap<Long, VoteSet> timeouts = new TreeMap<>();
   private Message.@Nullable Status status;
   private Message.@Nullable BatchAcknowledgement acknowledgement;
-  private Message.@Nullable Proposal conflictingProposal;
+  private @Nullable ConflictingProposal conflictingProposal;
   private BankSet startViewCommitters = BankSet.EMPTY;
+  private Rank lockRank = Rank.ZERO;
   private long votedView;
   private long timeoutView;
   private long newViewView;
@@ -49,6 +58,7 @@ final class SecondSideSigner {
     this.views = views;
     this.isSigning = isSigning;
     tracker = new ViewTracker(context.getCommittee().getEpoch());
+    commonPrepare = context.getHighestPrepare();
     hiddenCollector =
         plan.mode() == ForkMode.HIDDEN_CERTIFICATE
             ? new HiddenCertificateCollector(plan, context, views.getStartView())
@@ -86,8 +96,17 @@ final class SecondSideSigner {
   /** Takes the wrapped replica's proposal in the view that both sides vote in. */
   void offerProposal(Message.Proposal proposal) {
     if (conflictingProposal == null) {
-      conflictingProposal = context.createConflictingProposal(proposal);
-      context.sendToBanks(plan.secondSide(), conflictingProposal);
+      conflictingProposal = new ConflictingProposal(plan, context, proposal);
+      conflictingProposal.sendProposal();
+    }
+  }
+
+  /**
+   * Takes a message from any peer, which may ask for or supply the batches of the offered proposal.
+   */
+  void exchangeBatches(int bank, Message message) {
+    if (conflictingProposal != null) {
+      conflictingProposal.onMessage(bank, message);
     }
   }
 
@@ -117,7 +136,7 @@ final class SecondSideSigner {
         acknowledgement = null;
       }
       if (conflictingProposal != null && tracker.getView() == views.getStartView()) {
-        context.sendToBanks(plan.secondSide(), conflictingProposal);
+        conflictingProposal.sendProposal();
       }
       if (hiddenCollector != null) {
         hiddenCollector.requestBlock();
@@ -140,7 +159,8 @@ final class SecondSideSigner {
     if (statement.kind() == StatementKind.COMMIT && statement.getView() == views.getStartView()) {
       startViewCommitters = startViewCommitters.add(vote.bank());
     }
-    if (hiddenCollector != null && !hiddenCollector.isPreparable(statement)) {
+    if (violatesLock(statement)
+        || (hiddenCollector != null && !hiddenCollector.isPreparable(statement))) {
       return;
     }
     if (votedView == 0) {
@@ -148,9 +168,23 @@ final class SecondSideSigner {
     }
     votedView = Math.max(votedView, statement.getView());
     signOnce(statement.withKind(StatementKind.PREPARE));
-    if (hiddenCollector == null) {
-      signOnce(statement.withKind(StatementKind.COMMIT));
+    if (hiddenCollector == null
+        && statement.kind() == StatementKind.COMMIT
+        && statement.getView() == votedView) {
+      lockRank = Rank.max(lockRank, statement.rank());
+      signOnce(statement);
     }
+  }
+
+  /**
+   * The votes that one side sees must obey the signing rules, or that side alone would find proof.
+   */
+  private boolean violatesLock(Statement statement) {
+    if (statement.getView() == lockRank.view()) {
+      return false;
+    }
+    Rank commonRank = commonPrepare == null ? Rank.ZERO : commonPrepare.getRank();
+    return statement.justifyRank().isBelow(Rank.max(lockRank, commonRank));
   }
 
   private void signOnce(Statement statement) {
@@ -181,7 +215,7 @@ final class SecondSideSigner {
     } else if (viewEntry != null && votedView < view && newViewView < view) {
       newViewView = view;
       BankSet leader = BankSet.of(context.getLeader(view)).intersect(plan.secondSide());
-      context.sendToBanks(leader, new Message.NewView(viewEntry, null));
+      context.sendToBanks(leader, new Message.NewView(viewEntry, commonPrepare));
     }
   }
 

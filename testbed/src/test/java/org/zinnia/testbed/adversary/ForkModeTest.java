@@ -10,14 +10,19 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.consensus.ReplicaConfig;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.testbed.simulation.Clusters;
 import org.zinnia.testbed.simulation.Simulation;
+import org.zinnia.testbed.simulation.world.ClusterOptions;
+import org.zinnia.testbed.simulation.world.Host;
 import org.zinnia.testbed.simulation.world.MessageFilter;
 
 /** The forks of the example scenarios, at 31 replicas. */
@@ -48,6 +53,25 @@ class ForkModeTest {
 
     assertThat(simulation.finishRun()).containsKeys(Disposition.REPLAYED, Disposition.REVERTED);
     assertThat(simulation.getStatus(0).committee().getSize()).isBetween(17, 20);
+  }
+
+  @Test
+  void commitsOneViewOnBothSidesEvenIfTheFirstCommitsAtOnce() {
+    var malicious = BankSet.of(1, 3, 5);
+    for (long seed = 1; seed <= 10; seed++) {
+      var simulation =
+          Clusters.startCluster(
+              new ClusterOptions(seed, 7, malicious, ReplicaConfig.DEFAULT, 1, true));
+      long commonView = simulation.getStatus(0).view();
+      simulation.startFork(
+          new AdversaryCommand.Fork(
+              ForkMode.SAME_VIEW, malicious, BankSet.of(0, 2), BankSet.of(4, 6), BankSet.EMPTY));
+      simulation.runUntil(simulation.getMonitor()::hasForked, 15_000);
+
+      var views = listCommittedViews(simulation.getHost(0));
+      views.retainAll(listCommittedViews(simulation.getHost(4)));
+      assertThat(views).anyMatch(view -> view > commonView);
+    }
   }
 
   @Test
@@ -119,5 +143,11 @@ class ForkModeTest {
               return MessageFilter.Verdict.DELIVER;
             });
     return sidesByView;
+  }
+
+  private static Set<Long> listCommittedViews(Host host) {
+    return LongStream.rangeClosed(1, host.getDisk().getCommittedTip().height())
+        .mapToObj(height -> host.getDisk().getCommittedBlock(height).getHeader().view())
+        .collect(Collectors.toCollection(HashSet::new));
   }
 }

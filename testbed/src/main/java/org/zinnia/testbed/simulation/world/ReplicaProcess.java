@@ -39,7 +39,8 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   private final Set<PublicKey> connectedPeers = new HashSet<>();
   private final Deque<Runnable> deferredEvents = new ArrayDeque<>();
   private final Replica replica;
-  private @Nullable Adversary adversary;
+  private final @Nullable Adversary adversary;
+  private boolean hasCommand;
   private boolean isTerminated;
   private boolean hasScheduledTasks;
   private long resumeMillis;
@@ -51,6 +52,13 @@ final class ReplicaProcess implements Environment, ReplicaListener {
     scheduler = cluster.getScheduler();
     trace = cluster.getTrace();
     clockOffsetMillis = cluster.getRandom().nextInt(MAXIMUM_CLOCK_SKEW_MILLIS);
+    adversary =
+        host.isMalicious()
+            ? new Adversary(
+                host.getReplicaKeys().getFirst(),
+                cluster.getOptions().config(),
+                new AdversaryAdapter())
+            : null;
     replica =
         new Replica(
             new ReplicaSetup(
@@ -83,16 +91,12 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   }
 
   void executeCommand(AdversaryCommand command) {
-    if (!host.isMalicious()) {
+    if (adversary == null) {
       throw new IllegalStateException(
           "host=" + host + " is honest and cannot execute command=" + command);
     }
-    if (adversary == null) {
-      adversary =
-          new Adversary(
-              host.getReplicaKeys().getFirst(),
-              cluster.getOptions().config(),
-              new AdversaryAdapter());
+    if (!hasCommand) {
+      hasCommand = true;
       runAdversaryTasks(adversary);
     }
     adversary.executeCommand(command);
