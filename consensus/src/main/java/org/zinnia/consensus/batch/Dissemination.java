@@ -3,7 +3,6 @@ package org.zinnia.consensus.batch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,6 @@ import org.zinnia.protocol.hash.Digest;
  */
 public final class Dissemination {
   private static final int ACKNOWLEDGED_DIGEST_COUNT = 1_024;
-  private static final int MISSING_DIGEST_COUNT = 16 * EntryPayload.MAXIMUM_BATCH_COUNT;
 
   /** A batch is dropped after this many progress timeouts; its gateways have retried by then. */
   private static final int EXPIRY_TIMEOUT_COUNT = 15;
@@ -42,12 +40,10 @@ public final class Dissemination {
    */
   private static final int OWN_QUOTA_DIVISOR = 4;
 
-  private record MissingBatch(Peer source, long requestMillis, int requestCount) {}
-
   private final ReplicaContext context;
   private final BatchPool pool;
   private final IntervalTimer acknowledgementTimer;
-  private final Map<Digest, MissingBatch> missingBatches = new BoundedMap<>(MISSING_DIGEST_COUNT);
+  private final BatchFetcher fetcher;
   private final Map<Integer, Set<Digest>> acknowledgements = new TreeMap<>();
   private final Map<Integer, BankSet> requestersByOrigin = new HashMap<>();
   private final Set<Digest> resentDigests = BoundedMap.createSet(ACKNOWLEDGED_DIGEST_COUNT);
@@ -57,6 +53,7 @@ public final class Dissemination {
   public Dissemination(ReplicaContext context, BatchPool pool) {
     this.context = context;
     this.pool = pool;
+    fetcher = new BatchFetcher(context);
     acknowledgementTimer = new IntervalTimer(context.getConfig().progressTimeoutMillis() / 4);
   }
 
@@ -75,7 +72,7 @@ public final class Dissemination {
       return;
     }
     long quotaBytes = context.getConfig().maximumPoolBytes();
-    if (missingBatches.remove(batch.getDigest()) != null) {
+    if (fetcher.completeBatch(batch.getDigest())) {
       pool.addBatch(batch, peer.getBank(), 2 * quotaBytes);
     } else if (batch.getOrigin() == peer.getBank() && !pool.isOrdered(batch.getDigest())) {
       pool.addBatch(batch, peer.getBank(), quotaBytes);
@@ -116,13 +113,9 @@ public final class Dissemination {
 
   /** Asks {@code source} for those of {@code digests} that do not arrive from their origin soon. */
   public void fetchBatches(List<Digest> digests, Peer source) {
-    long requestMillis = context.getTimeMillis() + context.getConfig().gossipIntervalMillis() / 4;
     for (Digest digest : digests) {
       if (pool.getBatch(digest) == null) {
-        missingBatches.merge(
-            digest,
-            new MissingBatch(source, requestMillis, 0),
-            (known, _) -> new MissingBatch(source, known.requestMillis, 0));
+        fetcher.addSource(digest, source);
       }
     }
   }
@@ -179,7 +172,7 @@ public final class Dissemination {
 
   /** Call this periodically. */
   public void runTimers() {
-    requestMissingBatches();
+    fetcher.sendRequests();
     if (acknowledgementTimer.tryRestart(context.getTimeMillis())) {
       acknowledgeUnorderedBatches();
     }
@@ -188,26 +181,6 @@ public final class Dissemination {
   private static boolean hasSpareRoom(int batchCount, int entryCount) {
     return batchCount < EntryPayload.MAXIMUM_BATCH_COUNT
         && entryCount + Batch.MAXIMUM_ENTRY_COUNT <= EntryPayload.MAXIMUM_ENTRY_COUNT;
-  }
-
-  private void requestMissingBatches() {
-    long nowMillis = context.getTimeMillis();
-    Map<Peer, List<Digest>> requests = new LinkedHashMap<>();
-    missingBatches
-        .values()
-        .removeIf(missing -> missing.requestMillis <= nowMillis && missing.requestCount >= 4);
-    for (Map.Entry<Digest, MissingBatch> entry : missingBatches.entrySet()) {
-      MissingBatch missing = entry.getValue();
-      List<Digest> digests = requests.computeIfAbsent(missing.source, _ -> new ArrayList<>());
-      if (missing.requestMillis <= nowMillis && digests.size() < Message.MAXIMUM_DIGEST_COUNT) {
-        digests.add(entry.getKey());
-        long retryMillis = nowMillis + context.getConfig().progressTimeoutMillis() / 4;
-        entry.setValue(new MissingBatch(missing.source, retryMillis, missing.requestCount + 1));
-      }
-    }
-    requests.values().removeIf(List::isEmpty);
-    requests.forEach(
-        (peer, digests) -> context.getPeers().send(peer, new Message.BatchRequest(digests)));
   }
 
   private void acknowledgeUnorderedBatches() {

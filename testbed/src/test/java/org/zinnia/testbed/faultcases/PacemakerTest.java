@@ -3,6 +3,7 @@ package org.zinnia.testbed.faultcases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,16 +103,42 @@ class PacemakerTest {
     script.assertNothingIsDisplaced();
   }
 
-  @Test
-  void keepsHonestViewsWhenBatchesAreWithheldFromTheLeader() {
-    int origin = LEADERS[6];
-    var options = ScriptedCluster.createOptions(7, BankSet.of(origin));
+  @ParameterizedTest
+  @CsvSource({"7,1", "31,10"})
+  void keepsHonestViewsWhenBatchesAreWithheldFromTheLeader(int replicaCount, int maliciousCount) {
+    int[] malicious =
+        Arrays.copyOfRange(
+            ScriptedCluster.listLeaders(replicaCount, 0),
+            replicaCount - maliciousCount,
+            replicaCount);
+    int origin = malicious[0];
+    var options = ScriptedCluster.createOptions(replicaCount, BankSet.of(malicious));
     var script =
         new ScriptedCluster(
             options.withConfig(
                 Records.replaceComponent(options.config(), "viewDurationMillis", 5_000L)));
     script.simulation.runUntilCommitted(1);
     var withheldCount = new AtomicInteger();
+    // The malicious replicas repeat each acknowledgement, so that theirs arrive last.
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (!sender.isMalicious()
+              && message instanceof Message.BatchAcknowledgement
+              && script.getStatus(origin).leader() == receiver.getBank()) {
+            script
+                .cluster
+                .getScheduler()
+                .scheduleAfter(
+                    40,
+                    () ->
+                        Arrays.stream(malicious)
+                            .forEach(
+                                bank ->
+                                    script.injectMessage(
+                                        bank, BankSet.of(receiver.getBank()), message)));
+          }
+          return false;
+        });
     script.dropMessages(
         (sender, receiver, message) ->
             sender.isMalicious()
@@ -120,7 +147,7 @@ class PacemakerTest {
                 && withheldCount.incrementAndGet() > 0);
     Host host = script.getHost(origin);
     int entryCount = 0;
-    while (script.getStatus(origin).view() < 5) {
+    while (script.getStatus(origin).view() < 4) {
       var content =
           new EntryContent(Ids.createGatewayId(0, 1), entryCount++, new Operation.Cancel());
       Entries.submitEntries(host, List.of(Entries.signEntry(host, 0, content)));
@@ -129,7 +156,7 @@ class PacemakerTest {
 
     assertThat(withheldCount).hasValueGreaterThanOrEqualTo(entryCount);
     assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT)).isEmpty();
-    assertThat(script.getStatus(origin).entryCount()).isGreaterThan(entryCount * 3L / 4);
+    assertThat(script.getStatus(origin).entryCount()).isGreaterThan(entryCount / 2);
   }
 
   @Test

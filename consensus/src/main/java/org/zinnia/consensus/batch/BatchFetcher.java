@@ -1,0 +1,96 @@
+package org.zinnia.consensus.batch;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * Requests missing batches from the peers that have announced them. Each retry asks three times as
+ * many, so the third reaches a correct peer even if the first ten withhold the batch.
+ */
+final class BatchFetcher {
+  private static final int MISSING_DIGEST_COUNT = 16 * EntryPayload.MAXIMUM_BATCH_COUNT;
+  private static final int ATTEMPT_COUNT = 4;
+  private static final int FAN_OUT_FACTOR = 3;
+
+  private static final class MissingBatch {
+    /** The least recently asked peer is first. */
+    final LinkedHashSet<Peer> sources = new LinkedHashSet<>();
+
+    long requestMillis;
+    int remainingAttempts = ATTEMPT_COUNT;
+    int fanOut = 1;
+
+    MissingBatch(long requestMillis) {
+      this.requestMillis = requestMillis;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final Map<Digest, MissingBatch> missingBatches = new BoundedMap<>(MISSING_DIGEST_COUNT);
+
+  BatchFetcher(ReplicaContext context) {
+    this.context = context;
+  }
+
+  /** The first request waits briefly, because the batch usually arrives from its origin. */
+  void addSource(Digest digest, Peer source) {
+    long requestMillis = context.getTimeMillis() + context.getConfig().gossipIntervalMillis() / 4;
+    MissingBatch missing =
+        missingBatches.computeIfAbsent(digest, _ -> new MissingBatch(requestMillis));
+    if (missing.sources.add(source)) {
+      missing.remainingAttempts = ATTEMPT_COUNT;
+    }
+  }
+
+  /** Returns whether the batch was missing. */
+  boolean completeBatch(Digest digest) {
+    return missingBatches.remove(digest) != null;
+  }
+
+  /** Call this periodically. */
+  void sendRequests() {
+    long nowMillis = context.getTimeMillis();
+    missingBatches
+        .values()
+        .removeIf(missing -> missing.requestMillis <= nowMillis && missing.remainingAttempts == 0);
+    Map<Peer, List<Digest>> requests = new LinkedHashMap<>();
+    missingBatches.forEach(
+        (digest, missing) -> {
+          if (missing.requestMillis <= nowMillis) {
+            for (Peer source : beginAttempt(missing)) {
+              List<Digest> digests = requests.computeIfAbsent(source, _ -> new ArrayList<>());
+              if (digests.size() < Message.MAXIMUM_DIGEST_COUNT) {
+                digests.add(digest);
+              }
+            }
+          }
+        });
+    requests.forEach(
+        (peer, digests) -> context.getPeers().send(peer, new Message.BatchRequest(digests)));
+  }
+
+  /**
+   * Returns the peers to ask. A leader must have the batch before voters suspect it of censorship.
+   */
+  private List<Peer> beginAttempt(MissingBatch missing) {
+    List<Peer> selected = missing.sources.stream().limit(missing.fanOut).toList();
+    selected.forEach(missing.sources::addLast);
+    boolean hasOtherSources = missing.sources.size() > selected.size();
+    missing.requestMillis =
+        context.getTimeMillis()
+            + context.getConfig().progressTimeoutMillis() / (hasOtherSources ? 8 : 4);
+    missing.remainingAttempts--;
+    missing.fanOut = Math.min(FAN_OUT_FACTOR * missing.fanOut, Ids.MAXIMUM_BANK_COUNT);
+    return selected;
+  }
+}
