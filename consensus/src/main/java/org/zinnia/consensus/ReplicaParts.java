@@ -21,6 +21,7 @@ import org.zinnia.consensus.sync.Backfill;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.SnapshotFetcher;
 import org.zinnia.consensus.sync.SyncServer;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -117,6 +118,11 @@ public final class ReplicaParts {
       lastCommitMillis = context.getTimeMillis();
       checkpointer.onBlockCommitted(block);
       context.getListener().onBlockCommitted(block.block(), block.results());
+    }
+
+    @Override
+    public boolean isHighestCheckpoint(BlockId id) {
+      return checkpointer.isHighestCheckpoint(id);
     }
 
     @Override

@@ -38,6 +38,9 @@ public final class Committer {
   public interface Listener {
     void onBlockCommitted(ExecutedBlock block);
 
+    /** Returns whether the state after {@code id} is needed however far below the tip it is. */
+    boolean isHighestCheckpoint(BlockId id);
+
     /** The commit certificate changed. */
     void onCommitCertified();
 
@@ -216,7 +219,8 @@ public final class Committer {
       if (remainingWork <= 0 || !beginEpochs()) {
         return false;
       }
-      boolean needsSnapshot = branch.getHeight() - id.height() < SNAPSHOT_DISTANCE;
+      boolean needsSnapshot =
+          branch.getHeight() - id.height() < SNAPSHOT_DISTANCE || listener.isHighestCheckpoint(id);
       if (!executor.isExecuted(id) && !executor.executeStoredBlock(id, needsSnapshot)) {
         fetcher.requestBlocks(List.of(id), BankSet.EMPTY);
         return false;

@@ -15,6 +15,7 @@ import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.sync.Branch;
 import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
@@ -100,8 +101,13 @@ public final class Checkpointer {
     onCheckpointChanged.run();
   }
 
+  public boolean isHighestCheckpoint(BlockId id) {
+    return highestCertificate != null && highestCertificate.getBlockId().equals(id);
+  }
+
   public void onBlockCommitted(ExecutedBlock block) {
-    if (block.snapshot() != null) {
+    // While checkpoints are stalled, no later block can stand in for the certified one.
+    if (block.snapshot() != null && (nextBlock == null || !isHighestCheckpoint(nextBlock.id()))) {
       nextBlock = block;
       hashNextSnapshot();
     }
