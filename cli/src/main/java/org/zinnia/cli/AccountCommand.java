@@ -20,8 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "account",
-    description = "Read a bank's accounts.",
-    subcommands = AccountCommand.Get.class,
+    description = "Open and read a bank's accounts.",
+    subcommands = {AccountCreateCommand.class, AccountCommand.Get.class},
     footer = "  zinnia account get 0:7 --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class AccountCommand extends BaseCommand {
   @Command(

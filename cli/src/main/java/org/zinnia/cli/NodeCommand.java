@@ -109,6 +109,7 @@ final class NodeCommand extends BaseCommand {
             "%s already has a signer state, as %s records. If that state is lost, run `zinnia node rejoin`"
                 .formatted(replicaKeyFile, marker));
       }
+      GenesisCommand.requireApprovals(genesisFile);
       Path configFile = NodeLayout.initialize(directory, genesisFile, createOptions());
       if (marker != null) {
         DurableFiles.createFile(
@@ -165,6 +166,7 @@ final class NodeCommand extends BaseCommand {
       NodeConfig config =
           NodeConfig.read(
               configFile, isObserver ? Map.of("replica_key_files", List.of()) : Map.of());
+      GenesisCommand.requireApprovals(config.genesisFile());
       Node node = Node.start(config, NodeHooks.NONE);
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "zinnia-shutdown"));
       printResult(

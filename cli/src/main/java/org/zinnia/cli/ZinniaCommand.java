@@ -12,8 +12,12 @@ import picocli.CommandLine.Option;
     versionProvider = ZinniaCommand.Version.class,
     subcommands = {
       KeyCommand.class,
+      MemberCommand.class,
+      GenesisCommand.class,
       NodeCommand.class,
       StatusCommand.class,
+      GatewayCommand.class,
+      ProposalCommand.class,
       AccountCommand.class,
       TransferCommand.class,
       VerifyCommand.class,

@@ -22,6 +22,8 @@ import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.GenesisDocument;
+import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.Currency;
 import tools.jackson.databind.JsonNode;
 
@@ -49,13 +51,15 @@ class SingleBankTest {
               formatAddress(peer),
               formatAddress(gateway));
       operatorAddress = formatAddress(operator);
-      Documents.writeGenesis(
-          directory.resolve("genesis.json"),
+      var genesis =
           new Genesis(
               "test",
               List.of(new Member("First Bank", "TESTUS00", generateKey("admin"), replica)),
               List.of(new Genesis.Gateway(1, generateKey("gateway"))),
-              List.of(new Genesis.AccountRange(0, 2, Currency.parseCode("EUR"), 100, 0))));
+              List.of(new Genesis.AccountRange(0, 2, Currency.parseCode("EUR"), 100, 0)));
+      Documents.write(
+          directory.resolve("genesis.json"),
+          GenesisDocument.of(genesis).addApproval(KeyFiles.read(directory.resolve("admin.key"))));
     }
     runJson(0, INIT + " --dir @node --operator-listen " + operatorAddress);
     var overrides =

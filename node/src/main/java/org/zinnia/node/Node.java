@@ -11,6 +11,8 @@ import org.zinnia.node.gateway.GatewayServer;
 import org.zinnia.node.operator.NodeMetrics;
 import org.zinnia.node.operator.OperatorRoutes;
 import org.zinnia.node.operator.OperatorServer;
+import org.zinnia.node.operator.ReadinessRoute;
+import org.zinnia.node.operator.Route;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.document.Documents;
@@ -44,7 +46,7 @@ public final class Node implements AutoCloseable {
     try {
       node.loadReplica(hooks);
       node.startMaintenance(verifier);
-      node.startServers(config);
+      node.startServers(config, keys);
     } catch (IOException | RuntimeException exception) {
       node.close();
       throw exception;
@@ -137,15 +139,13 @@ public final class Node implements AutoCloseable {
         .forEach(verifier::registerKey);
   }
 
-  private void startServers(NodeConfig config) throws IOException {
+  private void startServers(NodeConfig config, NodeKeys keys) throws IOException {
     servers.add(GatewayServer.start(runner));
-    servers.add(
-        OperatorServer.start(
-            config.operatorListenAddress(),
-            OperatorRoutes.createRoutes(
-                runner,
-                new NodeMetrics(
-                    runner, runner.link.counters, () -> runner.getStore().getMetrics()))));
+    NodeMetrics metrics =
+        new NodeMetrics(runner, runner.link.counters, () -> runner.getStore().getMetrics());
+    List<Route> routes = new ArrayList<>(OperatorRoutes.createRoutes(runner, metrics));
+    routes.add(ReadinessRoute.createRoute(runner, keys.replicaKeys()));
+    servers.add(OperatorServer.start(config.operatorListenAddress(), routes));
     runner.link.transport.bindListener(config.peerListenAddress());
     LOG.atInfo()
         .addKeyValue("chain_id", runner.getHead().history().getChainId().toHex())

@@ -8,6 +8,7 @@ public final class Limits {
   /** Entries of one gateway that one replica holds without a receipt. */
   public static final int MAXIMUM_GATEWAY_PENDING_COUNT = 8192;
 
+  public static final int MAXIMUM_ADMIN_ENTRY_COUNT = 256;
   public static final int MAXIMUM_RESOLVE_COUNT = 1024;
   public static final int MAXIMUM_REQUEST_BYTES = 1 << 20;
   public static final int MAXIMUM_RESPONSE_BYTES = 64 << 20;

@@ -150,6 +150,9 @@ final class ReceiptAccounting {
         proof.verify(history.getVerifier());
         chain.runOnCore(replica -> replica.submitProof(proof)).join();
       }
+      case ADMIN_ENTRIES -> {
+        return new AdminRelay(host, views, chain).relayEntries(request.getAdminEntries());
+      }
       case DOCUMENT_NOT_SET -> throw new InvalidDataException("the request has no document");
     }
     return Wire.SubmitGovernanceResponse.getDefaultInstance();

@@ -37,7 +37,9 @@ public final class Documents {
           ReceiptDocument.class,
           EvidenceDocument.class,
           ReversalDocument.class,
-          MemberDocument.class);
+          MemberDocument.class,
+          SeatDocument.class,
+          ProposalDocument.class);
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -59,6 +61,11 @@ public final class Documents {
 
   public static Genesis readGenesis(Path file) throws IOException {
     return read(file, GenesisDocument.class).genesis();
+  }
+
+  /** Throws {@link java.nio.file.FileAlreadyExistsException} instead of replacing a file. */
+  public static void create(Path file, Document document) throws IOException {
+    DurableFiles.createFile(file, format(document));
   }
 
   /** Creates or atomically replaces {@code file}. */
@@ -136,12 +143,18 @@ public final class Documents {
   public static List<String> verify(Document document, Genesis genesis) {
     EpochHistory history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
     Digest chainId = document.chainId();
-    if (chainId != null && !chainId.equals(history.getChainId())) {
-      throw new InvalidDataException(
-          "the document is for chain %s, but the genesis is chain %s"
-              .formatted(chainId.toHex(), history.getChainId().toHex()));
+    if (chainId != null) {
+      requireChain(chainId, history);
     }
     return document.verify(history);
+  }
+
+  public static void requireChain(Digest chainId, EpochHistory history) {
+    InvalidDataException.require(
+        chainId.equals(history.getChainId()),
+        "the document is for chain %s, but the genesis is chain %s",
+        chainId.toHex(),
+        history.getChainId().toHex());
   }
 
   /** Returns {@code history} extended by {@code records}, or throws if one is invalid. */

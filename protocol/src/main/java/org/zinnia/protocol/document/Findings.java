@@ -1,10 +1,14 @@
 package org.zinnia.protocol.document;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -25,6 +29,27 @@ public final class Findings {
             describeOperation(content.operation()),
             receipt.outcome(),
             receipt.blockProof().header().height());
+  }
+
+  /** Returns, for example, "1250 minor units of EUR (12.50 EUR)". */
+  public static String describeAmount(BigInteger minorUnits, int currency) {
+    String code = Currency.formatCode(currency);
+    return minorUnits
+        + " minor units of "
+        + code
+        + java.util.Currency.getAvailableCurrencies().stream()
+            .filter(
+                known ->
+                    known.getCurrencyCode().equals(code) && known.getDefaultFractionDigits() >= 0)
+            .map(
+                known ->
+                    String.format(
+                        Locale.ROOT,
+                        " (%,." + known.getDefaultFractionDigits() + "f %s)",
+                        new BigDecimal(minorUnits, known.getDefaultFractionDigits()),
+                        code))
+            .findFirst()
+            .orElse("");
   }
 
   public static String describeCulprit(Culprit culprit) {

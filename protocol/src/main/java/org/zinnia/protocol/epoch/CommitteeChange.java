@@ -14,8 +14,6 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.committee.Thresholds;
-import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 
@@ -69,12 +67,24 @@ public record CommitteeChange(
             createSignedBytes(verifier.chainId()),
             committee,
             verifier.signatureVerifier());
+    for (SeatChange seat : seats) {
+      InvalidDataException.require(
+          signers.contains(seat.bank()),
+          "bank %d has not signed the change of its seat",
+          seat.bank());
+    }
+    verifySeats(history);
+  }
+
+  /** Checks everything but the admin signatures. */
+  public void verifySeats(EpochHistory history) {
+    Committee committee = history.getCommittee(epoch);
     BankSet changedBanks = BankSet.EMPTY;
     int freshCount = 0;
     for (SeatChange seat : seats) {
       int bank = seat.bank();
       InvalidDataException.require(
-          signers.contains(bank), "bank %d has not signed the change of its seat", bank);
+          bank < committee.getAdminKeys().size(), "there is no bank %d", bank);
       InvalidDataException.require(!changedBanks.contains(bank), "seat %d is changed twice", bank);
       changedBanks = changedBanks.add(bank);
       if (seat.occupant() != null) {
@@ -95,16 +105,10 @@ public record CommitteeChange(
   }
 
   private void verifyOccupant(EpochHistory history, int bank, SeatChange.Occupant occupant) {
-    PublicKey key = occupant.identity().replicaKey();
-    SignatureVerifier verifier = history.getVerifier().signatureVerifier();
     InvalidDataException.require(
-        !history.wasKeyUsed(key, epoch), "the key for seat %d was used before", bank);
-    byte[] readiness =
-        SeatChange.Occupant.createReadinessBytes(
-            history.getChainId(), epoch, bank, occupant.checkpoint());
-    InvalidDataException.require(
-        verifier.isValidKey(key) && verifier.verify(key, readiness, occupant.readiness()),
-        "the readiness statement for seat %d is invalid",
+        !history.wasKeyUsed(occupant.identity().replicaKey(), epoch),
+        "the key for seat %d was used before",
         bank);
+    occupant.verifyReadiness(history.getVerifier(), epoch, bank);
   }
 }

@@ -2,12 +2,15 @@ package org.zinnia.protocol.epoch;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.hash.Digest;
 
@@ -32,6 +35,17 @@ public record SeatChange(int bank, @Nullable Occupant occupant) implements Encod
           reader.readBoolean(),
           BlockId.read(reader),
           reader.readSignature());
+    }
+
+    /** Throws unless the new replica key signed the statement for this seat and epoch. */
+    public void verifyReadiness(CertificateVerifier verifier, int epoch, int bank) {
+      PublicKey key = identity.replicaKey();
+      byte[] message = createReadinessBytes(verifier.chainId(), epoch, bank, checkpoint);
+      InvalidDataException.require(
+          verifier.signatureVerifier().isValidKey(key)
+              && verifier.signatureVerifier().verify(key, message, readiness),
+          "the readiness statement for seat %d is invalid",
+          bank);
     }
 
     /** Returns the bytes that the new replica key signs. */

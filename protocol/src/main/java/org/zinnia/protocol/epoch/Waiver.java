@@ -29,13 +29,17 @@ public record Waiver(int epoch, BankSet seats, List<AdminSignature> signatures)
     return Domain.WAIVER.createWriter().write(chainId).writeInt(epoch).write(seats).toBytes();
   }
 
-  /** Throws unless this waiver is valid for its epoch, which {@code history} must contain. */
-  public void verify(EpochHistory history) {
-    Committee committee = history.getCommittee(epoch);
+  public void verifySeats(Committee committee) {
     InvalidDataException.require(
         !seats.isEmpty() && committee.getBanks().containsAll(seats),
         "waiver seats %s are not a non-empty part of the committee",
         seats);
+  }
+
+  /** Throws unless this waiver is valid for its epoch, which {@code history} must contain. */
+  public void verify(EpochHistory history) {
+    Committee committee = history.getCommittee(epoch);
+    verifySeats(committee);
     AdminSignature.verifyQuorum(
         signatures,
         createSignedBytes(history.getChainId()),

@@ -17,6 +17,7 @@ import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
@@ -74,7 +75,11 @@ public final class ClusterInitializer {
     }
     Files.createDirectories(cluster.getRecords().directory());
     Files.createDirectories(cluster.getLogDirectory());
-    Documents.writeGenesis(cluster.getGenesisFile(), createGenesis());
+    GenesisDocument genesis = GenesisDocument.of(createGenesis());
+    for (int bank = 0; bank < shape.replicaCount(); bank++) {
+      genesis = genesis.addApproval(keys.deriveKey(TestKeys.Role.ADMIN, bank));
+    }
+    Documents.write(cluster.getGenesisFile(), genesis);
     for (int replica = 0; replica < shape.replicaCount(); replica++) {
       NodeLayout.initialize(
           cluster.getReplicaDirectory(replica),

@@ -1,0 +1,111 @@
+package org.zinnia.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.consortium.SignedFiles;
+import org.zinnia.cli.consortium.VerifiedProposal;
+import org.zinnia.protocol.document.Documents;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "proposal",
+    description =
+        "Decide committee changes, waivers and funding accounts with files that banks sign offline.",
+    subcommands = {
+      ProposalCreateCommand.class,
+      ProposalCommand.Show.class,
+      ProposalCommand.Sign.class,
+      ProposalCommand.Merge.class,
+      ProposalSubmitCommand.class
+    },
+    footer = "  zinnia proposal show proposal.json --genesis genesis.json")
+final class ProposalCommand extends BaseCommand {
+  @Command(
+      name = "show",
+      description =
+          "Verify a proposal, and say what it does and whose signatures it lacks. Offline.",
+      footer = "  zinnia proposal show proposal.json --genesis genesis.json")
+  static final class Show extends ProposalFileCommand {
+    @Parameters(
+        paramLabel = "FILE",
+        arity = "1..*",
+        description = "The proposal, or signed copies of it.")
+    private List<Path> files;
+
+    @Override
+    public Integer call() throws IOException {
+      return printProposal(
+          files.getFirst(), VerifiedProposal.readCopies(files, genesis.readHistory()));
+    }
+  }
+
+  @Command(
+      name = "sign",
+      description = {
+        "Verify a proposal and add the bank's signature. Offline.",
+        "A waiver is recorded beside the key file, and a second one for the epoch is refused."
+      },
+      footer =
+          "  zinnia proposal sign proposal.json --admin-key admin.key --genesis genesis.json --output alpha.json")
+  static final class Sign extends ProposalFileCommand {
+    @Parameters(paramLabel = "FILE", description = "The proposal.")
+    private Path file;
+
+    @Option(
+        names = "--admin-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "The bank's admin key.")
+    private Path keyFile;
+
+    @Option(
+        names = "--bank",
+        paramLabel = "BANK",
+        description =
+            "The signer's bank id. Needed only for a funding account after a key rotation.")
+    private @Nullable Integer bank;
+
+    @Option(
+        names = "--output",
+        paramLabel = "FILE",
+        description = "Create this signed copy instead of changing FILE.")
+    private @Nullable Path outputFile;
+
+    @Override
+    public Integer call() throws IOException {
+      VerifiedProposal signed =
+          VerifiedProposal.readCopies(List.of(file), genesis.readHistory())
+              .addApproval(keyFile, bank);
+      return printProposal(SignedFiles.writeCopy(file, outputFile, signed.document()), signed);
+    }
+  }
+
+  @Command(
+      name = "merge",
+      description = "Combine the signatures in signed copies of one proposal. Offline.",
+      footer =
+          "  zinnia proposal merge signed/*.json --genesis genesis.json --output complete.json")
+  static final class Merge extends ProposalFileCommand {
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = "The signed copies.")
+    private List<Path> files;
+
+    @Option(
+        names = "--output",
+        required = true,
+        paramLabel = "FILE",
+        description = "The file to create.")
+    private Path outputFile;
+
+    @Override
+    public Integer call() throws IOException {
+      VerifiedProposal merged = VerifiedProposal.readCopies(files, genesis.readHistory());
+      Documents.create(outputFile, merged.document());
+      return printProposal(outputFile, merged);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package org.zinnia.cli.consortium;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.zinnia.protocol.codec.InvalidDataException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.MappingIterator;
+import tools.jackson.dataformat.csv.CsvMapper;
+import tools.jackson.dataformat.csv.CsvReadFeature;
+import tools.jackson.dataformat.csv.CsvSchema;
+
+/** Reads a CSV file whose first row names its columns. An unknown column is an error. */
+record CsvTable(List<String> requiredColumns, List<String> optionalColumns, char delimiter) {
+  private static final CsvMapper MAPPER =
+      CsvMapper.builder().enable(CsvReadFeature.WRAP_AS_ARRAY).build();
+
+  /** The cells of one row, without surrounding white space. */
+  record Row(Map<String, String> cells) {
+    String getText(String column) {
+      String text = cells.getOrDefault(column, "");
+      InvalidDataException.require(!text.isEmpty(), "%s is empty", column);
+      return text;
+    }
+
+    /** Only digits are accepted, because "1.000" and "1,000" mean different amounts by country. */
+    long getInteger(String column, long minimum, long maximum) {
+      String text = getText(column);
+      InvalidDataException.require(
+          text.matches("-?[0-9]{1,30}"),
+          "%s is \"%s\"; expected a whole number in plain digits, without separators, decimals or an exponent",
+          column,
+          text);
+      BigInteger value = new BigInteger(text);
+      InvalidDataException.require(
+          value.bitLength() < Long.SIZE
+              && value.longValue() >= minimum
+              && value.longValue() <= maximum,
+          "%s is %s; expected %d to %d",
+          column,
+          text,
+          minimum,
+          maximum);
+      return value.longValue();
+    }
+
+    long getOptionalInteger(String column, long minimum, long maximum, long defaultValue) {
+      return cells.getOrDefault(column, "").isEmpty()
+          ? defaultValue
+          : getInteger(column, minimum, maximum);
+    }
+  }
+
+  /** Skips rows without any value. Errors name the row as a spreadsheet numbers it. */
+  void visitRows(Path file, Consumer<Row> visitor) throws IOException {
+    int rowNumber = 1;
+    List<String> header = List.of();
+    try (InputStream input = Files.newInputStream(file);
+        MappingIterator<String[]> rows =
+            MAPPER
+                .readerFor(String[].class)
+                .with(CsvSchema.emptySchema().withColumnSeparator(delimiter))
+                .readValues(input)) {
+      for (; rows.hasNextValue(); rowNumber++) {
+        List<String> cells = Arrays.stream(rows.nextValue()).map(String::strip).toList();
+        if (cells.stream().allMatch(String::isEmpty)) {
+          continue;
+        }
+        if (header.isEmpty()) {
+          header = parseHeader(cells);
+        } else {
+          visitor.accept(parseRow(header, cells));
+        }
+      }
+    } catch (JacksonException exception) {
+      throw new InvalidDataException(
+          file
+              + ", row "
+              + rowNumber
+              + ": invalid CSV in UTF-8: "
+              + exception.getOriginalMessage());
+    } catch (InvalidDataException exception) {
+      throw new InvalidDataException(file + ", row " + rowNumber + ": " + exception.getMessage());
+    }
+    InvalidDataException.require(
+        !header.isEmpty(), "%s is empty; expected the columns %s", file, requiredColumns);
+  }
+
+  private List<String> parseHeader(List<String> cells) {
+    List<String> header =
+        cells.stream().map(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_')).toList();
+    InvalidDataException.require(
+        header.containsAll(requiredColumns),
+        "the header is %s; expected the columns %s in the first row, separated by '%c' (see --delimiter)",
+        cells,
+        requiredColumns,
+        delimiter);
+    for (String name : header) {
+      InvalidDataException.require(
+          name.isEmpty() || requiredColumns.contains(name) || optionalColumns.contains(name),
+          "unknown column \"%s\"; the optional columns are %s",
+          name,
+          optionalColumns);
+      InvalidDataException.require(
+          name.isEmpty() || Collections.frequency(header, name) == 1,
+          "column \"%s\" appears twice",
+          name);
+    }
+    return header;
+  }
+
+  /**
+   * Spreadsheets add empty columns without a name. A value in one means that cells have shifted.
+   */
+  private static Row parseRow(List<String> header, List<String> cells) {
+    InvalidDataException.require(
+        cells.size() == header.size(),
+        "%d cells, but the header has %d",
+        cells.size(),
+        header.size());
+    Map<String, String> values = new HashMap<>();
+    for (int index = 0; index < cells.size(); index++) {
+      InvalidDataException.require(
+          !header.get(index).isEmpty() || cells.get(index).isEmpty(),
+          "\"%s\" is in a column without a name",
+          cells.get(index));
+      values.put(header.get(index), cells.get(index));
+    }
+    return new Row(values);
+  }
+}

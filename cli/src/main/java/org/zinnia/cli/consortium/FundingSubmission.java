@@ -1,0 +1,85 @@
+package org.zinnia.cli.consortium;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.GovernanceClient;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.document.Proposal;
+import org.zinnia.protocol.document.ProposalDocument;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * Submits each approval of a funding account by itself, so that a refused one holds up no other.
+ */
+public final class FundingSubmission {
+  private final GovernanceClient client;
+  private final Duration timeout;
+  private final int requiredCount;
+  private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
+
+  public FundingSubmission(ClientRuntime runtime, Duration timeout) {
+    client = new GovernanceClient(runtime);
+    this.timeout = timeout;
+    requiredCount = ProposalDocument.getRequiredCount(runtime.getHistory());
+  }
+
+  /**
+   * Returns once receipts show an admin quorum of applied approvals, or throws {@link
+   * CommandException}.
+   */
+  public void submitApprovals(Proposal.OpenFundingAccount funding, List<AdminSignature> signatures)
+      throws InterruptedException, ExecutionException {
+    BankSet applied = BankSet.EMPTY;
+    boolean isRejected = false;
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      CompletionService<Optional<Receipt>> results = new ExecutorCompletionService<>(threads);
+      for (AdminSignature signature : signatures) {
+        Entry entry =
+            new Entry(
+                funding.epoch(), funding.createContent(signature.bank()), signature.signature());
+        results.submit(() -> submitEntry(signature.bank(), entry));
+      }
+      for (int count = 0; count < signatures.size() && applied.size() < requiredCount; count++) {
+        Receipt receipt = results.take().get().orElse(null);
+        if (receipt != null) {
+          int bank = Ids.getGatewayBank(receipt.content().gatewayId());
+          failures.put(bank, receipt.outcome().name());
+          isRejected |= receipt.outcome().isRejected();
+          applied = receipt.outcome() == Outcome.APPLIED ? applied.add(bank) : applied;
+        }
+      }
+      threads.shutdownNow();
+    }
+    if (applied.size() < requiredCount) {
+      Arrays.stream(applied.toArray()).forEach(failures::remove);
+      throw new CommandException(
+          isRejected ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE,
+          "the approvals of banks %s are applied, and %d are required; the others by bank: %s"
+              .formatted(applied, requiredCount, failures));
+    }
+  }
+
+  private Optional<Receipt> submitEntry(int bank, Entry entry) throws InterruptedException {
+    failures.putIfAbsent(bank, "no receipt");
+    return Optional.ofNullable(
+        client
+            .submitAdminEntries(List.of(entry), timeout, refusal -> failures.put(bank, refusal))
+            .get(entry.content()));
+  }
+}

@@ -1,0 +1,104 @@
+package org.zinnia.cli.consortium;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.entry.Ids;
+
+/**
+ * Reads the accounts and gateways of a genesis. Rows name their bank by BIC, because a spreadsheet
+ * turns "0:7" into a time of day, and because bank ids depend on the order of the member files.
+ */
+public record GenesisTables(List<Member> members, char delimiter) {
+  private static final long ACCOUNT_INDEX_COUNT = 1L << Integer.SIZE;
+
+  /**
+   * Returns the fewest ranges, ordered by account, so the order of rows does not affect the chain
+   * id.
+   */
+  public List<Genesis.AccountRange> readAccounts(Path file) throws IOException {
+    List<Genesis.AccountRange> rows = new ArrayList<>();
+    new CsvTable(
+            List.of("bic", "index", "currency", "balance_minor_units"),
+            List.of("count", "credit_limit_minor_units"),
+            delimiter)
+        .visitRows(file, row -> rows.add(parseRange(row)));
+    rows.sort(Comparator.comparingLong(Genesis.AccountRange::firstAccountId));
+    List<Genesis.AccountRange> ranges = new ArrayList<>();
+    for (Genesis.AccountRange range : rows) {
+      Genesis.AccountRange previous = ranges.isEmpty() ? null : ranges.getLast();
+      InvalidDataException.require(
+          previous == null
+              || previous.firstAccountId() + previous.count() <= range.firstAccountId(),
+          "%s lists account %s of %s twice",
+          file,
+          Integer.toUnsignedString(Ids.getAccountIndex(range.firstAccountId())),
+          members.get(Ids.getAccountBank(range.firstAccountId())).bic());
+      if (previous != null && isContinuation(previous, range)) {
+        ranges.set(
+            ranges.size() - 1,
+            new Genesis.AccountRange(
+                previous.firstAccountId(),
+                previous.count() + range.count(),
+                range.currency(),
+                range.balance(),
+                range.creditLimit()));
+      } else {
+        ranges.add(range);
+      }
+    }
+    return ranges;
+  }
+
+  public List<Genesis.Gateway> readGateways(Path file) throws IOException {
+    List<Genesis.Gateway> gateways = new ArrayList<>();
+    new CsvTable(List.of("bic", "index", "public_key"), List.of(), delimiter)
+        .visitRows(
+            file,
+            row ->
+                gateways.add(
+                    new Genesis.Gateway(
+                        Ids.createGatewayId(
+                            findBank(row),
+                            (int) row.getInteger("index", 1, (1 << Ids.GATEWAY_INDEX_BITS) - 1)),
+                        Inputs.parsePublicKey(row.getText("public_key")))));
+    gateways.sort(Comparator.comparingInt(Genesis.Gateway::gatewayId));
+    return gateways;
+  }
+
+  private Genesis.AccountRange parseRange(CsvTable.Row row) {
+    long index = row.getInteger("index", 0, ACCOUNT_INDEX_COUNT - 1);
+    long creditLimit = row.getOptionalInteger("credit_limit_minor_units", 0, Long.MAX_VALUE, 0);
+    return new Genesis.AccountRange(
+        Ids.createAccountId(findBank(row), (int) index),
+        (int)
+            row.getOptionalInteger(
+                "count", 1, Math.min(Integer.MAX_VALUE, ACCOUNT_INDEX_COUNT - index), 1),
+        Inputs.parseCurrency(row.getText("currency")),
+        row.getInteger("balance_minor_units", -creditLimit, Long.MAX_VALUE),
+        creditLimit);
+  }
+
+  private int findBank(CsvTable.Row row) {
+    String bic = row.getText("bic");
+    return IntStream.range(0, members.size())
+        .filter(bank -> members.get(bank).bic().equalsIgnoreCase(bic))
+        .findFirst()
+        .orElseThrow(() -> new InvalidDataException("no member file has the BIC \"" + bic + "\""));
+  }
+
+  private static boolean isContinuation(Genesis.AccountRange previous, Genesis.AccountRange next) {
+    return previous.firstAccountId() + previous.count() == next.firstAccountId()
+        && Ids.getAccountIndex(next.firstAccountId()) != 0
+        && previous.count() <= Integer.MAX_VALUE - next.count()
+        && previous.currency() == next.currency()
+        && previous.balance() == next.balance()
+        && previous.creditLimit() == next.creditLimit();
+  }
+}

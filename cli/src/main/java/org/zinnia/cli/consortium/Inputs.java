@@ -1,0 +1,99 @@
+package org.zinnia.cli.consortium;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.zinnia.node.SocketAddresses;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.protocol.entry.Currency;
+
+/** Parses what people type. Each method throws {@link InvalidDataException} with the cause. */
+public final class Inputs {
+  private static final Pattern PUBLIC_KEY = Pattern.compile("[0-9a-fA-F]{64}");
+
+  /** ISO 9362. */
+  private static final Pattern BIC =
+      Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?");
+
+  private Inputs() {}
+
+  /** {@code argument} is a public key in hexadecimal, or the name of a key file. */
+  public static PublicKey readPublicKey(String argument) throws IOException {
+    return PUBLIC_KEY.matcher(argument).matches()
+        ? parsePublicKey(argument)
+        : KeyFiles.read(Path.of(argument)).getPublicKey();
+  }
+
+  static PublicKey parsePublicKey(String text) {
+    InvalidDataException.require(
+        PUBLIC_KEY.matcher(text).matches(),
+        "the public key is not the 64 hexadecimal digits that 'zinnia key show' prints");
+    PublicKey key = PublicKey.fromHex(text);
+    InvalidDataException.require(
+        LibraryVerifier.INSTANCE.isValidKey(key), "%s is not an Ed25519 public key", text);
+    return key;
+  }
+
+  /** An account never changes its currency, so a misspelled code is refused. */
+  public static int parseCurrency(String text) {
+    String code = text.toUpperCase(Locale.ROOT);
+    try {
+      return Currency.parseCode(java.util.Currency.getInstance(code).getCurrencyCode());
+    } catch (IllegalArgumentException exception) {
+      throw new InvalidDataException("currency \"" + text + "\" is not an ISO 4217 code");
+    }
+  }
+
+  /** Returns the member of a file whose signature and fields are valid. */
+  public static Member readMember(Path file) throws IOException {
+    MemberDocument document = Documents.read(file, MemberDocument.class);
+    return SignedFiles.verifyFile(
+        file,
+        () -> {
+          document.verifySignature(LibraryVerifier.INSTANCE);
+          checkMember(document.member());
+          return document.member();
+        });
+  }
+
+  public static void checkMember(Member member) {
+    ByteReader.decode(member.encode(), Member::read);
+    InvalidDataException.require(!member.name().isBlank(), "the name is blank");
+    InvalidDataException.require(
+        BIC.matcher(member.bic()).matches(),
+        "\"%s\" is not a BIC of 8 or 11 capital letters and digits",
+        member.bic());
+    ReplicaIdentity replica = member.replica();
+    InvalidDataException.require(
+        Stream.of(member.adminKey(), replica.replicaKey(), replica.transportKey())
+                .distinct()
+                .count()
+            == 3,
+        "the admin, replica and transport keys must be three different keys");
+    checkAddress(replica.peerAddress());
+    checkAddress(replica.gatewayAddress());
+    InvalidDataException.require(
+        !replica.peerAddress().equals(replica.gatewayAddress()),
+        "the peer and gateway addresses must differ");
+  }
+
+  private static void checkAddress(String text) {
+    InetSocketAddress address = SocketAddresses.parseAddress(text);
+    InvalidDataException.require(
+        address.getPort() > 0 && !Set.of("0.0.0.0", "[::]").contains(address.getHostString()),
+        "other banks cannot connect to \"%s\"; give the address under which they reach this machine",
+        text);
+  }
+}

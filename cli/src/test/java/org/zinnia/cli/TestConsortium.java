@@ -1,0 +1,234 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.node.Node;
+import org.zinnia.node.NodeConfig;
+import org.zinnia.node.NodeHooks;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Banks that use only the commands. Each has its own directory, and the others get only public
+ * files.
+ */
+final class TestConsortium implements AutoCloseable {
+  static final int BANK_COUNT = 4;
+  static final String GENESIS = " --genesis @genesis.json";
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+
+  private final Path directory;
+  private final @Nullable String keyScheme;
+  private final Map<String, Node> nodes = new HashMap<>();
+  private final Map<String, List<ServerSocket>> reservedPorts = new HashMap<>();
+
+  TestConsortium(Path directory) {
+    this(directory, null);
+  }
+
+  /** With {@code keyScheme}, each key file holds a URI of that scheme in place of a private key. */
+  TestConsortium(Path directory, @Nullable String keyScheme) {
+    this.directory = directory;
+    this.keyScheme = keyScheme;
+  }
+
+  static String getBic(int bank) {
+    return "BANKDEF" + bank;
+  }
+
+  /** Returns one argument for each of {@code banks}, from a format with one number. */
+  static String formatEach(String format, int... banks) {
+    return Arrays.stream(banks)
+        .mapToObj(bank -> " " + format.replace("%d", Integer.toString(bank)))
+        .collect(Collectors.joining());
+  }
+
+  JsonNode runJson(int expectedExitCode, String arguments) {
+    var run = CommandRun.execute(directory, arguments + " --json");
+    assertThat(run.exitCode())
+        .as("%s%n%s%s", arguments, run.output(), run.errorOutput())
+        .isEqualTo(expectedExitCode);
+    return run.parseOutput();
+  }
+
+  void assertError(int expectedExitCode, String arguments, String expectedMessage) {
+    assertThat(runJson(expectedExitCode, arguments).get("error").asString())
+        .contains(expectedMessage);
+  }
+
+  /**
+   * Creates the keys and member files, and draft.json with two accounts and one gateway for each
+   * bank.
+   */
+  void createDraft() throws IOException {
+    var accounts = new StringBuilder("bic,index,count,currency,balance_minor_units\n");
+    var gateways = new StringBuilder("bic,index,public_key\n");
+    for (int bank = 0; bank < BANK_COUNT; bank++) {
+      Files.createDirectory(directory.resolve("bank" + bank));
+      generateKey("bank" + bank + "/admin.key");
+      createMachine(bank, "bank" + bank, "admin.key");
+      accounts.append(getBic(bank)).append(",0,2,EUR,1000\n");
+      gateways
+          .append(getBic(bank))
+          .append(",1,")
+          .append(generateKey("bank" + bank + "/gateway.key"))
+          .append('\n');
+    }
+    Files.writeString(directory.resolve("accounts.csv"), accounts);
+    Files.writeString(directory.resolve("gateways.csv"), gateways);
+    runJson(
+        0,
+        "genesis create --name test --accounts @accounts.csv --gateways @gateways.csv --output @draft.json"
+            + formatEach("@bank%d/member.json", 0, 1, 2, 3));
+  }
+
+  void startChain() throws IOException {
+    createDraft();
+    for (int bank = 0; bank < BANK_COUNT; bank++) {
+      runJson(
+          0,
+          "genesis sign @draft.json"
+              + formatEach(
+                  "--member @bank%d/member.json --admin-key @bank%d/admin.key --output @signed%d.json",
+                  bank));
+    }
+    runJson(0, "genesis merge --output @genesis.json" + formatEach("@signed%d.json", 0, 1, 2, 3));
+    for (int bank = 0; bank < BANK_COUNT; bank++) {
+      initializeNode("bank" + bank, "");
+      startNode("bank" + bank);
+    }
+    waitUntilSigning(0, BANK_COUNT);
+  }
+
+  String generateKey(String file) throws IOException {
+    if (keyScheme != null) {
+      Files.writeString(directory.resolve(file), keyScheme + ":" + file);
+    }
+    return runJson(0, (keyScheme == null ? "key generate @" : "key show @") + file)
+        .get("public_key")
+        .asString();
+  }
+
+  /** Creates the keys and the member file of a machine in the directory {@code machine}. */
+  void createMachine(int bank, String machine, String adminKey) throws IOException {
+    Files.createDirectories(directory.resolve(machine));
+    reservedPorts.put(machine, List.of(reservePort(), reservePort(), reservePort()));
+    generateKey(machine + "/transport.key");
+    createMember(bank, machine, adminKey, generateKey(machine + "/replica.key"), "member.json");
+  }
+
+  void createMember(int bank, String machine, String adminKey, String replicaKey, String file) {
+    runJson(
+        0,
+        "member create --name Bank%d --bic %s --admin-key @bank%d/%s --replica-key %s"
+                .formatted(bank, getBic(bank), bank, adminKey, replicaKey)
+            + " --transport-key @%s/transport.key --output @%s/%s".formatted(machine, machine, file)
+            + " --peer-address %s --gateway-address %s"
+                .formatted(getAddress(machine, 0), getAddress(machine, 1)));
+  }
+
+  void initializeNode(String machine, String extraArguments) {
+    runJson(
+        0,
+        "node init --dir @M --replica-key @M/replica.key --transport-key @M/transport.key"
+                .replace("@M", "@" + machine)
+            + GENESIS
+            + " --operator-listen "
+            + getAddress(machine, 2)
+            + extraArguments);
+  }
+
+  /** Does what 'node start' does, with short intervals and without blocking. */
+  void startNode(String machine) throws IOException {
+    releasePorts(machine);
+    var overrides =
+        Map.of(
+            "worker_threads",
+            0,
+            "checkpoint_interval_ms",
+            300,
+            "idle_block_interval_ms",
+            100,
+            "minimum_free_bytes",
+            0);
+    nodes.put(
+        machine,
+        Node.start(
+            NodeConfig.read(directory.resolve(machine + "/node.toml"), overrides), NodeHooks.NONE));
+  }
+
+  void stopNode(String machine) {
+    Objects.requireNonNull(nodes.remove(machine)).close();
+  }
+
+  /** Adds the signatures of {@code banks} to {@code file}, one after another. */
+  void signProposal(String file, int... banks) {
+    for (int bank : banks) {
+      runJson(
+          0,
+          "proposal sign @" + file + formatEach("--admin-key @bank%d/admin.key", bank) + GENESIS);
+    }
+  }
+
+  void waitUntilSigning(int epoch, int nodeCount) {
+    waitUntil(
+        () ->
+            nodes.values().stream()
+                    .map(node -> node.getHost().getStatus())
+                    .filter(
+                        status ->
+                            status.epoch() == epoch
+                                && status.isWritable()
+                                && status.isSigning()
+                                && status.unreachable().isEmpty())
+                    .count()
+                == nodeCount);
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos)
+          .as("the condition is false after %s", TIMEOUT)
+          .isNegative();
+      LockSupport.parkNanos(20_000_000);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    nodes.values().forEach(Node::close);
+    for (String machine : reservedPorts.keySet()) {
+      releasePorts(machine);
+    }
+  }
+
+  private String getAddress(String machine, int index) {
+    return "127.0.0.1:"
+        + Objects.requireNonNull(reservedPorts.get(machine)).get(index).getLocalPort();
+  }
+
+  private void releasePorts(String machine) throws IOException {
+    for (ServerSocket socket : Objects.requireNonNull(reservedPorts.get(machine))) {
+      socket.close();
+    }
+  }
+
+  private static ServerSocket reservePort() throws IOException {
+    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  }
+}

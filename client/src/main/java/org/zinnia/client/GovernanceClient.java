@@ -1,0 +1,136 @@
+package org.zinnia.client;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * Blocking calls that need no online key: surveys of replicas, and relaying of signed admin
+ * entries.
+ */
+public final class GovernanceClient {
+  private static final long POLL_MILLIS = 100;
+  private static final int POLLS_PER_REPLICA = 20;
+
+  private final ClientRuntime runtime;
+
+  public GovernanceClient(ClientRuntime runtime) {
+    this.runtime = runtime;
+  }
+
+  /**
+   * Asks {@code replicas}, which need no seat, at once. Omits those without an answer for this
+   * chain.
+   */
+  public Map<Integer, Wire.GetStatusResponse> collectStatuses(
+      Map<Integer, ReplicaIdentity> replicas) {
+    Wire.GetStatusRequest request =
+        Wire.GetStatusRequest.newBuilder().setKnownEpoch(runtime.getHistory().getEpoch()).build();
+    Map<Integer, ListenableFuture<Wire.GetStatusResponse>> calls = new TreeMap<>();
+    replicas.forEach((bank, replica) -> calls.put(bank, createStub(replica).getStatus(request)));
+    Futures.getUnchecked(Futures.successfulAsList(calls.values()));
+    Map<Integer, Wire.GetStatusResponse> statuses = new TreeMap<>();
+    calls.forEach(
+        (bank, call) -> {
+          if (call.state() == Future.State.SUCCESS
+              && call.resultNow()
+                  .getChainId()
+                  .equals(WireCodec.encodeValue(runtime.getHistory().getChainId()))) {
+            statuses.put(bank, call.resultNow());
+          }
+        });
+    return statuses;
+  }
+
+  /**
+   * Submits at most {@link Limits#MAXIMUM_ADMIN_ENTRY_COUNT} entries through one replica after
+   * another, and returns the verified receipts that arrive within {@code timeout}. The outcome of
+   * an entry without one is unknown.
+   *
+   * @param onRefusal gets the reason of each replica that refuses the entries
+   */
+  public Map<EntryContent, Receipt> submitAdminEntries(
+      List<Entry> entries, Duration timeout, Consumer<String> onRefusal)
+      throws InterruptedException {
+    Map<EntryContent, Receipt> receipts = new HashMap<>();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<Integer> banks = new ArrayList<>(runtime.getHistory().getCommittee().getSeats().keySet());
+    Collections.shuffle(banks);
+    int bankIndex = 0;
+    for (int pollCount = 1; System.nanoTime() - deadlineNanos < 0; pollCount++) {
+      int bank = banks.get(bankIndex % banks.size());
+      try {
+        List<Entry> pending =
+            entries.stream().filter(entry -> !receipts.containsKey(entry.content())).toList();
+        relayEntries(bank, pending).forEach(receipt -> receipts.put(receipt.content(), receipt));
+        if (entries.stream().allMatch(entry -> receipts.containsKey(entry.content()))) {
+          break;
+        }
+        bankIndex += pollCount % POLLS_PER_REPLICA == 0 ? 1 : 0;
+      } catch (StatusRuntimeException | InvalidDataException exception) {
+        onRefusal.accept("replica " + bank + ": " + exception.getMessage());
+        bankIndex++;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+    return receipts;
+  }
+
+  private List<Receipt> relayEntries(int bank, List<Entry> entries) {
+    Wire.SubmitGovernanceRequest request =
+        Wire.SubmitGovernanceRequest.newBuilder()
+            .setAdminEntries(
+                Wire.AdminEntries.newBuilder().addAllEntries(WireCodec.encodeValues(entries)))
+            .build();
+    Wire.SubmitGovernanceResponse response;
+    try {
+      response =
+          Futures.getUnchecked(createStub(runtime.findReplica(bank)).submitGovernance(request));
+    } catch (UncheckedExecutionException exception) {
+      throw Status.fromThrowable(exception).asRuntimeException();
+    }
+    List<Receipt> receipts =
+        response.getReceiptsList().stream()
+            .map(bytes -> WireCodec.decodeValue(bytes, Receipt::read))
+            .toList();
+    if (receipts.stream()
+        .anyMatch(receipt -> receipt.getEpoch() > runtime.getHistory().getEpoch())) {
+      new QueryClient(runtime, null).listEpochs();
+    }
+    EpochHistory history = runtime.getHistory();
+    for (Receipt receipt : receipts) {
+      receipt.verify(history);
+      InvalidDataException.require(
+          receipt.blockProof().isFinal() || receipt.getEpoch() == history.getEpoch(),
+          "a receipt is certified in closed epoch %d",
+          receipt.getEpoch());
+    }
+    return receipts;
+  }
+
+  private GatewayServiceGrpc.GatewayServiceFutureStub createStub(ReplicaIdentity replica) {
+    return GatewayServiceGrpc.newFutureStub(runtime.getChannels().getSharedChannel(replica))
+        .withDeadlineAfter(FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,120 @@
+package org.zinnia.protocol.document;
+
+import java.util.List;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.SeatChange;
+import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+
+/** What the banks' admin keys are asked to sign. It is valid only in {@link #epoch}. */
+public sealed interface Proposal {
+  int epoch();
+
+  /** Returns the bytes that the admin key of {@code bank} signs. */
+  byte[] createSignedBytes(Digest chainId, int bank);
+
+  /** Throws unless the content is valid for the newest epoch of {@code history}. */
+  void verifyContent(EpochHistory history);
+
+  /** Returns the banks that must be among the signers. */
+  default BankSet getRequiredSigners() {
+    return BankSet.EMPTY;
+  }
+
+  record ChangeSeats(int epoch, int number, List<SeatChange> seats) implements Proposal {
+    public CommitteeChange toChange(List<AdminSignature> signatures) {
+      return new CommitteeChange(epoch, number, seats, signatures);
+    }
+
+    @Override
+    public byte[] createSignedBytes(Digest chainId, int bank) {
+      return toChange(List.of()).createSignedBytes(chainId);
+    }
+
+    @Override
+    public void verifyContent(EpochHistory history) {
+      InvalidDataException.require(number >= 0, "number %d is negative", number);
+      toChange(List.of()).verifySeats(history);
+    }
+
+    @Override
+    public BankSet getRequiredSigners() {
+      return BankSet.of(seats.stream().mapToInt(SeatChange::bank).toArray());
+    }
+  }
+
+  /** {@code proofs} are not signed. They show a signer that the waiver would take effect. */
+  record WaiveSupermajority(int epoch, BankSet seats, List<Proof> proofs) implements Proposal {
+    public Waiver toWaiver(List<AdminSignature> signatures) {
+      return new Waiver(epoch, seats, signatures);
+    }
+
+    @Override
+    public byte[] createSignedBytes(Digest chainId, int bank) {
+      return toWaiver(List.of()).createSignedBytes(chainId);
+    }
+
+    /** An epoch has at most one waiver, so one that cannot take effect is refused here. */
+    @Override
+    public void verifyContent(EpochHistory history) {
+      Committee committee = history.getCommittee();
+      toWaiver(List.of()).verifySeats(committee);
+      proofs.forEach(proof -> proof.verify(history.getVerifier()));
+      BankSet proven = committee.findBanks(Proof.collectKeys(proofs));
+      InvalidDataException.require(
+          seats.intersect(proven).isEmpty(),
+          "seats %s are proven faulty and cannot sign",
+          seats.intersect(proven));
+      InvalidDataException.require(
+          committee.isSufficient(seats.union(proven)),
+          "the waiver names %d seats and %d are proven faulty; together they must number %d",
+          seats.size(),
+          proven.size(),
+          committee.getQuorum());
+    }
+  }
+
+  /** Each signature makes one log entry of its bank's admin identity. */
+  record OpenFundingAccount(int epoch, long accountId, int currency, long creditLimit)
+      implements Proposal {
+    /**
+     * The sequence number is a 61-bit hash of the terms. An offline signer therefore needs no
+     * state, and a bank that approves the same terms again repeats the same entry.
+     */
+    public EntryContent createContent(int bank) {
+      Operation approval = new Operation.ApproveFundingAccount(accountId, currency, creditLimit);
+      return new EntryContent(
+          Ids.createAdminId(bank), Digest.compute(approval.encode()).word0() >>> 3, approval);
+    }
+
+    @Override
+    public byte[] createSignedBytes(Digest chainId, int bank) {
+      return Entry.createSignedBytes(chainId, epoch, createContent(bank));
+    }
+
+    @Override
+    public void verifyContent(EpochHistory history) {
+      InvalidDataException.require(
+          Integer.compareUnsigned(
+                  Ids.getAccountBank(accountId), history.getGenesis().members().size())
+              < 0,
+          "account %s belongs to no bank",
+          Ids.formatAccountId(accountId));
+      InvalidDataException.require(
+          Currency.isValidCode(currency), "the currency is not three capital letters");
+      InvalidDataException.require(
+          creditLimit > 0, "the credit limit %d is not positive", creditLimit);
+    }
+  }
+}
