@@ -1,8 +1,6 @@
 package org.zinnia.consensus.recovery;
 
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +11,6 @@ import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -22,36 +19,30 @@ import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.InvalidDataException;
 
-/** The durable blocks of one epoch change, each validated here or certified. */
+/**
+ * The durable blocks of one epoch change, each validated here or certified. None is dropped,
+ * because a withheld certificate can make any of them the only block that a leader may extend.
+ */
 final class DecisionBlocks {
-  private static final String DOCUMENT = "decision-blocks";
-
-  /** Beyond this many, the oldest block that the lock does not need is dropped. */
-  private static final int RETAINED_BLOCK_COUNT = 32;
+  private static final int CACHED_BLOCK_COUNT = 32;
 
   private final ReplicaContext context;
-  private final Signer signer;
+
   private final BlockHeader root;
   private final BlockId rootId;
-  private final Map<BlockId, Block> blocks = new LinkedHashMap<>();
-  private final Set<BlockId> requestedIds = BoundedMap.createSet(RETAINED_BLOCK_COUNT);
+  private final Map<BlockId, Block> cache = new BoundedMap<>(CACHED_BLOCK_COUNT);
+  private final Set<BlockId> requestedIds = BoundedMap.createSet(CACHED_BLOCK_COUNT);
   private final IntervalTimer requestTimer;
   private int rotation;
 
-  DecisionBlocks(ReplicaContext context, Signer signer) {
+  DecisionBlocks(ReplicaContext context) {
     this.context = context;
-    this.signer = signer;
+
     root =
         BlockHeader.createRoot(
             context.getHistory().getChainId(), context.getEpoch(), Instance.EPOCH_CHANGE);
     rootId = root.computeId();
     requestTimer = new IntervalTimer(context.getConfig().gossipIntervalMillis());
-    List<Block> stored =
-        context.loadDocument(
-            DOCUMENT, reader -> reader.readList("blocks", Integer.MAX_VALUE, Block::read));
-    Objects.requireNonNullElse(stored, List.<Block>of()).stream()
-        .filter(block -> block.header().epoch() == context.getEpoch())
-        .forEach(block -> blocks.put(block.header().computeId(), block));
   }
 
   BlockId getRootId() {
@@ -59,11 +50,11 @@ final class DecisionBlocks {
   }
 
   @Nullable Block getBlock(BlockId id) {
-    return blocks.get(id);
+    return cache.computeIfAbsent(id, this::loadBlock);
   }
 
   BlockHeader getHeader(BlockId id) {
-    return id.equals(rootId) ? root : Objects.requireNonNull(blocks.get(id)).header();
+    return id.equals(rootId) ? root : Objects.requireNonNull(getBlock(id)).header();
   }
 
   /**
@@ -72,7 +63,7 @@ final class DecisionBlocks {
    */
   List<BlockId> listAncestors(BlockId tip) {
     List<BlockId> descending = new ArrayList<>(List.of(tip));
-    for (Block block = blocks.get(tip); block != null; block = blocks.get(descending.getLast())) {
+    for (Block block = getBlock(tip); block != null; block = getBlock(descending.getLast())) {
       descending.add(block.header().getParentId());
     }
     return descending.reversed();
@@ -103,26 +94,16 @@ final class DecisionBlocks {
   }
 
   void addBlock(BlockId id, Block block) {
-    blocks.put(id, block);
-    if (blocks.size() > RETAINED_BLOCK_COUNT) {
-      Certificate lock = signer.getState().change().lock();
-      Set<BlockId> neededIds = new HashSet<>(listAncestors(id));
-      neededIds.addAll(lock == null ? List.of() : listAncestors(lock.getBlockId()));
-      neededIds.addAll(requestedIds);
-      blocks.keySet().stream()
-          .filter(heldId -> !neededIds.contains(heldId))
-          .findFirst()
-          .ifPresent(blocks::remove);
-    }
-    context.saveDocument(DOCUMENT, writer -> writer.writeList(List.copyOf(blocks.values())));
+    context.getStore().putBlock(id, new FullBlock(block, List.of()));
+    cache.put(id, block);
   }
 
   void onBlockRequest(Peer peer, BlockId tip) {
     List<FullBlock> response =
         listAncestors(tip).reversed().stream()
-            .map(blocks::get)
+            .map(this::getBlock)
             .filter(Objects::nonNull)
-            .limit(RETAINED_BLOCK_COUNT)
+            .limit(CACHED_BLOCK_COUNT)
             .map(block -> new FullBlock(block, List.of()))
             .toList();
     if (!response.isEmpty()) {
@@ -144,11 +125,21 @@ final class DecisionBlocks {
           "block at height %d does not match its hash",
           id.height());
       block.verifyStructure();
-      if (!blocks.containsKey(id)) {
-        addBlock(id, block.block());
-      }
+      addBlock(id, block.block());
       id = block.getHeader().getParentId();
     }
     return true;
+  }
+
+  /** The store also holds the main chain and earlier epoch changes. */
+  private @Nullable Block loadBlock(BlockId id) {
+    BlockHeader header = context.getStore().getHeader(id);
+    FullBlock stored =
+        header != null
+                && header.instance() == Instance.EPOCH_CHANGE
+                && header.epoch() == root.epoch()
+            ? context.getStore().getBlock(id)
+            : null;
+    return stored == null ? null : stored.block();
   }
 }

@@ -53,7 +53,7 @@ public final class EpochChange {
     governance = parts.governance;
     rule = governance.createClosingRule(proofs.getProvenSeats());
     reports = new ReportPool(context, parts.fetcher, governance);
-    blocks = new DecisionBlocks(context, signer);
+    blocks = new DecisionBlocks(context);
     monitor = new VoteMonitor(proofs);
     DecisionRules rules =
         new DecisionRules(context, parts.executor, parts.fetcher, proofs, governance, reports);
