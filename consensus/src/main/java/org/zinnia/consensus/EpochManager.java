@@ -16,6 +16,7 @@ import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -115,6 +116,11 @@ final class EpochManager {
 
   /** Verifies the record that closes the current epoch, and starts the next. */
   void adoptRecord(EpochRecord record) {
+    // The decision and the certificate each need at most one proof for each seat.
+    InvalidDataException.require(
+        record.getAllProofs().size() <= 2 * context.getCommittee().getSize(),
+        "epoch record has %d proofs",
+        record.getAllProofs().size());
     context.appendRecord(record);
     context.getPeers().broadcast(new Message.EpochRecordMessage(record));
     main.stop();

@@ -74,6 +74,9 @@ public final class Replica {
       router.routeMessage(peer, message);
     } catch (InvalidDataException exception) {
       context.rejectPeerData(peer, message.getClass().getSimpleName(), exception);
+      if (!message.isBulk()) {
+        peer.chargeSignatureChecks(message.encode().length);
+      }
     }
     epochs.applyPendingChanges();
   }

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.Signature;
 
 /** What this replica knows about one other machine. */
 public final class Peer {
@@ -13,6 +14,9 @@ public final class Peer {
   private static final int REJECTION_BURST = 20;
 
   private static final long REJECTION_INTERVAL_MILLIS = 250;
+
+  /** A rejected message also costs about 40 times the check of each signature that it can hold. */
+  private static final long SIGNATURE_COST_MILLIS = 2;
 
   private final PublicKey key;
   private final Map<Integer, Vote> newestVotes = new TreeMap<>();
@@ -56,6 +60,11 @@ public final class Peer {
   public void recordRejection(long nowMillis) {
     rejectionDebtEndMillis =
         Math.max(rejectionDebtEndMillis, nowMillis) + REJECTION_INTERVAL_MILLIS;
+  }
+
+  /** Adds to the last rejection the cost of a message of {@code length} bytes. */
+  public void chargeSignatureChecks(int length) {
+    rejectionDebtEndMillis += SIGNATURE_COST_MILLIS * (length / Signature.LENGTH);
   }
 
   /** Notes a message and returns whether to handle it: not from a culprit or beyond the budget. */

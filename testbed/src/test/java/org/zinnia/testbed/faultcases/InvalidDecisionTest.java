@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -150,6 +152,41 @@ class InvalidDecisionTest {
     script.runUntilWritable(script.cluster.getHonestBanks(), 1);
 
     assertThat(responseCount).hasPositiveValue();
+    script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void decidesOnABlockWhoseCertificateAppearsFortyViewsLater() {
+    int sender = LEADERS[6];
+    var script = new ScriptedCluster(7, BankSet.of(sender));
+    Predicate<Statement> isPrepare =
+        vote -> vote.instance() == Instance.EPOCH_CHANGE && vote.kind() == StatementKind.PREPARE;
+    script.dropMessages(
+        (_, _, message) ->
+            message instanceof Message.VoteMessage(Vote vote) && isPrepare.test(vote.statement()));
+    script.startInstance(Instance.EPOCH_CHANGE);
+    script.cluster.setTransferRate(0);
+    script.simulation.runUntil(() -> script.getStatus(sender).view() > 40, 600_000);
+    Statement first = script.listHonestVotes(isPrepare).getFirst().statement();
+    assertThat(script.listHonestVotes(first::equals)).hasSize(6);
+
+    Certificate withheld = script.simulation.signCertificate(script.getBanks(), first);
+    script.injectMessage(
+        sender, script.getBanks(), ScriptedCluster.createStatus(0, List.of(withheld), List.of()));
+    script.simulation.runFor(100);
+    script.removeFilters();
+    script.runUntilWritable(script.cluster.getHonestBanks(), 1);
+
+    assertThat(
+            script
+                .cluster
+                .getNewestHistory()
+                .getRecords()
+                .getFirst()
+                .blockProof()
+                .header()
+                .computeId())
+        .isEqualTo(first.getBlockId());
     script.assertNothingIsDisplaced();
   }
 

@@ -18,8 +18,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.consensus.ReplicaStatus;
@@ -34,6 +36,9 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.testbed.adversary.Messages;
 import org.zinnia.testbed.simulation.world.Consortium;
@@ -188,6 +193,68 @@ class InvalidVoteTest {
     script.runUntilWritable(script.cluster.getHonestBanks(), 1);
     script.assertNothingIsDisplaced();
     script.assertProvenBanks(BankSet.of(sender));
+  }
+
+  /** Only the last certificate of the report is invalid, so a rejection costs about 450 checks. */
+  @Test
+  void chargesARejectedMessageByItsLength() {
+    int sender = LEADERS[6];
+    var script =
+        new ScriptedCluster(
+            ScriptedCluster.createOptions(7, BankSet.of(sender)), Trace.Level.MESSAGES);
+    script.dropMessages((_, _, message) -> message instanceof Message.ReportMessage);
+    script.startInstance(Instance.EPOCH_CHANGE);
+    script.runUntilAll(script.getBanks(), ReplicaStatus::isStale);
+    Statement lock =
+        Objects.requireNonNull(script.loadSignerState(sender).main().lock()).statement();
+    Certificate valid = script.simulation.signCertificate(script.getBanks(), lock);
+    List<Certificate> cited =
+        new ArrayList<>(Collections.nCopies(Report.Body.MAXIMUM_BRANCH_COUNT - 1, valid));
+    cited.add(Records.replaceComponent(valid, "signatures", valid.signatures().reversed()));
+    var body = new Report.Body(0, BankSet.EMPTY, null, null, null, cited);
+    var report =
+        new Report(
+            body, sender, script.simulation.signVote(sender, body.createStatement()).signature());
+
+    for (int count = 0; count < 100; count++) {
+      script.injectMessage(sender, BankSet.of(LEADERS[0]), new Message.ReportMessage(report));
+      script.simulation.runFor(100);
+    }
+
+    assertThat(script.getRejections()).hasSizeBetween(1, 15);
+  }
+
+  @Test
+  void refusesAnEpochRecordWithMoreProofsThanItCanNeed() {
+    int sender = LEADERS[6];
+    var script =
+        new ScriptedCluster(
+            ScriptedCluster.createOptions(7, BankSet.of(LEADERS[5], sender)), Trace.Level.MESSAGES);
+    script.runUnderLoad(2);
+    script.dropMessages((_, receiver, _) -> receiver.getBank() == LEADERS[4]);
+    script.proveEquivocation(BankSet.of(LEADERS[5]), LEADERS[0]);
+    script.runUntilWritable(BankSet.of(sender), 1);
+    EpochRecord record = script.cluster.getNewestHistory().getRecords().getFirst();
+    Proof proof = record.decision().proofs().getFirst();
+    List<Proof> padding =
+        LongStream.range(0, 20)
+            .mapToObj(
+                height ->
+                    Records.replaceComponent(
+                        proof,
+                        "first",
+                        Records.replaceComponent(proof.first(), "rank", new Rank(1, height))))
+            .toList();
+
+    script.injectMessage(
+        sender,
+        BankSet.of(LEADERS[4]),
+        new Message.EpochRecordMessage(Records.replaceComponent(record, "countedProofs", padding)));
+    script.simulation.runFor(100);
+
+    assertThat(script.getRejections())
+        .anyMatch(line -> line.endsWith("epoch record has 21 proofs"));
+    script.assertNothingIsDisplaced();
   }
 
   private static List<Certificate> listForgeries(
