@@ -38,6 +38,8 @@ public record NodeConfig(
     int retainedSegmentCount,
     ReplicaConfig replica) {
   public static final String DEFAULT_OPERATOR_ADDRESS = "127.0.0.1:7402";
+  public static final long DEFAULT_BATCH_INTERVAL_MILLIS = 10;
+  public static final long DEFAULT_PEER_TIMEOUT_MILLIS = 5_000;
 
   static final TomlMapper TOML = new TomlMapper();
   private static final long MAXIMUM_MILLIS = 3_600_000;
@@ -89,8 +91,8 @@ public record NodeConfig(
             options.readAddress("operator_listen_address", DEFAULT_OPERATOR_ADDRESS),
             options.readString("congestion_control", "bbr"),
             (int) options.readInteger("worker_threads", getDefaultWorkerCount(), 0, 256),
-            options.readInteger("batch_interval_ms", 10, 1, MAXIMUM_MILLIS),
-            options.readInteger("peer_timeout_ms", 5_000, 500, MAXIMUM_MILLIS),
+            options.readInteger("batch_interval_ms", DEFAULT_BATCH_INTERVAL_MILLIS, 1, MAXIMUM_MILLIS),
+            options.readInteger("peer_timeout_ms", DEFAULT_PEER_TIMEOUT_MILLIS, 500, MAXIMUM_MILLIS),
             options.readInteger("minimum_free_bytes", 1L << 30, 0, Long.MAX_VALUE),
             options.readInteger("reserve_bytes", 0, 0, 1L << 40),
             options.readOptionalPath("archive_directory"),

@@ -1,5 +1,7 @@
 package org.zinnia.testbed;
 
+import org.zinnia.testbed.command.DemoCommand;
+
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.testbed.command.CheckCommand;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Command;
     description = "Runs Zinnia clusters under load and attack, and checks every promise.",
     footer = "  zinnia-testbed run scenarios/fork.json --output-dir /tmp/fork",
     subcommands = {
-      RunCommand.class,
+      DemoCommand.class, RunCommand.class,
       ClusterCommand.class,
       LoadCommand.class,
       CheckCommand.class,

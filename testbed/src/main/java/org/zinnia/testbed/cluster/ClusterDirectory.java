@@ -1,5 +1,9 @@
 package org.zinnia.testbed.cluster;
 
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.record.WallClock;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +20,8 @@ import org.zinnia.testbed.scenario.Scenario;
 
 /** The layout of a cluster's directory, which is also the output directory of a run. */
 public record ClusterDirectory(Path directory) {
+  private static final long SAMPLE_TIMEOUT_MICROS = 20_000_000;
+
   public ClusterDirectory {
     directory = directory.toAbsolutePath().normalize();
   }
@@ -42,6 +48,23 @@ public record ClusterDirectory(Path directory) {
         new EpochHistory(readGenesis(), LibraryVerifier.INSTANCE),
         scenario,
         getRecords());
+  }
+
+  /**
+   * Waits until each of {@code replicas} that is running has written a new status sample, which is
+   * how the checker knows that it outlived the load. Gives up on one that is paused.
+   */
+  public void waitForSamples(BankSet replicas) throws IOException, InterruptedException {
+    long startMicros = WallClock.getMicros();
+    for (int replica : replicas.toArray()) {
+      while (getProcessFile(replica).findProcess().isPresent() && WallClock.getMicros() - startMicros < SAMPLE_TIMEOUT_MICROS) {
+        StatusSample sample = getRecords().getStatusFile(replica).readLastSample();
+        if (sample != null && sample.timeMicros() >= startMicros) {
+          break;
+        }
+        Thread.sleep(50);
+      }
+    }
   }
 
   public Path getGenesisFile() {

@@ -1,5 +1,8 @@
 package org.zinnia.testbed.cluster;
 
+import org.zinnia.node.NodeConfig;
+import org.zinnia.testbed.scenario.Scenario;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,22 +44,19 @@ public final class ClusterInitializer {
     keys = new TestKeys(specification.keySeed());
   }
 
-  /**
-   * Returns the node options for replicas whose intervals and timeouts are {@code scale} times
-   * longer.
-   */
-  public static Map<String, Object> createTimingOptions(double scale) {
-    ReplicaConfig defaults = ReplicaConfig.DEFAULT;
+  /** Returns the node options that apply the timing scale of {@code scenario}. */
+  public static Map<String, Object> createTimingOptions(Scenario scenario) {
     Map<String, Object> options = new TreeMap<>();
-    if (scale != 1) {
+    if (scenario.timingScale() > 1) {
+      ReplicaConfig defaults = ReplicaConfig.DEFAULT;
+      Map.of("block_interval_ms", defaults.blockIntervalMillis(), "batch_interval_ms", NodeConfig.DEFAULT_BATCH_INTERVAL_MILLIS)
+          .forEach((key, millis) -> options.put(key, Math.round((double) millis * scenario.timingScale())));
       Map.of(
-              "block_interval_ms", defaults.blockIntervalMillis(),
               "idle_block_interval_ms", defaults.idleBlockIntervalMillis(),
-              "view_duration_ms", defaults.viewDurationMillis(),
               "progress_timeout_ms", defaults.progressTimeoutMillis(),
-              "checkpoint_interval_ms", defaults.checkpointIntervalMillis(),
-              "gossip_interval_ms", defaults.gossipIntervalMillis())
-          .forEach((key, millis) -> options.put(key, Math.round((double) millis * scale)));
+              "gossip_interval_ms", defaults.gossipIntervalMillis(),
+              "peer_timeout_ms", NodeConfig.DEFAULT_PEER_TIMEOUT_MILLIS)
+          .forEach((key, millis) -> options.put(key, scenario.scaleTimeout(millis)));
     }
     return options;
   }

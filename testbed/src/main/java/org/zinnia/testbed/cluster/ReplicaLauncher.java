@@ -13,6 +13,7 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
   /** Options separated by spaces. They come last, so they replace the defaults. */
   private static final String OPTIONS_VARIABLE = "ZINNIA_REPLICA_JAVA_OPTS";
 
+  private static final String VECTOR_MODULE_OPTION = "--add-modules=jdk.incubator.vector";
   private static final long MEBIBYTE = 1 << 20;
 
   public Process startProcess(int replica, ReplicaMain.Role role) throws IOException {
@@ -45,16 +46,14 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
   private List<String> createSizingOptions(int colocatedCount) {
     long memoryShare = ProcessUsage.getMachineMemoryBytes() / 2 / colocatedCount / MEBIBYTE;
     if (colocatedCount == 1) {
-      return List.of("--add-modules=jdk.incubator.vector", "-Xmx" + memoryShare + "m");
+      return List.of(VECTOR_MODULE_OPTION, "-Xmx" + memoryShare + "m");
     }
-    long heapMebibytes =
-        Math.min(memoryShare, 1024 + 64L * specification.shape().accountCount() / MEBIBYTE);
+    long heapMebibytes = Math.min(memoryShare, 1024 + 64L * specification.shape().accountCount() / MEBIBYTE);
+    // The optimizing compiler costs each replica about 20 s of CPU, which a small machine lacks.
+    boolean isOversubscribed = colocatedCount >= 2 * Runtime.getRuntime().availableProcessors();
     return List.of(
-        "--add-modules=jdk.incubator.vector",
-        "-Xmx" + heapMebibytes + "m",
-        "-Xms" + heapMebibytes + "m",
-        "-Xmn" + Math.min(192, heapMebibytes / 4) + "m",
-        "-XX:+UseSerialGC",
-        "-XX:ActiveProcessorCount=2");
+        isOversubscribed ? "-XX:TieredStopAtLevel=1" : VECTOR_MODULE_OPTION,
+        "-Xmx" + heapMebibytes + "m", "-Xms" + heapMebibytes + "m",
+        "-Xmn" + Math.min(192, heapMebibytes / 4) + "m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2");
   }
 }

@@ -33,7 +33,7 @@ public final class CheckCommand extends ReportingCommand {
   private @Nullable Path scenarioFile;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ClusterDirectory cluster = clusterOption.getCluster();
     ClusterSpecification specification = cluster.readSpecification();
     CheckInput input =
@@ -41,6 +41,7 @@ public final class CheckCommand extends ReportingCommand {
             scenarioFile == null ? null : ScenarioParser.parseFile(scenarioFile));
     if (specification.hosts().isEmpty() && Files.exists(cluster.getReplicaRoot())) {
       printProgress("Exporting the histories.");
+      cluster.waitForSamples(input.getHonestReplicas());
       new HistoryExporter(cluster, specification.shape())
           .exportHistories(input.getHonestReplicas(), true);
     }

@@ -90,7 +90,7 @@ public final class LoadCommand extends BaseCommand {
               ? WallClock.getMicros() + 1_000_000
               : StartTime.toMicros(startSeconds);
       summary =
-          new LoadSupervisor(scenario, load, new ProgressPrinter(this::printProgress))
+          new LoadSupervisor(scenario, load, new ProgressPrinter(this::printProgress, true))
               .runLoad(startMicros, LoadSupervisor.ClusterView.NONE);
     }
     printSummary(summary);

@@ -42,7 +42,7 @@ public final class RunCommand extends ReportingCommand {
             ScenarioParser.parseFile(scenarioFile),
             outputDirectory,
             new ScenarioRunner.Options(keepsData, loadThreadCount, nodeOptions.getValues()),
-            new ProgressPrinter(this::printProgress));
+            new ProgressPrinter(this::printProgress, true));
     return printReport(runner.runScenario(), outputDirectory);
   }
 }

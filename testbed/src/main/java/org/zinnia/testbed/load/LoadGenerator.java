@@ -45,6 +45,7 @@ import org.zinnia.testbed.scenario.TransferRequest;
 public final class LoadGenerator implements Closeable {
   private static final int RATE_PER_THREAD = 8_000;
   private static final long READ_INTERVAL_MILLIS = 25;
+  private static final long RECEIPT_TIMEOUT_MILLIS = 3000;
   private static final long PACING_MICROS = 1000;
 
   /** Checkpoints stop while many replicas are down, so the drain waits only this long for them. */
@@ -117,7 +118,7 @@ public final class LoadGenerator implements Closeable {
             cluster.getRecords().getGatewayFile(name),
             samples,
             started);
-    Duration receiptTimeout = Duration.ofMillis(Math.round(3000 * scenario.timingScale()));
+    Duration receiptTimeout = Duration.ofMillis(scenario.scaleTimeout(RECEIPT_TIMEOUT_MILLIS));
     for (int gateway : pool.getGateways()) {
       clients.put(
           gateway,
@@ -134,7 +135,7 @@ public final class LoadGenerator implements Closeable {
     tasks.add(startTask(() -> sendTransfers(startMicros, recorder)));
     tasks.add(startTask(() -> measureCpu(started)));
     long readIntervalMillis =
-        Math.round((double) (READ_INTERVAL_MILLIS * shard.count()) * scenario.timingScale());
+        scenario.scaleTimeout(READ_INTERVAL_MILLIS * shard.count());
     startTask(() -> new ReadProbe(scenario.shape(), pool, recorder).runReads(readIntervalMillis));
   }
 

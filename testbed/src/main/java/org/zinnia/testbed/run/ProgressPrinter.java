@@ -12,10 +12,13 @@ public final class ProgressPrinter implements RunObserver {
   private static final double INTERVAL_SECONDS = 4.5;
 
   private final Consumer<String> output;
+  private final boolean showsErrors;
   private double lastSeconds = Double.NEGATIVE_INFINITY;
   private Set<ReplicaState> lastStates = Set.of();
 
-  public ProgressPrinter(Consumer<String> output) {
+  /** {@code showsErrors} adds the most common reason why gateways are waiting. */
+public ProgressPrinter(Consumer<String> output, boolean showsErrors) {
+this.showsErrors = showsErrors;
     this.output = output;
   }
 
@@ -38,7 +41,7 @@ public final class ProgressPrinter implements RunObserver {
       lastStates = states;
       output.accept(
           progress.formatLine()
-              + (progress.commonError().isEmpty() ? "" : "  [" + progress.commonError() + "]"));
+              + (!showsErrors || progress.commonError().isEmpty() ? "" : "  [" + progress.commonError() + "]"));
     }
   }
 }

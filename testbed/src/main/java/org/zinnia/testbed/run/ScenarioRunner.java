@@ -37,8 +37,6 @@ public final class ScenarioRunner {
   /** Time to open the clients before the first transfer is due. */
   private static final long START_DELAY_MICROS = 1_000_000;
 
-  /** Time for each replica to write a status sample after the load has finished. */
-  private static final long FINAL_SAMPLE_MILLIS = 1_500;
 
   private final Scenario scenario;
   private final ClusterDirectory cluster;
@@ -73,6 +71,7 @@ public final class ScenarioRunner {
     List<String> crashes;
     try {
       playScenario(replicas);
+      cluster.waitForSamples(replicas.getRunningReplicas());
       crashes = replicas.listCrashes();
       BankSet running = replicas.getRunningHonestReplicas();
       replicas.close();
@@ -108,7 +107,7 @@ public final class ScenarioRunner {
             PortRanges.findFreeBasePort(shape.replicaCount()),
             new SplittableRandom().nextLong(1L << 53));
     Map<String, Object> nodeOptions =
-        ClusterInitializer.createTimingOptions(scenario.timingScale());
+        ClusterInitializer.createTimingOptions(scenario);
     nodeOptions.putAll(options.nodeOptions);
     new ClusterInitializer(specification).createFiles(cluster, nodeOptions);
     return specification;
@@ -136,13 +135,12 @@ public final class ScenarioRunner {
         new LoadSupervisor(scenario, load, observer)
             .runLoad(startMicros, new LocalView(replicas, player, load));
       }
-      Thread.sleep(Math.round(FINAL_SAMPLE_MILLIS * scenario.timingScale()));
     }
   }
 
   private void waitUntilActive(ReplicaGroup replicas) throws IOException, InterruptedException {
     long startMicros = WallClock.getMicros();
-    long timeoutMicros = Math.round(STARTUP_TIMEOUT_MICROS * scenario.timingScale());
+    long timeoutMicros = scenario.scaleTimeout(STARTUP_TIMEOUT_MICROS);
     for (int pollCount = 1; ; pollCount++) {
       List<StatusSample> statuses = replicas.readStatuses(scenario.shape().getAllBanks());
       long activeCount =

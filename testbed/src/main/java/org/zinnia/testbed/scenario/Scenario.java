@@ -7,7 +7,7 @@ import org.zinnia.protocol.committee.BankSet;
  * One run. Times inside a run count from the start of the load, warm-up included.
  *
  * @param historyBytes the size of the history that is generated before the replicas start
- * @param timingScale multiplies the replicas' block intervals and timeouts, for small machines
+ * @param timingScale multiplies the block and batch intervals, for small machines
  * @param events in ascending order of time
  */
 public record Scenario(
@@ -31,6 +31,11 @@ public record Scenario(
   public long getDeadlineOffsetMicros() {
     long lastEventMicros = events.isEmpty() ? 0 : getOffsetMicros(events.getLast());
     return Math.max(load.getEndMicros(), lastEventMicros) + Math.round(drainSeconds * 1e6);
+  }
+
+  /** Timeouts grow only by the square root of the timing scale, to keep a slow run short. */
+  public long scaleTimeout(long timeout) {
+    return Math.round((double) timeout * Math.sqrt(timingScale));
   }
 
   public boolean hasFork() {

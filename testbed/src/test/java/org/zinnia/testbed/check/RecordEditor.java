@@ -1,0 +1,87 @@
+package org.zinnia.testbed.check;
+
+import java.util.ArrayList;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.record.ChainExport;
+import java.util.function.Consumer;
+import org.zinnia.testbed.record.ExportedBlock;
+import java.nio.file.Files;
+import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.GatewayRecordReader;
+import org.zinnia.testbed.record.GatewayRecordWriter;
+import java.io.IOException;
+import org.zinnia.protocol.entry.Ids;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Objects;
+import java.nio.file.Path;
+import org.zinnia.testbed.record.RecordDirectory;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.testbed.record.StatusSample;
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+
+/** Plants faults in a copy of a run's records. */
+record RecordEditor(RecordDirectory records) {
+  static RecordEditor copyRecords(RecordDirectory source, Path target) throws IOException {
+    try (var files = Files.list(source.directory())) {
+      for (var file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+    return new RecordEditor(new RecordDirectory(target));
+  }
+
+  List<GatewayRecord> readGatewayRecords() throws IOException {
+    List<GatewayRecord> result = new ArrayList<>();
+    GatewayRecordReader.readRecords(records.listGatewayFiles().getFirst(), result::add);
+    return result;
+  }
+
+  /** {@code edit} returns null to remove a record. */
+  void editGatewayRecords(UnaryOperator<GatewayRecord> edit) throws IOException {
+    var edited = readGatewayRecords().stream().map(edit).filter(Objects::nonNull).toList();
+    try (var writer = new GatewayRecordWriter(records.listGatewayFiles().getFirst())) {
+      edited.forEach(writer::writeRecord);
+    }
+  }
+
+  List<ExportedBlock> readBlocks() throws IOException {
+    List<ExportedBlock> blocks = new ArrayList<>();
+    ExportedBlock.readFile(findBlockFile(), blocks::add);
+    return blocks;
+  }
+
+  /** Replaces one result of the history by any number of others. */
+  void replaceResult(ExportedBlock.Result original, ExportedBlock.Result... replacements) throws IOException {
+    ExportedBlock.writeFile(findBlockFile(), readBlocks().stream().map(block -> new ExportedBlock(
+        block.header(), block.isDisplaced(), block.evidenceBytes(),
+        block.results().stream().flatMap(result -> result.equals(original) ? Stream.of(replacements) : Stream.of(result)).toList())));
+  }
+
+  void editLinks(int replica, Consumer<List<ChainExport.Link>> edit) throws IOException {
+    var chain = ChainExport.readFile(records.getChainFile(replica));
+    edit.accept(chain.links());
+    chain.writeFile(records.getChainFile(replica));
+  }
+
+  void editSamples(int replica, UnaryOperator<StatusSample> edit) throws IOException {
+    var file = records.getStatusFile(replica);
+    var samples = file.readSamples();
+    Files.delete(file.file());
+    for (var sample : samples) {
+      file.appendSample(edit.apply(sample));
+    }
+  }
+
+  static StatusSample changeSample(StatusSample sample, ReplicaState state, boolean isSigning, BankSet members, long attackFlags) {
+    return new StatusSample(
+        sample.timeMicros(), sample.processId(), state, sample.sinceMillis(), sample.isStale(), isSigning, sample.epoch(),
+        sample.leader(), sample.height(), sample.lowestHeight(), sample.checkpointHeight(), members, sample.provenFaulty(),
+        sample.fetchedBytes(), attackFlags, sample.usage());
+  }
+
+  private Path findBlockFile() {
+    return IntStream.range(0, Ids.MAXIMUM_BANK_COUNT).mapToObj(records::getBlockFile).filter(Files::exists).findFirst().orElseThrow();
+  }
+}
