@@ -1,11 +1,10 @@
 package org.zinnia.testbed;
 
-import org.zinnia.testbed.command.DemoCommand;
-
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.testbed.command.CheckCommand;
 import org.zinnia.testbed.command.ClusterCommand;
+import org.zinnia.testbed.command.DemoCommand;
 import org.zinnia.testbed.command.LoadCommand;
 import org.zinnia.testbed.command.RunCommand;
 import org.zinnia.testbed.simulation.SimulateCommand;
@@ -17,7 +16,8 @@ import picocli.CommandLine.Command;
     description = "Runs Zinnia clusters under load and attack, and checks every promise.",
     footer = "  zinnia-testbed run scenarios/fork.json --output-dir /tmp/fork",
     subcommands = {
-      DemoCommand.class, RunCommand.class,
+      DemoCommand.class,
+      RunCommand.class,
       ClusterCommand.class,
       LoadCommand.class,
       CheckCommand.class,

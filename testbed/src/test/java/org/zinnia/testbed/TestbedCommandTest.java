@@ -1,27 +1,26 @@
 package org.zinnia.testbed;
 
-import org.zinnia.testbed.cluster.ClusterDirectory;
-import org.zinnia.cli.base.CommandRunner;
-import org.zinnia.protocol.document.Documents;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import org.zinnia.testbed.record.StatusSample;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.util.concurrent.TimeUnit;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.cli.base.CommandRunner;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.record.StatusSample;
 import tools.jackson.databind.JsonNode;
 
 class TestbedCommandTest {
-  private static final String SHAPE = "\"replicas\": 4, \"gateways\": 8, \"accounts\": 100, \"opening_balance\": 9000";
+  private static final String SHAPE =
+      "\"replicas\": 4, \"gateways\": 8, \"accounts\": 100, \"opening_balance\": 9000";
 
   @TempDir Path directory;
 
@@ -29,21 +28,32 @@ class TestbedCommandTest {
   void servesAndChecksTwoLoadsOnADetachedCluster() {
     var cluster = "--dir=" + directory;
     runCommand(0, "cluster", "init", cluster, "--gateways=8");
-    assertThat(runCommand(1, "cluster", "init", cluster).path("error").asString()).contains("already exists");
+    assertThat(runCommand(1, "cluster", "init", cluster).path("error").asString())
+        .contains("already exists");
     runCommand(3, "cluster", "status", cluster);
     try {
-      assertThat(runCommand(0, "cluster", "start", cluster).path("replicas").findValuesAsString("state"))
+      assertThat(
+              runCommand(0, "cluster", "start", cluster)
+                  .path("replicas")
+                  .findValuesAsString("state"))
           .containsExactly("ACTIVE", "ACTIVE", "ACTIVE", "ACTIVE");
       long savedCount = 0;
       for (var shardCount : List.of("--shards=1", "--shards=2")) {
-        savedCount += runCommand(0, "load", cluster, "--rate=100", "--duration=1", shardCount).path("saved_count").asLong();
+        savedCount +=
+            runCommand(0, "load", cluster, "--rate=100", "--duration=1", shardCount)
+                .path("saved_count")
+                .asLong();
       }
       var report = runCommand(0, "check", cluster);
       assertThat(report.path("saved_count").asLong()).isPositive().isEqualTo(savedCount);
     } finally {
       runCommand(0, "cluster", "stop", cluster);
     }
-    assertThat(runCommand(3, "cluster", "status", cluster).path("replicas").findValuesAsString("state")).containsOnly("STOPPED");
+    assertThat(
+            runCommand(3, "cluster", "status", cluster)
+                .path("replicas")
+                .findValuesAsString("state"))
+        .containsOnly("STOPPED");
   }
 
   @Test
@@ -51,16 +61,26 @@ class TestbedCommandTest {
     var first = runCommand(0, "cluster", "init", "--dir=" + directory.resolve("a"), "--hosts=a,b");
     var second = runCommand(0, "cluster", "init", "--dir=" + directory.resolve("b"), "--hosts=a,b");
     assertThat(first.path("chain_id")).isEqualTo(second.path("chain_id"));
-    assertThat(runCommand(3, "cluster", "status", "--dir=" + directory.resolve("b"), "--host=b").findValuesAsString("gateway_address"))
+    assertThat(
+            runCommand(3, "cluster", "status", "--dir=" + directory.resolve("b"), "--host=b")
+                .findValuesAsString("gateway_address"))
         .containsExactly("b:7504", "b:7510");
-    assertThat(runCommand(1, "cluster", "start", "--dir=" + directory.resolve("b")).path("error").asString())
+    assertThat(
+            runCommand(1, "cluster", "start", "--dir=" + directory.resolve("b"))
+                .path("error")
+                .asString())
         .contains("--host must be one of [a, b]");
   }
 
   @Test
   void blamesNobodyForProcessAndDiskFaults() throws IOException {
-    var report = runCommand(0, "run", "--output-dir=" + directory, writeScenario(
-        """
+    var report =
+        runCommand(
+            0,
+            "run",
+            "--output-dir=" + directory,
+            writeScenario(
+                """
         {"at_s": 0, "action": "copy-disk", "replicas": [1]},
         {"at_s": 1, "action": "pause", "replicas": "leader"},
         {"at_s": 3, "action": "resume", "replicas": "all"},
@@ -72,21 +92,30 @@ class TestbedCommandTest {
     assertThat(report.path("excluded")).isEmpty();
     assertThat(report.path("stopped_replicas")).isEmpty();
     for (int replica : List.of(1, 2)) {
-      var samples = new ClusterDirectory(directory).getRecords().getStatusFile(replica).readSamples();
+      var samples =
+          new ClusterDirectory(directory).getRecords().getStatusFile(replica).readSamples();
       assertThat(samples.stream().map(StatusSample::processId).distinct()).hasSize(2);
     }
   }
 
   @Test
   void leavesNoReplicaBehindWhenItIsKilledDuringAPause() throws Exception {
-    var runner = new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp", System.getProperty("java.class.path"),
-            TestbedCommand.class.getName(), "run", "--output-dir=" + directory,
-            writeScenario("{\"at_s\": 0, \"action\": \"pause\", \"replicas\": [0]}, {\"at_s\": 1, \"action\": \"heal\"}"))
-        .redirectErrorStream(true).start();
+    var runner =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                TestbedCommand.class.getName(),
+                "run",
+                "--output-dir=" + directory,
+                writeScenario(
+                    "{\"at_s\": 0, \"action\": \"pause\", \"replicas\": [0]}, {\"at_s\": 1, \"action\": \"heal\"}"))
+            .redirectErrorStream(true)
+            .start();
     List<ProcessHandle> children;
     try {
-      assertThat(runner.inputReader().lines().anyMatch(line -> line.equals("Event: heal"))).isTrue();
+      assertThat(runner.inputReader().lines().anyMatch(line -> line.equals("Event: heal")))
+          .isTrue();
       children = runner.children().toList();
     } finally {
       runner.destroyForcibly();
@@ -102,16 +131,24 @@ class TestbedCommandTest {
   }
 
   private String writeScenario(String events) throws IOException {
-    var text = "{" + SHAPE + ", \"load\": {\"rate\": 50, \"duration_s\": 8}, \"events\": [" + events + "]}";
+    var text =
+        "{"
+            + SHAPE
+            + ", \"load\": {\"rate\": 50, \"duration_s\": 8}, \"events\": ["
+            + events
+            + "]}";
     return Files.writeString(directory.resolve("scenario.json"), text).toString();
   }
 
   private static JsonNode runCommand(int expectedExitCode, String... arguments) {
     var output = new StringWriter();
     var errors = new StringWriter();
-    int exitCode = CommandRunner.createCommandLine(new TestbedCommand())
-        .setOut(new PrintWriter(output)).setErr(new PrintWriter(errors))
-        .execute(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new));
+    int exitCode =
+        CommandRunner.createCommandLine(new TestbedCommand())
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(
+                Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new));
     assertThat(exitCode).as("%s%s", output, errors).isEqualTo(expectedExitCode);
     return Documents.parseJson(output.toString().getBytes(StandardCharsets.UTF_8));
   }

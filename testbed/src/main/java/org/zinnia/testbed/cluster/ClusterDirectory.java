@@ -1,21 +1,20 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.record.StatusSample;
-import org.zinnia.testbed.record.WallClock;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.node.NodeLayout;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.check.CheckInput;
 import org.zinnia.testbed.record.RecordDirectory;
+import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.scenario.Scenario;
 
 /** The layout of a cluster's directory, which is also the output directory of a run. */
@@ -57,7 +56,8 @@ public record ClusterDirectory(Path directory) {
   public void waitForSamples(BankSet replicas) throws IOException, InterruptedException {
     long startMicros = WallClock.getMicros();
     for (int replica : replicas.toArray()) {
-      while (getProcessFile(replica).findProcess().isPresent() && WallClock.getMicros() - startMicros < SAMPLE_TIMEOUT_MICROS) {
+      while (getProcessFile(replica).findProcess().isPresent()
+          && WallClock.getMicros() - startMicros < SAMPLE_TIMEOUT_MICROS) {
         StatusSample sample = getRecords().getStatusFile(replica).readLastSample();
         if (sample != null && sample.timeMicros() >= startMicros) {
           break;

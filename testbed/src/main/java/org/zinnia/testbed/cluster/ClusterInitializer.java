@@ -1,8 +1,5 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.node.NodeConfig;
-import org.zinnia.testbed.scenario.Scenario;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.node.NodeConfig;
 import org.zinnia.node.NodeLayout;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
@@ -26,6 +24,7 @@ import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.Event;
+import org.zinnia.testbed.scenario.Scenario;
 
 /** Creates the genesis, the keys and the node directories of a test cluster. */
 public final class ClusterInitializer {
@@ -49,8 +48,14 @@ public final class ClusterInitializer {
     Map<String, Object> options = new TreeMap<>();
     if (scenario.timingScale() > 1) {
       ReplicaConfig defaults = ReplicaConfig.DEFAULT;
-      Map.of("block_interval_ms", defaults.blockIntervalMillis(), "batch_interval_ms", NodeConfig.DEFAULT_BATCH_INTERVAL_MILLIS)
-          .forEach((key, millis) -> options.put(key, Math.round((double) millis * scenario.timingScale())));
+      Map.of(
+              "block_interval_ms",
+              defaults.blockIntervalMillis(),
+              "batch_interval_ms",
+              NodeConfig.DEFAULT_BATCH_INTERVAL_MILLIS)
+          .forEach(
+              (key, millis) ->
+                  options.put(key, Math.round((double) millis * scenario.timingScale())));
       Map.of(
               "idle_block_interval_ms", defaults.idleBlockIntervalMillis(),
               "progress_timeout_ms", defaults.progressTimeoutMillis(),

@@ -48,12 +48,16 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
     if (colocatedCount == 1) {
       return List.of(VECTOR_MODULE_OPTION, "-Xmx" + memoryShare + "m");
     }
-    long heapMebibytes = Math.min(memoryShare, 1024 + 64L * specification.shape().accountCount() / MEBIBYTE);
+    long heapMebibytes =
+        Math.min(memoryShare, 1024 + 64L * specification.shape().accountCount() / MEBIBYTE);
     // The optimizing compiler costs each replica about 20 s of CPU, which a small machine lacks.
     boolean isOversubscribed = colocatedCount >= 2 * Runtime.getRuntime().availableProcessors();
     return List.of(
         isOversubscribed ? "-XX:TieredStopAtLevel=1" : VECTOR_MODULE_OPTION,
-        "-Xmx" + heapMebibytes + "m", "-Xms" + heapMebibytes + "m",
-        "-Xmn" + Math.min(192, heapMebibytes / 4) + "m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2");
+        "-Xmx" + heapMebibytes + "m",
+        "-Xms" + heapMebibytes + "m",
+        "-Xmn" + Math.min(192, heapMebibytes / 4) + "m",
+        "-XX:+UseSerialGC",
+        "-XX:ActiveProcessorCount=2");
   }
 }

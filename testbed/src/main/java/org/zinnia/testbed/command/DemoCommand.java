@@ -1,27 +1,28 @@
 package org.zinnia.testbed.command;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.testbed.check.CheckResult;
+import org.zinnia.testbed.check.Promise;
 import org.zinnia.testbed.demo.DemoNarrator;
 import org.zinnia.testbed.demo.DemoScenario;
-import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.testbed.demo.OfflineVerification;
-import java.nio.file.Path;
-import org.zinnia.testbed.check.Promise;
 import org.zinnia.testbed.report.ReportWriter;
-import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.run.ScenarioRunner;
-
+import org.zinnia.testbed.scenario.Scenario;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "demo",
-    description = "Fork a cluster of 31 replicas with 14 of them, watch it recover, and verify the proof.",
+    description =
+        "Fork a cluster of 31 replicas with 14 of them, watch it recover, and verify the proof.",
     footer = "  zinnia-testbed demo")
 public final class DemoCommand extends ReportingCommand {
   @Option(
-      names = "--output-dir", paramLabel = "DIRECTORY",
+      names = "--output-dir",
+      paramLabel = "DIRECTORY",
       description = "For the report and the evidence. Default: a new temporary directory.")
   private @Nullable Path outputDirectory;
 
@@ -29,19 +30,26 @@ public final class DemoCommand extends ReportingCommand {
   public Integer call() throws Exception {
     int coreCount = Runtime.getRuntime().availableProcessors();
     Scenario scenario = DemoScenario.createScenario(coreCount);
-    Path directory = outputDirectory == null ? Files.createTempDirectory("zinnia-demo-") : outputDirectory;
+    Path directory =
+        outputDirectory == null ? Files.createTempDirectory("zinnia-demo-") : outputDirectory;
     DemoNarrator narrator = new DemoNarrator(this::printLine);
     printLine("Zinnia demo on " + coreCount + " cores. Output directory: " + directory);
     narrator.printStep(
         "31 banks settle transfers across five regions",
         "Each replica is a process with its own sockets and files. Round trips take 20 to 300 ms.");
-    CheckResult result = new ScenarioRunner(scenario, directory, ScenarioRunner.Options.DEFAULT, narrator).runScenario();
+    CheckResult result =
+        new ScenarioRunner(scenario, directory, ScenarioRunner.Options.DEFAULT, narrator)
+            .runScenario();
     narrator.printStep("Anyone can verify the proof offline, with only the genesis file");
     if (!new OfflineVerification(directory, this::printLine).verifyFiles()) {
-      result.verdicts().addViolation(Promise.EXCLUSION_HAS_PROOF, "the offline verification of the exported files failed");
+      result
+          .verdicts()
+          .addViolation(
+              Promise.EXCLUSION_HAS_PROOF, "the offline verification of the exported files failed");
       ReportWriter.writeFiles(result, directory);
     }
-    narrator.printStep("An independent checker compares what the gateways saw with the replicas' histories", "");
+    narrator.printStep(
+        "An independent checker compares what the gateways saw with the replicas' histories", "");
     return printReport(result, directory);
   }
 

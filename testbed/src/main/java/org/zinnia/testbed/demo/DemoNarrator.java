@@ -1,14 +1,14 @@
 package org.zinnia.testbed.demo;
 
 import java.util.Arrays;
-import org.zinnia.protocol.committee.BankSet;
-import java.util.function.Consumer;
-import org.zinnia.testbed.scenario.Event;
 import java.util.List;
+import java.util.function.Consumer;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.run.ProgressPrinter;
 import org.zinnia.testbed.run.RunObserver;
 import org.zinnia.testbed.run.RunProgress;
-import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.scenario.Event;
 
 /** Explains the events of the demo, and what the honest replicas report in response. */
 public final class DemoNarrator implements RunObserver {
@@ -44,20 +44,25 @@ public final class DemoNarrator implements RunObserver {
               .formatted(fork.sides().get(0).size(), fork.sides().get(1).size()),
           "with each. Gateways on both sides get valid receipts, and nothing looks wrong.");
     } else if (event instanceof Event.Heal) {
-      printStep("The two groups hear each other again", "The malicious replicas go silent and do not help with the recovery.");
+      printStep(
+          "The two groups hear each other again",
+          "The malicious replicas go silent and do not help with the recovery.");
     }
   }
 
   @Override
   public synchronized void onProgress(RunProgress progress) {
     List<StatusSample> statuses = progress.statuses();
-    if (!hasSeenConflict && statuses.stream().anyMatch(status -> status.isFrozen() || status.epoch() > 0)) {
+    if (!hasSeenConflict
+        && statuses.stream().anyMatch(status -> status.isFrozen() || status.epoch() > 0)) {
       hasSeenConflict = true;
       printStep(
           "The honest replicas find conflicting certificates",
           "They refuse writes, mark reads as stale, extract signed proof and agree on one history.");
     }
-    if (!hasSeenRecovery && !statuses.isEmpty() && statuses.stream().allMatch(status -> status.isHealthy() && status.epoch() > 0)) {
+    if (!hasSeenRecovery
+        && !statuses.isEmpty()
+        && statuses.stream().allMatch(status -> status.isHealthy() && status.epoch() > 0)) {
       hasSeenRecovery = true;
       BankSet members = statuses.getFirst().members();
       printStep(

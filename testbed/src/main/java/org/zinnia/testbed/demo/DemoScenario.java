@@ -1,14 +1,14 @@
 package org.zinnia.testbed.demo;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.adversary.ForkMode;
+import org.zinnia.testbed.adversary.MisbehaviorMode;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.Event;
-import org.zinnia.testbed.adversary.ForkMode;
-import java.io.IOException;
-import java.util.List;
 import org.zinnia.testbed.scenario.LoadProfile;
-import org.zinnia.testbed.adversary.MisbehaviorMode;
-import java.nio.file.Path;
 import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.scenario.ScenarioParser;
 import org.zinnia.testbed.scenario.WanProfile;
@@ -17,7 +17,8 @@ import org.zinnia.testbed.scenario.WanProfile;
 public final class DemoScenario {
   static final BankSet MALICIOUS = BankSet.of(1, 3, 4, 6, 9, 11, 14, 16, 18, 21, 23, 25, 28, 30);
   private static final List<BankSet> SIDES =
-      List.of(BankSet.of(0, 5, 8, 12, 15, 19, 22, 26, 29), BankSet.of(2, 7, 10, 13, 17, 20, 24, 27));
+      List.of(
+          BankSet.of(0, 5, 8, 12, 15, 19, 22, 26, 29), BankSet.of(2, 7, 10, 13, 17, 20, 24, 27));
   private static final int REPLICA_COUNT = 31;
   private static final int FULL_SPEED_CORE_COUNT = 32;
 
@@ -31,14 +32,24 @@ public final class DemoScenario {
     double forkSeconds = 5;
     double healSeconds = forkSeconds + Math.rint(10 + 15 * pace);
     // Small balances make the two branches spend the same money, whatever the rate.
-    ClusterShape shape = new ClusterShape(REPLICA_COUNT, REPLICA_COUNT * usedCoreCount, 1000 * usedCoreCount, 50L * usedCoreCount + 1000);
+    ClusterShape shape =
+        new ClusterShape(
+            REPLICA_COUNT,
+            REPLICA_COUNT * usedCoreCount,
+            1000 * usedCoreCount,
+            50L * usedCoreCount + 1000);
     return new Scenario(
-        shape, 0, WanProfile.load("reference", Path.of("")), timingScale,
+        shape,
+        0,
+        WanProfile.load("reference", Path.of("")),
+        timingScale,
         LoadProfile.createSteady(rate, healSeconds + 25, Math.rint(15 + 5 * pace)),
         ScenarioParser.DEFAULT_DRAIN_SECONDS * pace,
         List.of(
-            new Scenario.TimedEvent(forkSeconds, new Event.Fork(ForkMode.SAME_VIEW, MALICIOUS, SIDES, BankSet.EMPTY)),
+            new Scenario.TimedEvent(
+                forkSeconds, new Event.Fork(ForkMode.SAME_VIEW, MALICIOUS, SIDES, BankSet.EMPTY)),
             new Scenario.TimedEvent(healSeconds, new Event.Heal()),
-            new Scenario.TimedEvent(healSeconds, new Event.Misbehave(MisbehaviorMode.SILENT, MALICIOUS))));
+            new Scenario.TimedEvent(
+                healSeconds, new Event.Misbehave(MisbehaviorMode.SILENT, MALICIOUS))));
   }
 }

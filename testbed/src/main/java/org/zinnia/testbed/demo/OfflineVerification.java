@@ -1,23 +1,25 @@
 package org.zinnia.testbed.demo;
 
-import org.zinnia.cli.base.CommandRunner;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import org.zinnia.cli.base.ExitCodes;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.zinnia.cli.ZinniaCommand;
-
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.zinnia.cli.ZinniaCommand;
+import org.zinnia.cli.base.CommandRunner;
+import org.zinnia.cli.base.ExitCodes;
 
-/** Runs {@code zinnia verify} on the files of a run. Each method returns whether the verdict was right. */
+/**
+ * Runs {@code zinnia verify} on the files of a run. Each method returns whether the verdict was
+ * right.
+ */
 public record OfflineVerification(Path directory, Consumer<String> output) {
   private static final int MAXIMUM_LINE_COUNT = 6;
   private static final Pattern SIGNATURE = Pattern.compile("\"[0-9a-f]{128}\"");
@@ -49,9 +51,15 @@ public record OfflineVerification(Path directory, Consumer<String> output) {
     output.accept("");
     output.accept("   $ zinnia verify " + directory.relativize(file) + " --genesis genesis.json");
     StringWriter text = new StringWriter();
-    int exitCode = CommandRunner.createCommandLine(new ZinniaCommand())
-        .setOut(new PrintWriter(text)).setErr(new PrintWriter(text))
-        .execute("verify", file.toString(), "--genesis", directory.resolve("genesis.json").toString());
+    int exitCode =
+        CommandRunner.createCommandLine(new ZinniaCommand())
+            .setOut(new PrintWriter(text))
+            .setErr(new PrintWriter(text))
+            .execute(
+                "verify",
+                file.toString(),
+                "--genesis",
+                directory.resolve("genesis.json").toString());
     List<String> lines = text.toString().lines().toList();
     lines.stream().limit(MAXIMUM_LINE_COUNT).forEach(line -> output.accept("   " + line));
     if (lines.size() > MAXIMUM_LINE_COUNT) {

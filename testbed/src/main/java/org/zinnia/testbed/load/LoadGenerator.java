@@ -134,8 +134,7 @@ public final class LoadGenerator implements Closeable {
             new EventPlayer(scenario, startMicros, event -> applyEvent(event, recorder)));
     tasks.add(startTask(() -> sendTransfers(startMicros, recorder)));
     tasks.add(startTask(() -> measureCpu(started)));
-    long readIntervalMillis =
-        scenario.scaleTimeout(READ_INTERVAL_MILLIS * shard.count());
+    long readIntervalMillis = scenario.scaleTimeout(READ_INTERVAL_MILLIS * shard.count());
     startTask(() -> new ReadProbe(scenario.shape(), pool, recorder).runReads(readIntervalMillis));
   }
 

@@ -17,8 +17,8 @@ public final class ProgressPrinter implements RunObserver {
   private Set<ReplicaState> lastStates = Set.of();
 
   /** {@code showsErrors} adds the most common reason why gateways are waiting. */
-public ProgressPrinter(Consumer<String> output, boolean showsErrors) {
-this.showsErrors = showsErrors;
+  public ProgressPrinter(Consumer<String> output, boolean showsErrors) {
+    this.showsErrors = showsErrors;
     this.output = output;
   }
 
@@ -41,7 +41,9 @@ this.showsErrors = showsErrors;
       lastStates = states;
       output.accept(
           progress.formatLine()
-              + (!showsErrors || progress.commonError().isEmpty() ? "" : "  [" + progress.commonError() + "]"));
+              + (!showsErrors || progress.commonError().isEmpty()
+                  ? ""
+                  : "  [" + progress.commonError() + "]"));
     }
   }
 }

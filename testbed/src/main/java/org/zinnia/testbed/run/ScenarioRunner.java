@@ -37,7 +37,6 @@ public final class ScenarioRunner {
   /** Time to open the clients before the first transfer is due. */
   private static final long START_DELAY_MICROS = 1_000_000;
 
-
   private final Scenario scenario;
   private final ClusterDirectory cluster;
   private final Options options;
@@ -106,8 +105,7 @@ public final class ScenarioRunner {
             List.of(),
             PortRanges.findFreeBasePort(shape.replicaCount()),
             new SplittableRandom().nextLong(1L << 53));
-    Map<String, Object> nodeOptions =
-        ClusterInitializer.createTimingOptions(scenario);
+    Map<String, Object> nodeOptions = ClusterInitializer.createTimingOptions(scenario);
     nodeOptions.putAll(options.nodeOptions);
     new ClusterInitializer(specification).createFiles(cluster, nodeOptions);
     return specification;

@@ -1,29 +1,28 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.testbed.record.ChainExport;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.document.Documents;
-import org.zinnia.testbed.record.ExportedBlock;
-import java.nio.file.Files;
-import org.zinnia.testbed.record.GatewayRecord;
-import java.io.IOException;
-import java.util.List;
-import org.zinnia.testbed.demo.OfflineVerification;
-import org.zinnia.protocol.entry.Outcome;
-import java.nio.file.Path;
-import org.zinnia.testbed.run.ProgressPrinter;
-import org.zinnia.consensus.ReplicaState;
-import org.zinnia.testbed.scenario.ScenarioParser;
-import org.zinnia.testbed.run.ScenarioRunner;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testbed.demo.OfflineVerification;
+import org.zinnia.testbed.record.ChainExport;
+import org.zinnia.testbed.record.ExportedBlock;
+import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.run.ProgressPrinter;
+import org.zinnia.testbed.run.ScenarioRunner;
+import org.zinnia.testbed.scenario.ScenarioParser;
 
 /** Runs one real fork, then plants one fault at a time in its records. */
 class PromiseCheckerTest {
@@ -43,8 +42,16 @@ class PromiseCheckerTest {
 
   @BeforeAll
   static void runFork() throws Exception {
-    var scenario = ScenarioParser.parseFile(Files.writeString(runDirectory.resolve("scenario.json"), SCENARIO));
-    run = new ScenarioRunner(scenario, runDirectory, ScenarioRunner.Options.DEFAULT, new ProgressPrinter(_ -> {}, false)).runScenario();
+    var scenario =
+        ScenarioParser.parseFile(
+            Files.writeString(runDirectory.resolve("scenario.json"), SCENARIO));
+    run =
+        new ScenarioRunner(
+                scenario,
+                runDirectory,
+                ScenarioRunner.Options.DEFAULT,
+                new ProgressPrinter(_ -> {}, false))
+            .runScenario();
   }
 
   @BeforeEach
@@ -59,13 +66,33 @@ class PromiseCheckerTest {
     assertThat(run.reconciliation().hasConflictingReceipts()).isTrue();
     assertThat(run.reconciliation().replayedCount()).isPositive();
     assertThat(run.reconciliation().revertedCount()).isPositive();
-    assertThat(Documents.parseJson(Files.readAllBytes(runDirectory.resolve("report.json"))).propertyNames())
+    assertThat(
+            Documents.parseJson(Files.readAllBytes(runDirectory.resolve("report.json")))
+                .propertyNames())
         .contains(
-            "submitted_count", "saved_count", "pending_count", "saved_per_s", "latency_ms", "cpu_us_per_transfer",
-            "max_rss_bytes", "evidence_bytes_per_hour", "conflicting_receipts_observed", "excluded", "kept_count",
-            "replayed_count", "reverted_count", "detection_s", "recovery_s", "backlog_cleared_s", "longest_stall_s",
-            "resync_bytes", "violations");
-    assertThat(runDirectory.resolve("report.html")).content().contains("<svg").doesNotContain("NaN", "http");
+            "submitted_count",
+            "saved_count",
+            "pending_count",
+            "saved_per_s",
+            "latency_ms",
+            "cpu_us_per_transfer",
+            "max_rss_bytes",
+            "evidence_bytes_per_hour",
+            "conflicting_receipts_observed",
+            "excluded",
+            "kept_count",
+            "replayed_count",
+            "reverted_count",
+            "detection_s",
+            "recovery_s",
+            "backlog_cleared_s",
+            "longest_stall_s",
+            "resync_bytes",
+            "violations");
+    assertThat(runDirectory.resolve("report.html"))
+        .content()
+        .contains("<svg")
+        .doesNotContain("NaN", "http");
     assertThat(runDirectory.resolve("reversals")).isNotEmptyDirectory();
     assertThat(new OfflineVerification(runDirectory, _ -> {}).verifyFiles()).isTrue();
     assertThat(runDirectory.resolve("replicas")).doesNotExist();
@@ -80,7 +107,8 @@ class PromiseCheckerTest {
   @Test
   void findsAChangedOutcome() throws IOException {
     var result = findFirstApplied();
-    editor.replaceResult(result, changeResult(result, result.amount(), Outcome.REJECTED_INSUFFICIENT_FUNDS));
+    editor.replaceResult(
+        result, changeResult(result, result.amount(), Outcome.REJECTED_INSUFFICIENT_FUNDS));
     assertViolation(Promise.SAVED_TRANSFER_IS_NEVER_REVERTED, "was saved as APPLIED");
     assertViolation(Promise.LEDGER_IS_CORRECT, "expected APPLIED");
   }
@@ -101,44 +129,72 @@ class PromiseCheckerTest {
 
   @Test
   void findsAnExcludedHonestReplica() throws IOException {
-    editor.editSamples(0, sample -> RecordEditor.changeSample(
-        sample, sample.state(), sample.isSigning(), sample.members().subtract(BankSet.of(2)), 0));
+    editor.editSamples(
+        0,
+        sample ->
+            RecordEditor.changeSample(
+                sample,
+                sample.state(),
+                sample.isSigning(),
+                sample.members().subtract(BankSet.of(2)),
+                0));
     assertViolation(Promise.EXCLUSION_HAS_PROOF, "excludes the honest replicas [2]");
   }
 
   @Test
   void findsExclusionsAndReversalsInARunWithoutMaliciousReplicas() throws IOException {
-    var input = new CheckInput(run.input().shape(), run.input().genesisHistory(), null, editor.records());
+    var input =
+        new CheckInput(run.input().shape(), run.input().genesisHistory(), null, editor.records());
     // Without the scenario, replicas 1 and 3 count as honest.
     assertThat(PromiseChecker.checkRun(input).verdicts().getViolations())
-        .anyMatch(violation -> violation.message().equals("the epoch records exclude the honest replicas [1, 3]"))
-        .anyMatch(violation -> violation.message().startsWith("the history lacks the block of a receipt"));
+        .anyMatch(
+            violation ->
+                violation.message().equals("the epoch records exclude the honest replicas [1, 3]"))
+        .anyMatch(
+            violation ->
+                violation.message().startsWith("the history lacks the block of a receipt"));
   }
 
   @Test
   void findsAWriteThatWasAcceptedDuringAConflict() throws IOException {
     // Replica 0 now appears to have been frozen while it took the transfers before the fork.
-    editor.editSamples(0, sample -> sample.timeMicros() > run.window().warmupEndMicros()
-        ? sample : RecordEditor.changeSample(sample, ReplicaState.CONFLICT, false, sample.members(), 0));
+    editor.editSamples(
+        0,
+        sample ->
+            sample.timeMicros() > run.window().warmupEndMicros()
+                ? sample
+                : RecordEditor.changeSample(
+                    sample, ReplicaState.CONFLICT, false, sample.members(), 0));
     assertViolation(Promise.CONFLICT_REFUSES_WRITES, "replica 0 accepted transfer");
     assertViolation(Promise.CONFLICT_READS_ARE_STALE, "and not stale");
   }
 
   @Test
   void findsAWrongBalanceInARead() throws IOException {
-    editor.editGatewayRecords(record -> record instanceof GatewayRecord.BalanceRead read
-        ? new GatewayRecord.BalanceRead(
-            read.timeMicros(), read.requestMicros(), read.replica(), read.account(), read.balance() + 1, read.epoch(),
-            read.height(), read.isStale())
-        : record);
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.BalanceRead read
+                ? new GatewayRecord.BalanceRead(
+                    read.timeMicros(),
+                    read.requestMicros(),
+                    read.replica(),
+                    read.account(),
+                    read.balance() + 1,
+                    read.epoch(),
+                    read.height(),
+                    read.isStale())
+                : record);
     assertViolation(Promise.LEDGER_IS_CORRECT, "differs from the balance");
   }
 
   @Test
   void findsAReversalWithoutEnoughCulprits() throws IOException {
-    editor.editGatewayRecords(record -> record instanceof GatewayRecord.Reversed reversed
-        ? new GatewayRecord.Reversed(reversed.timeMicros(), reversed.gateway(), reversed.sequence(), BankSet.of(1))
-        : record);
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.Reversed reversed
+                ? new GatewayRecord.Reversed(
+                    reversed.timeMicros(), reversed.gateway(), reversed.sequence(), BankSet.of(1))
+                : record);
     assertViolation(Promise.REVERSAL_HAS_PROOF, "must name more than 1 replicas");
   }
 
@@ -150,7 +206,9 @@ class PromiseCheckerTest {
 
   @Test
   void findsAPendingTransfer() throws IOException {
-    editor.editGatewayRecords(record -> record instanceof GatewayRecord.Saved saved && saved.sequence() == 0 ? null : record);
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.Saved saved && saved.sequence() == 0 ? null : record);
     assertViolation(Promise.EVERY_TRANSFER_IS_SAVED, "has no receipt");
   }
 
@@ -162,40 +220,64 @@ class PromiseCheckerTest {
 
   @Test
   void findsDifferentHistories() throws IOException {
-    editor.editLinks(2, links -> links.set(5, new ChainExport.Link(new BlockId(5, Digest.ZERO), links.get(5).parentHash())));
+    editor.editLinks(
+        2,
+        links ->
+            links.set(
+                5, new ChainExport.Link(new BlockId(5, Digest.ZERO), links.get(5).parentHash())));
     assertViolation(Promise.HISTORY_IS_IDENTICAL, "differs from the longest history at height 5");
   }
 
   @Test
   void findsAMemberThatDoesNotSign() throws IOException {
-    editor.editSamples(2, sample -> RecordEditor.changeSample(sample, sample.state(), false, sample.members(), 0));
-    assertViolation(Promise.HONEST_REPLICAS_RECOVER, "replica 2 ends with state=ACTIVE, signing=false");
+    editor.editSamples(
+        2, sample -> RecordEditor.changeSample(sample, sample.state(), false, sample.members(), 0));
+    assertViolation(
+        Promise.HONEST_REPLICAS_RECOVER, "replica 2 ends with state=ACTIVE, signing=false");
   }
 
   @Test
   void findsAnAttackThatDidNotHappen() throws IOException {
     for (int replica : List.of(1, 3)) {
-      editor.editSamples(replica, sample -> RecordEditor.changeSample(sample, sample.state(), false, sample.members(), 0));
+      editor.editSamples(
+          replica,
+          sample -> RecordEditor.changeSample(sample, sample.state(), false, sample.members(), 0));
     }
     assertViolation(Promise.ATTACKS_HAPPENED, "did not sign both sides");
     assertViolation(Promise.ATTACKS_HAPPENED, "misbehave (silent)");
   }
 
   private ExportedBlock.Result findFirstApplied() throws IOException {
-    return editor.readBlocks().stream().filter(block -> !block.isDisplaced()).flatMap(block -> block.results().stream())
-        .filter(result -> result.outcome() == Outcome.APPLIED).findFirst().orElseThrow();
+    return editor.readBlocks().stream()
+        .filter(block -> !block.isDisplaced())
+        .flatMap(block -> block.results().stream())
+        .filter(result -> result.outcome() == Outcome.APPLIED)
+        .findFirst()
+        .orElseThrow();
   }
 
-  private static ExportedBlock.Result changeResult(ExportedBlock.Result result, long amount, Outcome outcome) {
+  private static ExportedBlock.Result changeResult(
+      ExportedBlock.Result result, long amount, Outcome outcome) {
     return new ExportedBlock.Result(
-        result.gateway(), result.sequence(), result.debitAccount(), result.creditAccount(), amount, outcome, result.origin());
+        result.gateway(),
+        result.sequence(),
+        result.debitAccount(),
+        result.creditAccount(),
+        amount,
+        outcome,
+        result.origin());
   }
 
   private void assertViolation(Promise promise, String expectedText) throws IOException {
     CheckInput input = run.input();
-    var result = PromiseChecker.checkRun(new CheckInput(input.shape(), input.genesisHistory(), input.scenario(), editor.records()));
+    var result =
+        PromiseChecker.checkRun(
+            new CheckInput(
+                input.shape(), input.genesisHistory(), input.scenario(), editor.records()));
     assertThat(result.isPassed()).isFalse();
     assertThat(result.verdicts().getViolations())
-        .anyMatch(violation -> violation.promise() == promise && violation.message().contains(expectedText));
+        .anyMatch(
+            violation ->
+                violation.promise() == promise && violation.message().contains(expectedText));
   }
 }

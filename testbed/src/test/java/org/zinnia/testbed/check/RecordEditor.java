@@ -1,25 +1,25 @@
 package org.zinnia.testbed.check;
 
-import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.record.ChainExport;
-import java.util.function.Consumer;
-import org.zinnia.testbed.record.ExportedBlock;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.testbed.record.ChainExport;
+import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.record.GatewayRecordReader;
 import org.zinnia.testbed.record.GatewayRecordWriter;
-import java.io.IOException;
-import org.zinnia.protocol.entry.Ids;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Objects;
-import java.nio.file.Path;
 import org.zinnia.testbed.record.RecordDirectory;
-import org.zinnia.consensus.ReplicaState;
 import org.zinnia.testbed.record.StatusSample;
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
 
 /** Plants faults in a copy of a run's records. */
 record RecordEditor(RecordDirectory records) {
@@ -53,10 +53,24 @@ record RecordEditor(RecordDirectory records) {
   }
 
   /** Replaces one result of the history by any number of others. */
-  void replaceResult(ExportedBlock.Result original, ExportedBlock.Result... replacements) throws IOException {
-    ExportedBlock.writeFile(findBlockFile(), readBlocks().stream().map(block -> new ExportedBlock(
-        block.header(), block.isDisplaced(), block.evidenceBytes(),
-        block.results().stream().flatMap(result -> result.equals(original) ? Stream.of(replacements) : Stream.of(result)).toList())));
+  void replaceResult(ExportedBlock.Result original, ExportedBlock.Result... replacements)
+      throws IOException {
+    ExportedBlock.writeFile(
+        findBlockFile(),
+        readBlocks().stream()
+            .map(
+                block ->
+                    new ExportedBlock(
+                        block.header(),
+                        block.isDisplaced(),
+                        block.evidenceBytes(),
+                        block.results().stream()
+                            .flatMap(
+                                result ->
+                                    result.equals(original)
+                                        ? Stream.of(replacements)
+                                        : Stream.of(result))
+                            .toList())));
   }
 
   void editLinks(int replica, Consumer<List<ChainExport.Link>> edit) throws IOException {
@@ -74,14 +88,36 @@ record RecordEditor(RecordDirectory records) {
     }
   }
 
-  static StatusSample changeSample(StatusSample sample, ReplicaState state, boolean isSigning, BankSet members, long attackFlags) {
+  static StatusSample changeSample(
+      StatusSample sample,
+      ReplicaState state,
+      boolean isSigning,
+      BankSet members,
+      long attackFlags) {
     return new StatusSample(
-        sample.timeMicros(), sample.processId(), state, sample.sinceMillis(), sample.isStale(), isSigning, sample.epoch(),
-        sample.leader(), sample.height(), sample.lowestHeight(), sample.checkpointHeight(), members, sample.provenFaulty(),
-        sample.fetchedBytes(), attackFlags, sample.usage());
+        sample.timeMicros(),
+        sample.processId(),
+        state,
+        sample.sinceMillis(),
+        sample.isStale(),
+        isSigning,
+        sample.epoch(),
+        sample.leader(),
+        sample.height(),
+        sample.lowestHeight(),
+        sample.checkpointHeight(),
+        members,
+        sample.provenFaulty(),
+        sample.fetchedBytes(),
+        attackFlags,
+        sample.usage());
   }
 
   private Path findBlockFile() {
-    return IntStream.range(0, Ids.MAXIMUM_BANK_COUNT).mapToObj(records::getBlockFile).filter(Files::exists).findFirst().orElseThrow();
+    return IntStream.range(0, Ids.MAXIMUM_BANK_COUNT)
+        .mapToObj(records::getBlockFile)
+        .filter(Files::exists)
+        .findFirst()
+        .orElseThrow();
   }
 }

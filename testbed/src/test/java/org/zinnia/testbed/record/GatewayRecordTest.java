@@ -1,39 +1,40 @@
 package org.zinnia.testbed.record;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.hash.Digest;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import org.zinnia.protocol.entry.Outcome;
-import java.nio.file.Path;
-import org.zinnia.consensus.ReplicaState;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.hash.Digest;
 
 class GatewayRecordTest {
   @Test
   void readsWhatItWroteAndRejectsEveryTruncation(@TempDir Path directory) throws IOException {
-    var first = new GatewayRecord.CertifiedBlock(new BlockId(7, new Digest(1, 2, 3, 4)), 0, false, false);
+    var first =
+        new GatewayRecord.CertifiedBlock(new BlockId(7, new Digest(1, 2, 3, 4)), 0, false, false);
     var second = new GatewayRecord.CertifiedBlock(new BlockId(7, Digest.ZERO), 1, true, true);
-    List<GatewayRecord> records = List.of(
-        new GatewayRecord.Started(1L << 50, 5, 6),
-        new GatewayRecord.Sent(900, 3999, 1L << 40, 0, 9_999_999, Long.MAX_VALUE),
-        new GatewayRecord.Saved(1000, 1, 2, first, Outcome.APPLIED),
-        new GatewayRecord.Saved(999, 1, 3, second, Outcome.REJECTED_INSUFFICIENT_FUNDS),
-        new GatewayRecord.Saved(1001, 1, 4, first, Outcome.APPLIED),
-        new GatewayRecord.Refused(1002, 30, ReplicaState.CONFLICT, 12),
-        new GatewayRecord.Reversed(1003, 1, 2, BankSet.of(1, 99)),
-        new GatewayRecord.BalanceRead(1004, 990, 3, 17, -1, 1, 44, true),
-        new GatewayRecord.Finished(1005, 77));
+    List<GatewayRecord> records =
+        List.of(
+            new GatewayRecord.Started(1L << 50, 5, 6),
+            new GatewayRecord.Sent(900, 3999, 1L << 40, 0, 9_999_999, Long.MAX_VALUE),
+            new GatewayRecord.Saved(1000, 1, 2, first, Outcome.APPLIED),
+            new GatewayRecord.Saved(999, 1, 3, second, Outcome.REJECTED_INSUFFICIENT_FUNDS),
+            new GatewayRecord.Saved(1001, 1, 4, first, Outcome.APPLIED),
+            new GatewayRecord.Refused(1002, 30, ReplicaState.CONFLICT, 12),
+            new GatewayRecord.Reversed(1003, 1, 2, BankSet.of(1, 99)),
+            new GatewayRecord.BalanceRead(1004, 990, 3, 17, -1, 1, 44, true),
+            new GatewayRecord.Finished(1005, 77));
     var file = directory.resolve("a.records");
     try (var writer = new GatewayRecordWriter(file)) {
       records.forEach(writer::writeRecord);
@@ -45,7 +46,8 @@ class GatewayRecordTest {
     byte[] bytes = Files.readAllBytes(file);
     for (int length = 0; length < bytes.length; length++) {
       Files.write(file, Arrays.copyOf(bytes, length));
-      assertThatThrownBy(() -> GatewayRecordReader.readRecords(file, _ -> {})).isInstanceOf(InvalidDataException.class);
+      assertThatThrownBy(() -> GatewayRecordReader.readRecords(file, _ -> {}))
+          .isInstanceOf(InvalidDataException.class);
     }
   }
 }

@@ -1,18 +1,17 @@
 package org.zinnia.testbed.scenario;
 
-import org.zinnia.protocol.committee.BankSet;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 
 class ScenarioParserTest {
   private static final String VALID =
@@ -40,8 +39,10 @@ class ScenarioParserTest {
   @Test
   void sortsEventsAndCountsTheirTimesFromTheEndOfTheWarmup() throws IOException {
     var scenario = parseText(VALID);
-    assertThat(scenario.events().stream().map(scenario::getOffsetMicros)).containsExactly(3_000_000L, 5_000_000L);
-    assertThat(scenario.events().getLast().event()).isEqualTo(new Event.ProcessFault(Event.ProcessAction.KILL, null, false));
+    assertThat(scenario.events().stream().map(scenario::getOffsetMicros))
+        .containsExactly(3_000_000L, 5_000_000L);
+    assertThat(scenario.events().getLast().event())
+        .isEqualTo(new Event.ProcessFault(Event.ProcessAction.KILL, null, false));
     assertThat(scenario.getMaliciousReplicas()).isEqualTo(BankSet.of(1, 3));
     assertThat(scenario.getDeadlineOffsetMicros()).isEqualTo(131_000_000L);
   }
@@ -67,7 +68,9 @@ class ScenarioParserTest {
           """)
   void namesTheInvalidField(String original, String replacement, String expectedMessage) {
     assertThatThrownBy(() -> parseText(VALID.replace(original, replacement)))
-        .isInstanceOf(InvalidDataException.class).hasMessageContaining("scenario.json").hasMessageContaining(expectedMessage);
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContaining("scenario.json")
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test
