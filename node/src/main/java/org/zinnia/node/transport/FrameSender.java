@@ -3,7 +3,6 @@ package org.zinnia.node.transport;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
@@ -20,8 +19,11 @@ final class FrameSender {
   private final EventLoop loop;
   private final DeadlineTimer releaseTimer;
   private final List<Connection> unflushedConnections = new ArrayList<>();
-  private final PriorityQueue<Connection> delayedConnections =
-      new PriorityQueue<>(Comparator.comparingLong(FrameSender::getReleaseMillis));
+
+  /** The first delayed frame of each connection that has one. */
+  private final PriorityQueue<Frame> firstDelayedFrames =
+      new PriorityQueue<>(
+          (first, second) -> Long.compare(first.releaseMillis, second.releaseMillis));
 
   /** Confined to the core thread; every other field is confined to {@link #loop}. */
   private List<Frame> stagedFrames = new ArrayList<>();
@@ -56,7 +58,7 @@ final class FrameSender {
       } else {
         delayedFrames.add(frame);
         if (delayedFrames.size() == 1) {
-          delayedConnections.add(frame.connection);
+          firstDelayedFrames.add(frame);
         }
       }
     }
@@ -67,15 +69,15 @@ final class FrameSender {
 
   private void releaseDelayedFrames() {
     long now = MonotonicClock.getMillis();
-    while (!delayedConnections.isEmpty() && getReleaseMillis(delayedConnections.element()) <= now) {
-      Connection connection = delayedConnections.remove();
-      appendFrame(connection.delayedFrames.remove());
-      if (!connection.delayedFrames.isEmpty()) {
-        delayedConnections.add(connection);
+    while (!firstDelayedFrames.isEmpty() && firstDelayedFrames.element().releaseMillis <= now) {
+      ArrayDeque<Frame> delayedFrames = firstDelayedFrames.remove().connection.delayedFrames;
+      appendFrame(delayedFrames.remove());
+      if (!delayedFrames.isEmpty()) {
+        firstDelayedFrames.add(delayedFrames.element());
       }
     }
-    if (!delayedConnections.isEmpty()) {
-      releaseTimer.requestRun(getReleaseMillis(delayedConnections.element()));
+    if (!firstDelayedFrames.isEmpty()) {
+      releaseTimer.requestRun(firstDelayedFrames.element().releaseMillis);
     }
   }
 
@@ -83,9 +85,5 @@ final class FrameSender {
     if (frame.connection.appendFrame(frame.bytes)) {
       unflushedConnections.add(frame.connection);
     }
-  }
-
-  private static long getReleaseMillis(Connection connection) {
-    return connection.delayedFrames.element().releaseMillis;
   }
 }

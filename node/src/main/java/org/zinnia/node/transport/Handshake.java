@@ -101,8 +101,7 @@ final class Handshake extends ByteToMessageDecoder {
     if (dialedLane != null && !context.executor().isShuttingDown()) {
       LOG.atWarn()
           .addKeyValue("address", context.channel().remoteAddress())
-          .log(
-              "the peer closed the connection without admitting this node; its log has the reason");
+          .log("the peer refused the connection: it has one already, or does not admit this node");
     }
     super.channelInactive(context);
   }

@@ -20,7 +20,7 @@ import org.zinnia.protocol.hash.Digest;
  */
 final class TransportBenchmark {
   private static final int NODE_COUNT = 31;
-  private static final Duration WARM_UP = Duration.ofSeconds(10);
+  private static final Duration WARM_UP = Duration.ofSeconds(25);
   private static final Duration WINDOW = Duration.ofSeconds(5);
 
   private TransportBenchmark() {}

@@ -1,0 +1,56 @@
+# Threads and flushing in the node
+
+## Problem
+
+At 60,000 transfers a second, each of 31 replicas sends and receives about 3,000 batches and 2,500 votes a second. With the whole
+consortium on one 32-core machine, a replica has about 12 µs of CPU for each transfer. Measurements of the libraries put one flushed
+200-byte TLS message at 18 µs when threads sleep between messages, 12 µs when they never sleep, and 1.5 µs at 16 messages for each flush. So
+wake-ups and system calls matter more than bytes. A bank's own 8-core machine has the opposite need: signature checks must spread over cores.
+
+## Design
+
+- **One core loop** runs the replica. With `worker_threads = 0` it also runs the sockets, TLS, decoding and signature checks, so a message crosses no thread.
+  With workers, those run on the connection's loop, and a list of decoded messages crosses to the core once for each round. The code is the same.
+- **One flush for each iteration.** The core encodes a broadcast once and stages frames. After `Replica.runTasks`, each connection gets one write.
+- **Rounds.** A loop decodes at most 128 KiB of frames, checks all their batches in one call (the fixed-key verifier is fastest from 16 signatures on), and polls
+  its sockets again. The next round is a scheduled task, not an executed one: Netty 4.2 runs executed tasks for up to a second before it polls.
+- **Fairness** is start-time fair queuing by bytes, and a connection stops being read when its queue is full. A fixed CPU budget for each peer was rejected without
+  building it, because an honest bank can carry a third of the load, or serve a catch-up.
+- **Timers** fire on whole milliseconds of the monotonic clock, so delayed frames and replica deadlines share wake-ups.
+- **fsync** has its own thread, and state hashing and disk reads have a small pool.
+- **Any failure is a crash.** After an I/O error or an unexpected exception, the replica and its stores are discarded and loaded again. Recovery from a crash is the path that is tested.
+
+## Measurements
+
+All of these ran on a 32-core machine that other work kept at a load average of 45 to 100. **They are single runs, and they do not rank the options.**
+
+`TransportBenchmark`: 31 transports in one process on 8 cores at idle priority, 5,400 frames a second for each, link delays of 5 to 150 ms, no replica.
+CPU covers sender and receiver.
+
+| Configuration | CPU µs for each frame | Frames for each write | Frames for each round |
+|---|---|---|---|
+| 0 workers, first version | 40.4 | 1.02 | 3.2 |
+| The same, leak detection off, under a profiler | 36.7 | 1.05 | 5.0 |
+| The same, 10 s of warm-up instead of 25 s | 26.1 | 1.38 | 18.2 |
+| 0 workers, heap of frames (below) | 26.7 | 1.24 | 12.5 |
+| The same, leak detection off | 20.6 | 1.51 | 20.3 |
+| The same, Reno instead of BBR | 33.8 | 1.06 | 5.2 |
+| 1 worker, heap of frames | 26.6 | 1.14 | 13.1 |
+
+The cost follows the number of frames in a round, which the competing load set, and not the configuration: a loop that gets the CPU less often does more for each wake-up.
+At 21 to 40 µs for each frame, the transport takes 1.9 to 3.6 µs of the 12 µs for each transfer. In the first run, 46% of the loops' time was in the kernel.
+
+Four replica processes at 40,000 transfers a second, with the fixed-key verifier and the reference WAN, used 25.2 µs of CPU for each transfer and replica with 0 workers,
+and 26.5 µs with 3. Those runs had 14 s of warm-up and 12 s of measurement. Throughput at saturation, where workers should win, is not measured.
+
+## Wrong guesses
+
+- Flushing once for each iteration was expected to merge many frames. At this rate it merges almost none, because one link carries a frame only every 5 ms. The number of writes is
+  the number of messages, so the lever is `batch_interval_ms` and `block_interval_ms`.
+- The heap of delayed frames first held connections, and its comparator read each one's queue. That comparator had 29% of the Java samples in a profile. The heap now holds each
+  connection's first frame. The noise above hides the gain.
+
+## Not tried
+
+- Sleeping until the next millisecond after a round, to get larger rounds on an idle machine too. The table suggests up to half of the transport's CPU, for 0.5 ms on each hop.
+- BBR on a real lossy link. Its periodic minimum-RTT probe shrinks the window to four packets, which may delay votes on a long path.
