@@ -1,0 +1,72 @@
+# Simulator and adversary
+
+## Problem
+
+The promises concern schedules that real processes reach rarely, and a scenario run at 31 replicas
+takes minutes and most of a 32-core machine. Real runs also need malicious replicas, with no
+malicious code in the product. The goal was 100,000 seeds in about ten minutes on 16 cores.
+
+## One adversary for both
+
+| Option | Verdict |
+|---|---|
+| Twins: two replica processes for each malicious key | Kept in the simulator only. On real processes it adds 14 JVMs, and it cannot produce a fork without double votes or a hidden certificate. |
+| Sign both sides without any rule | Not built. Votes for blocks that are never certified let one side prove a lock violation by itself. |
+| The real replica serves the first side, and the adversary repeats the second side's votes | Chosen. The first side gets a lawful signer at no cost, and the second needs no ledger. |
+
+A view belongs to its leader's side, so the malicious replicas need no coordination. With the default
+configuration, 31 replicas, one-way delays up to 150 ms and a simulated 120 s fork, the first
+conflicting commit came 2.1 to 2.9 s after the command, and the longest pause between commits was
+0.9 s on the first side and 2.1 s on the second.
+
+Two wrong guesses, both invisible at the simulator's usual slow block interval:
+
+- I assumed that 700 ms without malicious votes would leave both sides with the same highest
+  certificate. Status gossip does not carry prepare certificates. With 25 ms blocks and long delays,
+  one of four forks at 31 replicas and one of 120 at 13 produced proof before the heal. The adversary
+  now hands the second side's leaders the highest certificate from before the fork, sends a commit
+  vote only after an honest one, and keeps a lock for that side. None of the 120 leaks since.
+- I assumed that the leader would serve the batches of a same-view block. It serves only uncommitted
+  ones, and on a fast network the first side commits before the second asks. A run on real processes
+  showed it; `ForkModeTest` reproduces it with 1 ms links.
+
+## Speed
+
+Signatures are a 64-bit hash, messages pass by reference (through the codec in one small run of
+eight), and arrival times are rounded to 5 ms so that a replica handles messages in groups. A disk is
+its list of writes, and a crash replays a prefix. A run took 38 ms of CPU on average with the first
+scripts (20,000 seeds) and 61 ms with the later ones (8,000 seeds, compilation included).
+
+## Does it find anything?
+
+The first scripts had crashes, partitions, disk loss, twins and the fork modes. In 20,000 seeds, 7,337
+of which forked, they reported three failures, all in the simulator: overlapping pauses reordered a
+connection's close and open events. That said more about the scripts than about the protocol, so I
+added faults timed to recovery phases, corrupt blocks, governance, second forks, and an attacker that
+proposes on old blocks.
+
+Those found one defect in the core: a report that cited a locally corrupt committed block made
+branch selection throw (8 of 8,000 seeds).
+
+The adaptive attacker never forked the log, even above the fault bound. It stays because it tests
+the locks. A second attacker, which agrees with whatever each side of a partition signs, does fork,
+and is the only one that keeps both sides voting in an epoch change.
+
+To measure sensitivity I broke one rule at a time and ran 1,500 seeds at four replicas:
+
+| Mutation | Failed runs | Invariant |
+|---|---|---|
+| No signing rule 1 (views below the highest entered) | 0 | The voter never asks the signer for such a vote, so only a test of the signer can show this. |
+| No signing rule 2 (one chain in a view) | 88 | `HONEST_SIGNATURES_ARE_NOT_EVIDENCE` |
+| No signing rule 3 (the lock) | 58 | `HONEST_SIGNATURES_ARE_NOT_EVIDENCE` |
+| Signatures leave before the sync | 148 | `WRITES_RESUME` 141, `HONEST_SIGNATURES_ARE_NOT_EVIDENCE` 7 |
+| Reports omit abandoned blocks | 3 | `SAVED_TRANSFER_IS_FOUND` |
+| A replica without signer state adopts a lock of any view | 3 | `WRITES_RESUME` |
+| An old signer state is kept | 24 | `WRITES_RESUME` |
+| Checkpoints need only a quorum | 284 | `CHECKPOINT_IS_NEVER_REVERTED` |
+| An epoch change needs only a quorum | 268 | `SAVED_TRANSFER_IS_FOUND` 200, `EPOCH_HAS_ONE_SUCCESSOR` 68 |
+| Nothing is replayed | 331 | `SAVED_TRANSFER_IS_FOUND` |
+| Reads are not stale during a freeze | 561 | `CONFLICT_REFUSES_WRITES` |
+
+Two mutations fail only one run in 500, so the few hundred seeds of the test suite do not replace a
+long run after a change to the core.
