@@ -13,8 +13,6 @@ import org.zinnia.node.operator.OperatorRoutes;
 import org.zinnia.node.operator.OperatorServer;
 import org.zinnia.node.operator.ReadinessRoute;
 import org.zinnia.node.operator.Route;
-import org.zinnia.protocol.crypto.LibraryVerifier;
-import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
 
@@ -37,15 +35,16 @@ public final class Node implements AutoCloseable {
 
   /** Returns when the replica is loaded and every listener is bound. Never creates state. */
   public static Node start(NodeConfig config, NodeHooks hooks) throws IOException {
-    SignatureVerifier verifier = LibraryVerifier.INSTANCE;
+    VerifierTables tables = new VerifierTables();
     EpochHistory genesisHistory =
-        new EpochHistory(Documents.readGenesis(config.genesisFile()), verifier);
+        new EpochHistory(Documents.readGenesis(config.genesisFile()), tables.getVerifier());
     NodeKeys keys = NodeKeys.read(config);
     NodeThreads threads = NodeThreads.create(config.workerThreads());
     Node node = new Node(threads, new ReplicaRunner(config, hooks, keys, genesisHistory, threads));
     try {
       node.loadReplica(hooks);
-      node.startMaintenance(verifier);
+      tables.prepareForLoad(node.runner);
+      node.startMaintenance(tables);
       node.startServers(config, keys);
     } catch (IOException | RuntimeException exception) {
       node.close();
@@ -95,7 +94,7 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private void startMaintenance(SignatureVerifier verifier) {
+  private void startMaintenance(VerifierTables tables) {
     runner.diskMonitor.checkFreeSpace();
     threads
         .maintenanceExecutor()
@@ -107,7 +106,10 @@ public final class Node implements AutoCloseable {
     threads
         .maintenanceExecutor()
         .scheduleWithFixedDelay(
-            () -> registerKeys(verifier), 0, KEY_REGISTRATION_INTERVAL_SECONDS, TimeUnit.SECONDS);
+            () -> tables.registerKeys(runner),
+            KEY_REGISTRATION_INTERVAL_SECONDS,
+            KEY_REGISTRATION_INTERVAL_SECONDS,
+            TimeUnit.SECONDS);
     if (runner.getConfig().archiveDirectory() != null) {
       threads
           .maintenanceExecutor()
@@ -124,19 +126,6 @@ public final class Node implements AutoCloseable {
           .addKeyValue("reason", exception)
           .log("cannot move segments to archive_directory");
     }
-  }
-
-  private void registerKeys(SignatureVerifier verifier) {
-    runner
-        .getHead()
-        .history()
-        .getCommittee()
-        .getSeats()
-        .values()
-        .forEach(seat -> verifier.registerKey(seat.replicaKey()));
-    runner.getGatewayKeys().listKeys().stream()
-        .takeWhile(_ -> !isClosed.get())
-        .forEach(verifier::registerKey);
   }
 
   private void startServers(NodeConfig config, NodeKeys keys) throws IOException {

@@ -58,6 +58,7 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
         "-Xms" + heapMebibytes + "m",
         "-Xmn" + Math.min(192, heapMebibytes / 4) + "m",
         "-XX:+UseSerialGC",
+        "-XX:+UseTransparentHugePages",
         "-XX:ActiveProcessorCount=2");
   }
 }

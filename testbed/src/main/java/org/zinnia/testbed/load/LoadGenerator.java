@@ -22,7 +22,7 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.ClientStatus;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
-import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.FixedKeyVerifier;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.cluster.ClusterDirectory;
@@ -93,7 +93,9 @@ public final class LoadGenerator implements Closeable {
                 Runtime.getRuntime().availableProcessors());
     links = new GatewayLinks(specification.wan());
     samples = new ReceiptSamples(shard);
-    EpochHistory history = new EpochHistory(cluster.readGenesis(), LibraryVerifier.INSTANCE);
+    FixedKeyVerifier verifier = FixedKeyVerifier.create();
+    verifier.warmUp(Duration.ZERO);
+    EpochHistory history = new EpochHistory(cluster.readGenesis(), verifier);
     pool = new GatewayPool(specification, gateways, new ClientRuntime(history, loopCount, links));
   }
 
