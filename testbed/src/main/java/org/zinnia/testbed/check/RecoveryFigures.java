@@ -15,6 +15,7 @@ import org.zinnia.testbed.scenario.Scenario;
  * Seconds from the event that exposes the first fork: {@code reveal} for a hidden certificate, and
  * {@code heal} otherwise. A figure is null if there was no such event or its end was not reached.
  *
+ * @param isDetectedEarly whether an honest replica froze before that event
  * @param resyncBytes the most bytes that one honest replica fetched from that event, or from the
  *     start of the load, to the end
  */
@@ -22,6 +23,7 @@ public record RecoveryFigures(
     @Nullable Double detectionSeconds,
     @Nullable Double recoverySeconds,
     @Nullable Double backlogClearedSeconds,
+    boolean isDetectedEarly,
     long resyncBytes) {
 
   /** {@code resumeMicrosByEpoch} has the time of each epoch's first receipt for a new transfer. */
@@ -42,7 +44,7 @@ public record RecoveryFigures(
             .max()
             .orElse(0);
     if (exposure == null) {
-      return new RecoveryFigures(null, null, null, resyncBytes);
+      return new RecoveryFigures(null, null, null, false, resyncBytes);
     }
     Long detectionMicros =
         honestTimelines.stream()
@@ -61,6 +63,9 @@ public record RecoveryFigures(
         toSeconds(detectionMicros, originMicros),
         toSeconds(resumeMicros, originMicros),
         toSeconds(backlogEndMicros, originMicros),
+        honestTimelines.stream()
+            .flatMap(timeline -> timeline.getSamples().stream())
+            .anyMatch(sample -> sample.isFrozen() && sample.timeMicros() < originMicros),
         resyncBytes);
   }
 

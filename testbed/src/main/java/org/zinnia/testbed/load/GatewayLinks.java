@@ -32,7 +32,7 @@ final class GatewayLinks implements LinkShaper {
     }
     NetworkState current = network;
     int bank = Ids.getGatewayBank(gatewayId);
-    if (!current.isGatewayConnected(Ids.getGatewayIndex(gatewayId), bank, replica)) {
+    if (!current.isGatewayConnected(gatewayId, replica)) {
       return CUT;
     }
     RandomGenerator random = ThreadLocalRandom.current();

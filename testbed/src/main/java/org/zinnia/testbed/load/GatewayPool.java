@@ -1,6 +1,8 @@
 package org.zinnia.testbed.load;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.DoubleFunction;
+import java.util.stream.Collectors;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
@@ -18,24 +22,40 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.cluster.ClusterSpecification;
 import org.zinnia.testbed.cluster.TestKeys;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Scenario;
+import org.zinnia.testbed.wan.NetworkState;
 
-/** The credentials of one shard's gateways, and the client runtime that they share. */
+/** The credentials of one shard's gateways, and the client runtimes that they share. */
 final class GatewayPool implements AutoCloseable {
   private static final int CONCURRENT_QUERY_COUNT = 128;
 
   private final ClusterShape shape;
   private final TestKeys keys;
   private final int[] gateways;
-  private final ClientRuntime runtime;
+  private final Map<Integer, ClientRuntime> runtimeByGateway = new HashMap<>();
+  private final List<ClientRuntime> runtimes = new ArrayList<>();
   private final Map<Integer, Identity> identities = new HashMap<>();
 
   private record Identity(int gateway, Credentials credentials, long firstSequence) {}
 
-  GatewayPool(ClusterSpecification specification, int[] gateways, ClientRuntime runtime) {
+  /** {@code runtimeFactory} takes the share of the gateways that the runtime will serve. */
+  GatewayPool(
+      ClusterSpecification specification,
+      Scenario scenario,
+      int[] gateways,
+      DoubleFunction<ClientRuntime> runtimeFactory) {
     shape = specification.shape();
     keys = new TestKeys(specification.keySeed());
     this.gateways = gateways;
-    this.runtime = runtime;
+    // A runtime's cache would carry one side's certificates to the other, and expose the fork.
+    Map<List<Boolean>, List<Integer>> groups =
+        Arrays.stream(gateways)
+            .boxed()
+            .collect(Collectors.groupingBy(gateway -> listSides(scenario, gateway)));
+    for (List<Integer> group : groups.values()) {
+      runtimes.add(runtimeFactory.apply((double) group.size() / gateways.length));
+      group.forEach(gateway -> runtimeByGateway.put(gateway, runtimes.getLast()));
+    }
   }
 
   /** Derives the keys and asks the cluster for each gateway's next sequence number. */
@@ -59,30 +79,45 @@ final class GatewayPool implements AutoCloseable {
     return gateways;
   }
 
+  /** Returns the longest history that any gateway has verified. */
   EpochHistory getHistory() {
-    return runtime.getHistory();
+    return runtimes.stream()
+        .map(ClientRuntime::getHistory)
+        .max(Comparator.comparingInt(EpochHistory::getEpoch))
+        .orElseThrow();
   }
 
   GatewayClient.Builder createClientBuilder(int gateway) {
     Identity identity = Objects.requireNonNull(identities.get(gateway));
-    return GatewayClient.builder(runtime, identity.credentials)
+    return GatewayClient.builder(getRuntime(gateway), identity.credentials)
         .setFirstSequence(identity.firstSequence);
   }
 
   QueryClient createQueryClient(int gateway) {
-    return new QueryClient(runtime, Objects.requireNonNull(identities.get(gateway)).credentials);
+    return new QueryClient(
+        getRuntime(gateway), Objects.requireNonNull(identities.get(gateway)).credentials);
   }
 
   @Override
   public void close() {
-    runtime.close();
+    runtimes.forEach(ClientRuntime::close);
+  }
+
+  private ClientRuntime getRuntime(int gateway) {
+    return Objects.requireNonNull(runtimeByGateway.get(gateway));
+  }
+
+  private List<Boolean> listSides(Scenario scenario, int gateway) {
+    return scenario.listForks().stream()
+        .map(fork -> NetworkState.isOnSecondSide(fork, shape.toGatewayId(gateway)))
+        .toList();
   }
 
   private Identity loadIdentity(int gateway) {
     Credentials credentials =
         new Credentials(shape.toGatewayId(gateway), keys.deriveKey(TestKeys.Role.GATEWAY, gateway));
     long firstSequence =
-        new QueryClient(runtime, credentials)
+        new QueryClient(getRuntime(gateway), credentials)
             .getGateway(credentials.gatewayId()).getGatewaysList().stream()
                 .flatMap(state -> state.getUsedSequencesList().stream())
                 .mapToLong(Wire.Gateway.Interval::getEnd)

@@ -96,7 +96,12 @@ public final class LoadGenerator implements Closeable {
     FixedKeyVerifier verifier = FixedKeyVerifier.create();
     verifier.warmUp(Duration.ZERO);
     EpochHistory history = new EpochHistory(cluster.readGenesis(), verifier);
-    pool = new GatewayPool(specification, gateways, new ClientRuntime(history, loopCount, links));
+    pool =
+        new GatewayPool(
+            specification,
+            scenario,
+            gateways,
+            share -> new ClientRuntime(history, (int) Math.ceil(share * loopCount), links));
   }
 
   /** Requires a cluster that answers reads. */
@@ -172,7 +177,7 @@ public final class LoadGenerator implements Closeable {
     boolean isSettled =
         isSent
             && getCounts().getPendingCount() == 0
-            && (epoch > 0 || !scenario.hasFork())
+            && (epoch > 0 || scenario.listForks().isEmpty())
             && statuses.stream()
                 .allMatch(
                     status ->

@@ -89,6 +89,7 @@ public final class JsonReport {
     json.put("kept_count", reconciliation.keptCount())
         .put("replayed_count", reconciliation.replayedCount())
         .put("reverted_count", reconciliation.revertedCount())
+        .put("detected_early", recovery.isDetectedEarly())
         .put("detection_s", roundFigure(recovery.detectionSeconds()))
         .put("recovery_s", roundFigure(recovery.recoverySeconds()))
         .put("backlog_cleared_s", roundFigure(recovery.backlogClearedSeconds()))

@@ -22,7 +22,10 @@ final class DiskBudget {
     double seconds = (double) scenario.load().getEndMicros() / 1e6;
     // Replayed entries are stored twice.
     double transferBytes =
-        scenario.load().rate() * seconds * BYTES_PER_TRANSFER * (scenario.hasFork() ? 1.1 : 1);
+        scenario.load().rate()
+            * seconds
+            * BYTES_PER_TRANSFER
+            * (scenario.listForks().isEmpty() ? 1 : 1.1);
     double blockBytes =
         seconds * BLOCKS_PER_SECOND * BLOCK_BYTES_PER_REPLICA * shape.replicaCount();
     double requiredBytes =

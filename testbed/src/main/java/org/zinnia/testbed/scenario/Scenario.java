@@ -38,8 +38,12 @@ public record Scenario(
     return Math.round((double) timeout * Math.sqrt(timingScale));
   }
 
-  public boolean hasFork() {
-    return events.stream().anyMatch(timed -> timed.event() instanceof Event.Fork);
+  public List<Event.Fork> listForks() {
+    return events.stream()
+        .map(TimedEvent::event)
+        .filter(Event.Fork.class::isInstance)
+        .map(Event.Fork.class::cast)
+        .toList();
   }
 
   /** Returns every replica that any event makes malicious. */

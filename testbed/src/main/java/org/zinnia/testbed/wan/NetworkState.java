@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.testbed.scenario.Event;
 
 /**
@@ -57,18 +58,17 @@ public record NetworkState(
     return others;
   }
 
+  /** During a fork, the malicious replicas serve only the gateways of the first side. */
+  public boolean isGatewayConnected(int gatewayId, int replica) {
+    return fork == null || isOnSecondSide(fork, gatewayId) == fork.sides().get(1).contains(replica);
+  }
+
   /**
-   * Returns whether a gateway of {@code bank} reaches {@code replica}. During a fork a gateway is
-   * on the side of its bank, or on either side by turns if its bank's replica is malicious. The
-   * malicious replicas serve the first side.
+   * A gateway is on the side of its bank, or on either by turns if its bank's replica is malicious.
    */
-  public boolean isGatewayConnected(int gatewayIndex, int bank, int replica) {
-    if (fork == null) {
-      return true;
-    }
-    int side = findSide(fork.sides(), bank);
-    boolean isOnSecondSide = (side >= 0 ? side : gatewayIndex % 2) == 1;
-    return isOnSecondSide == fork.sides().get(1).contains(replica);
+  public static boolean isOnSecondSide(Event.Fork fork, int gatewayId) {
+    int side = findSide(fork.sides(), Ids.getGatewayBank(gatewayId));
+    return (side >= 0 ? side : Ids.getGatewayIndex(gatewayId) % 2) == 1;
   }
 
   private static int findSide(List<BankSet> sides, int replica) {

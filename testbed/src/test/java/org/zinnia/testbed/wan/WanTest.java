@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.testbed.adversary.ForkMode;
 import org.zinnia.testbed.replica.ControlMessage;
 import org.zinnia.testbed.scenario.Event;
@@ -60,13 +61,17 @@ class WanTest {
                 List.of(BankSet.of(0), BankSet.of(2)),
                 BankSet.EMPTY));
     var all = BankSet.of(0, 1, 2, 3);
-    assertThat(all.filter(replica -> network.isGatewayConnected(1, 0, replica)))
+    assertThat(
+            all.filter(replica -> network.isGatewayConnected(Ids.createGatewayId(0, 1), replica)))
         .isEqualTo(BankSet.of(0, 1, 3));
-    assertThat(all.filter(replica -> network.isGatewayConnected(2, 2, replica)))
+    assertThat(
+            all.filter(replica -> network.isGatewayConnected(Ids.createGatewayId(2, 2), replica)))
         .isEqualTo(BankSet.of(2));
-    assertThat(all.filter(replica -> network.isGatewayConnected(1, 3, replica)))
+    assertThat(
+            all.filter(replica -> network.isGatewayConnected(Ids.createGatewayId(3, 1), replica)))
         .isEqualTo(BankSet.of(2));
-    assertThat(all.filter(replica -> network.isGatewayConnected(2, 3, replica)))
+    assertThat(
+            all.filter(replica -> network.isGatewayConnected(Ids.createGatewayId(3, 2), replica)))
         .isEqualTo(BankSet.of(0, 1, 3));
     assertThat(ControlMessage.create(network, 0, null).unreachablePeers()).isEqualTo(BankSet.of(2));
     assertThat(network.findBlockedPeers(1)).isEqualTo(BankSet.EMPTY);
