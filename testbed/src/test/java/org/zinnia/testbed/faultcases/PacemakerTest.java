@@ -243,7 +243,7 @@ class PacemakerTest {
     long timeoutMillis = ClusterOptions.DEFAULT_CONFIG.progressTimeoutMillis();
     for (int view = 1; view <= 100; view++) {
       long startMillis = script.simulation.getTimeMillis();
-      long nextView = view + 1;
+      long nextView = view + 1L;
       script.runUntilAll(BankSet.of(0), status -> status.view() == nextView);
       assertThat(script.simulation.getTimeMillis() - startMillis)
           .isBetween(timeoutMillis / 2, 9 * timeoutMillis);
