@@ -25,9 +25,9 @@ class TestbedCommandTest {
   @TempDir Path directory;
 
   @Test
-  void servesAndChecksTwoLoadsOnADetachedCluster() {
+  void servesAndChecksTwoLoadsOnADetachedClusterWithAGeneratedHistory() {
     var cluster = "--dir=" + directory;
-    runCommand(0, "cluster", "init", cluster, "--gateways=8");
+    runCommand(0, "cluster", "init", cluster, "--gateways=8", "--history-bytes=500000");
     assertThat(runCommand(1, "cluster", "init", cluster).path("error").asString())
         .contains("already exists");
     runCommand(3, "cluster", "status", cluster);

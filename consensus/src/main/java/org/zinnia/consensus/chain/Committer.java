@@ -25,7 +25,7 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  * if needed, and then the highest commit certificate. Each call does a bounded amount of work.
  */
 public final class Committer {
-  private static final String CERTIFICATE_DOCUMENT = "commit-certificate";
+  public static final String CERTIFICATE_DOCUMENT = "commit-certificate";
   private static final int STEP_ENTRY_COUNT = 65_536;
 
   /** A block costs as much as this many entries. */

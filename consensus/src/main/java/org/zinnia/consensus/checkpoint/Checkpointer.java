@@ -25,7 +25,7 @@ import org.zinnia.protocol.committee.Committee;
 
 /** Attests committed checkpoint blocks, confirms them, and keeps the highest certified state. */
 public final class Checkpointer {
-  private static final String CERTIFICATE_DOCUMENT = "checkpoint-certificate";
+  public static final String CERTIFICATE_DOCUMENT = "checkpoint-certificate";
 
   /** Uncertified snapshots hold memory, so only the newest few and the attested one are kept. */
   private static final int CANDIDATE_COUNT = 3;

@@ -17,7 +17,7 @@ import org.zinnia.protocol.epoch.EpochRecord;
 
 /** The host's ports, the known epochs and the peer table. */
 public final class ReplicaContext {
-  private static final String EPOCH_DOCUMENT_PREFIX = "epoch-";
+  public static final String EPOCH_DOCUMENT_PREFIX = "epoch-";
 
   private final ReplicaSetup setup;
   private final PeerTable peers;

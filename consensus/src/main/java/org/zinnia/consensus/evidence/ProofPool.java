@@ -22,7 +22,7 @@ import org.zinnia.protocol.evidence.Proof;
  * before it did.
  */
 public final class ProofPool {
-  private static final String DOCUMENT = "proofs";
+  public static final String DOCUMENT = "proofs";
 
   private final ReplicaContext context;
   private final Predicate<PublicKey> isMemberKey;

@@ -31,7 +31,7 @@ final class GatewayLog {
     files = input.records().listGatewayFiles();
     InvalidDataException.require(
         !files.isEmpty(), "%s has no gateway records", input.records().directory());
-    transfers = new TransferTable(input.shape().gatewayCount());
+    transfers = new TransferTable(input.shape());
     for (Path file : files) {
       GatewayRecordReader.readRecords(file, this::addRecord);
     }

@@ -25,7 +25,7 @@ final class LedgerReplay {
   private final Verdicts verdicts;
   private final long[] balances;
   private final Deque<GatewayRecord.BalanceRead> reads;
-  private long height = -1;
+  private long height;
   private long lastTransferHeight;
 
   /** {@code reads} are the answers that claim a height of this history. */
@@ -45,6 +45,7 @@ final class LedgerReplay {
         reads.stream()
             .sorted(Comparator.comparingLong(GatewayRecord.BalanceRead::height))
             .collect(Collectors.toCollection(ArrayDeque::new));
+    height = shape.getHistoryHeight() - 1;
     balances = new long[shape.accountCount()];
     Arrays.fill(balances, shape.openingBalance());
   }

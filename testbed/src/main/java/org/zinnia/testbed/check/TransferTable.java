@@ -1,5 +1,7 @@
 package org.zinnia.testbed.check;
 
+import org.zinnia.testbed.scenario.ClusterShape;
+
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,7 @@ import org.zinnia.testbed.record.GatewayRecord;
 
 /** Every sent transfer by gateway and sequence number, in 40 bytes each. */
 final class TransferTable {
-  private static final int MAXIMUM_SEQUENCE = 1 << 27;
+  private static final int MAXIMUM_ROW_COUNT = 1 << 27;
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final int SENT_MICROS = 0;
   private static final int SAVED_MICROS = 1;
@@ -31,23 +33,24 @@ final class TransferTable {
 
   private final long[][] rowsByGateway;
 
-  TransferTable(int gatewayCount) {
-    rowsByGateway = new long[gatewayCount][0];
+  /** The lower sequence numbers belong to the generated history. */
+  private final long firstSequence;
+
+  TransferTable(ClusterShape shape) {
+    rowsByGateway = new long[shape.gatewayCount()][0];
+    firstSequence = shape.getHistorySequenceCount();
   }
 
   /** Returns false, and changes nothing, if the sequence number was sent before. */
   boolean addTransfer(GatewayRecord.Sent sent) {
-    InvalidDataException.require(
-        sent.gateway() >= 0
-            && sent.gateway() < rowsByGateway.length
-            && sent.sequence() >= 0
-            && sent.sequence() < MAXIMUM_SEQUENCE,
-        "record %s is outside the cluster",
-        sent);
-    int offset = (int) sent.sequence() * ROW_LENGTH;
+    long index = sent.sequence() - firstSequence;
+    if (sent.gateway() < 0 || sent.gateway() >= rowsByGateway.length || index < 0 || index >= MAXIMUM_ROW_COUNT) {
+      throw new InvalidDataException("record " + sent + " is outside the cluster");
+    }
+    int offset = (int) index * ROW_LENGTH;
     long[] rows = rowsByGateway[sent.gateway()];
     if (offset >= rows.length) {
-      rows = Arrays.copyOf(rows, ((int) sent.sequence() / 2 * 3 + 16) * ROW_LENGTH);
+      rows = Arrays.copyOf(rows, ((int) index / 2 * 3 + 16) * ROW_LENGTH);
       rowsByGateway[sent.gateway()] = rows;
     }
     if (rows[offset + SENT_MICROS] != 0) {
@@ -61,19 +64,19 @@ final class TransferTable {
 
   /** Returns null if no gateway record shows that this transfer was sent. */
   @Nullable Row findTransfer(int gateway, long sequence) {
-    if (gateway < 0 || gateway >= rowsByGateway.length || sequence < 0) {
+    if (gateway < 0 || gateway >= rowsByGateway.length || sequence < firstSequence) {
       return null;
     }
     long[] rows = rowsByGateway[gateway];
-    boolean wasSent =
-        sequence < rows.length / ROW_LENGTH && rows[(int) sequence * ROW_LENGTH + SENT_MICROS] != 0;
-    return wasSent ? new Row(gateway, (int) sequence, rows) : null;
+    long index = sequence - firstSequence;
+    boolean wasSent = index < rows.length / ROW_LENGTH && rows[(int) index * ROW_LENGTH + SENT_MICROS] != 0;
+    return wasSent ? new Row(gateway, sequence, rows, (int) index * ROW_LENGTH) : null;
   }
 
   void visitTransfers(Consumer<Row> visitor) {
     for (int gateway = 0; gateway < rowsByGateway.length; gateway++) {
-      for (int sequence = 0; sequence < rowsByGateway[gateway].length / ROW_LENGTH; sequence++) {
-        Row row = findTransfer(gateway, sequence);
+      for (int index = 0; index < rowsByGateway[gateway].length / ROW_LENGTH; index++) {
+        Row row = findTransfer(gateway, firstSequence + index);
         if (row != null) {
           visitor.accept(row);
         }
@@ -86,7 +89,7 @@ final class TransferTable {
   }
 
   /** A view of one transfer, valid until the next {@link #addTransfer}. */
-  record Row(int gateway, int sequence, long[] rows) {
+  record Row(int gateway, long sequence, long[] rows, int offset) {
     long getSentMicros() {
       return getField(SENT_MICROS);
     }
@@ -133,11 +136,11 @@ final class TransferTable {
     }
 
     private long getField(int field) {
-      return rows[sequence * ROW_LENGTH + field];
+      return rows[offset + field];
     }
 
     private void setField(int field, long value) {
-      rows[sequence * ROW_LENGTH + field] = value;
+      rows[offset + field] = value;
     }
   }
 }

@@ -101,6 +101,11 @@ public record ClusterDirectory(Path directory) {
     return new ProcessFile(getReplicaDirectory(replica).resolve("process.pid"));
   }
 
+  /** Exists once the replica has been given the generated history. */
+  Path getHistoryMarker(int replica) {
+    return getReplicaDirectory(replica).resolve("history-generated");
+  }
+
   Path getSpecificationFile() {
     return directory.resolve("cluster.json");
   }

@@ -1,5 +1,8 @@
 package org.zinnia.testbed.cluster;
 
+import org.zinnia.consensus.evidence.ProofPool;
+import org.zinnia.consensus.context.ReplicaContext;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -77,10 +80,10 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
       }
     }
     List<EpochRecord> records = new ArrayList<>();
-    for (byte[] bytes; (bytes = store.getDocument("epoch-" + records.size())) != null; ) {
+    for (byte[] bytes; (bytes = store.getDocument(ReplicaContext.EPOCH_DOCUMENT_PREFIX + records.size())) != null; ) {
       records.add(ByteReader.decode(bytes, EpochRecord::read));
     }
-    byte[] proofs = store.getDocument("proofs");
+    byte[] proofs = store.getDocument(ProofPool.DOCUMENT);
     return new ChainExport(
         links,
         records,
@@ -104,7 +107,7 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
     }
     return Stream.concat(
         convertBlocks(store, displacedIds, true),
-        convertBlocks(store, chain.links().stream().map(ChainExport.Link::id).toList(), false));
+        convertBlocks(store, chain.links().stream().map(ChainExport.Link::id).filter(id -> id.height() >= shape.getHistoryHeight()).toList(), false));
   }
 
   private Stream<ExportedBlock> convertBlocks(

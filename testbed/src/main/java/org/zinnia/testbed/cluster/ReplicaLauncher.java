@@ -1,5 +1,8 @@
 package org.zinnia.testbed.cluster;
 
+import java.nio.file.Files;
+import org.zinnia.protocol.codec.InvalidDataException;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +20,9 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
   private static final long MEBIBYTE = 1 << 20;
 
   public Process startProcess(int replica, ReplicaMain.Role role) throws IOException {
+    InvalidDataException.require(
+        specification.shape().historyBytes() == 0 || replica >= specification.shape().replicaCount() || Files.exists(cluster.getHistoryMarker(replica)),
+        "replica %d lacks the generated history; create the cluster with 'cluster init --host'", replica);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(

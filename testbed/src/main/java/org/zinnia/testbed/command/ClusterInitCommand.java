@@ -1,5 +1,7 @@
 package org.zinnia.testbed.command;
 
+import org.zinnia.testbed.cluster.HistoryGenerator;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,11 +83,17 @@ final class ClusterInitCommand extends BaseCommand {
   @Option(names = "--seed", paramLabel = "NUMBER", description = "Determines every private key.")
   private long keySeed = 1;
 
+  @Option(names = "--history-bytes", paramLabel = "BYTES", description = "The size of a valid history to generate.")
+  private long historyBytes;
+
+  @Option(names = "--host", paramLabel = "NAME", description = "With --hosts: generate the history for this machine's replicas.")
+  private @Nullable String host;
+
   @Mixin private NodeOptions nodeOptions;
 
   @Override
   public Integer call() throws IOException {
-    ClusterShape shape = new ClusterShape(replicaCount, gatewayCount, accountCount, openingBalance);
+    ClusterShape shape = new ClusterShape(replicaCount, gatewayCount, accountCount, openingBalance, historyBytes);
     int firstPort =
         basePort != null
             ? basePort
@@ -102,6 +110,9 @@ final class ClusterInitCommand extends BaseCommand {
     ClusterInitializer initializer = new ClusterInitializer(specification);
     initializer.createFiles(cluster, nodeOptions.getValues());
     initializer.writeClientKeys(cluster);
+    if (hosts.isEmpty() || host != null) {
+      HistoryGenerator.generateHistory(cluster, specification.findReplicas(host), this::printProgress);
+    }
     String chainId = cluster.readGenesis().computeChainId().toHex();
     printResult(
         createObject()

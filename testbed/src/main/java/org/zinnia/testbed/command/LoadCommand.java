@@ -116,7 +116,6 @@ public final class LoadCommand extends BaseCommand {
     }
     return new Scenario(
         specification.shape(),
-        0,
         specification.wan(),
         1,
         profile,

@@ -40,7 +40,6 @@ public final class DemoScenario {
             50L * usedCoreCount + 1000);
     return new Scenario(
         shape,
-        0,
         WanProfile.load("reference", Path.of("")),
         timingScale,
         LoadProfile.createSteady(rate, healSeconds + 25, Math.rint(15 + 5 * pace)),

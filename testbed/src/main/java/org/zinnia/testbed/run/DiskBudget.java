@@ -30,7 +30,7 @@ final class DiskBudget {
         seconds * BLOCKS_PER_SECOND * BLOCK_BYTES_PER_REPLICA * shape.replicaCount();
     double requiredBytes =
         RESERVE_BYTES
-            + (double) scenario.historyBytes()
+            + 1.15 * (double) shape.historyBytes()
             + shape.replicaCount()
                 * (transferBytes + blockBytes + SNAPSHOT_BYTES_PER_ACCOUNT * shape.accountCount());
     long freeBytes = Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();

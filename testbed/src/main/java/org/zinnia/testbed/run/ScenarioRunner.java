@@ -1,5 +1,7 @@
 package org.zinnia.testbed.run;
 
+import org.zinnia.testbed.cluster.HistoryGenerator;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -69,6 +71,7 @@ public final class ScenarioRunner {
     Runtime.getRuntime().addShutdownHook(cleanup);
     List<String> crashes;
     try {
+      HistoryGenerator.generateHistory(cluster, scenario.shape().getAllBanks(), observer::onPhase);
       playScenario(replicas);
       cluster.waitForSamples(replicas.getRunningReplicas());
       crashes = replicas.listCrashes();
@@ -142,7 +145,7 @@ public final class ScenarioRunner {
     for (int pollCount = 1; ; pollCount++) {
       List<StatusSample> statuses = replicas.readStatuses(scenario.shape().getAllBanks());
       long activeCount =
-          statuses.stream().filter(status -> status.isHealthy() && status.height() > 0).count();
+          statuses.stream().filter(status -> status.isHealthy() && status.height() > scenario.shape().getHistoryHeight()).count();
       if (activeCount == scenario.shape().replicaCount()) {
         return;
       }

@@ -1,5 +1,7 @@
 package org.zinnia.testbed.scenario;
 
+import org.zinnia.protocol.entry.Entry;
+
 import java.util.stream.IntStream;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
@@ -9,17 +11,41 @@ import org.zinnia.protocol.entry.Ids;
 /**
  * The sizes of a test cluster, and its numbering: gateway {@code g} and account {@code a} belong to
  * banks {@code g % replicaCount} and {@code a % replicaCount}.
+ *
+ * @param historyBytes the size of the entries that are generated before the replicas first start
  */
 public record ClusterShape(
-    int replicaCount, int gatewayCount, int accountCount, long openingBalance) {
+    int replicaCount, int gatewayCount, int accountCount, long openingBalance, long historyBytes) {
   public static final int MINIMUM_REPLICA_COUNT = 4;
   public static final int MAXIMUM_ACCOUNT_COUNT = 100_000_000;
 
+  /** A generated history consists of pairs of transfers, in blocks as large as those at peak load. */
+  public static final int HISTORY_PAIRS_PER_BLOCK = 768;
+
+  public ClusterShape(int replicaCount, int gatewayCount, int accountCount, long openingBalance) {
+    this(replicaCount, gatewayCount, accountCount, openingBalance, 0);
+  }
+
   public ClusterShape {
+    requireRange("history_bytes", historyBytes, 0, 1L << 42);
     requireRange("replicas", replicaCount, MINIMUM_REPLICA_COUNT, Ids.MAXIMUM_BANK_COUNT);
     requireRange("gateways", gatewayCount, 1, Genesis.MAXIMUM_GATEWAY_COUNT);
     requireRange("accounts", accountCount, replicaCount, MAXIMUM_ACCOUNT_COUNT);
     requireRange("opening_balance", openingBalance, 0, Long.MAX_VALUE / accountCount);
+  }
+
+  /** Returns how many sequence numbers of each gateway the generated history uses. */
+  public long getHistorySequenceCount() {
+    return 2 * Math.ceilDiv(historyBytes, 2L * Entry.LENGTH * gatewayCount);
+  }
+
+  public long getHistoryPairCount() {
+    return getHistorySequenceCount() / 2 * gatewayCount;
+  }
+
+  /** Returns the height of the empty block that ends the generated history, or 0. */
+  public long getHistoryHeight() {
+    return historyBytes == 0 ? 0 : Math.ceilDiv(getHistoryPairCount(), HISTORY_PAIRS_PER_BLOCK) + 1;
   }
 
   /** Returns the bank of a gateway number or an account number. */

@@ -6,13 +6,12 @@ import org.zinnia.protocol.committee.BankSet;
 /**
  * One run. Times inside a run count from the start of the load, warm-up included.
  *
- * @param historyBytes the size of the history that is generated before the replicas start
  * @param timingScale multiplies the block and batch intervals, for small machines
  * @param events in ascending order of time
  */
 public record Scenario(
     ClusterShape shape,
-    long historyBytes,
+    
     WanProfile wan,
     double timingScale,
     LoadProfile load,

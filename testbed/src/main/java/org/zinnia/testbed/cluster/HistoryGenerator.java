@@ -1,0 +1,197 @@
+package org.zinnia.testbed.cluster;
+
+import java.util.ArrayList;
+import org.zinnia.storage.Backup;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.consensus.checkpoint.Checkpointer;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.consensus.chain.Committer;
+import java.util.function.Consumer;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.storage.FileChainStore;
+import org.zinnia.storage.FileSignerStore;
+import java.nio.file.Files;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.committee.Genesis;
+import java.io.IOException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.chain.Instance;
+import java.util.stream.IntStream;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import java.util.List;
+import java.util.UUID;
+import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.node.NodeConfig;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.zinnia.protocol.entry.Operation;
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import java.util.SplittableRandom;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.consensus.signer.VotingState;
+
+/**
+ * Writes a valid history with real signatures and certificates. Each transfer is followed by its
+ * reverse, so every balance ends at its opening value. Equal specifications give equal blocks.
+ */
+public final class HistoryGenerator {
+  private static final int BLOCKS_PER_VIEW = 200;
+  private static final int BLOCK_INTERVAL_MILLIS = 25;
+  private static final int PROGRESS_STEP_COUNT = 20;
+
+  private final ClusterDirectory cluster;
+  private final ClusterShape shape;
+  private final Digest chainId;
+  private final List<SoftwareSigningKey> replicaKeys;
+  private final List<SoftwareSigningKey> gatewayKeys;
+  private final Ledger ledger;
+  private BlockHeader tip;
+  private MerkleFrontier history = MerkleFrontier.EMPTY;
+  private @Nullable Certificate tipCertificate;
+
+  private HistoryGenerator(ClusterDirectory cluster, ClusterSpecification specification) throws IOException {
+    this.cluster = cluster;
+    shape = specification.shape();
+    Genesis genesis = cluster.readGenesis();
+    chainId = genesis.computeChainId();
+    TestKeys keys = new TestKeys(specification.keySeed());
+    replicaKeys = deriveKeys(keys, TestKeys.Role.REPLICA, shape.replicaCount());
+    gatewayKeys = deriveKeys(keys, TestKeys.Role.GATEWAY, shape.gatewayCount());
+    ledger = Ledger.fromGenesis(genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE));
+    tip = BlockHeader.createRoot(chainId, 0, Instance.MAIN);
+  }
+
+  /** Gives the history to {@code replicas}, which have never run. They share it by hard links. */
+  public static void generateHistory(ClusterDirectory cluster, BankSet replicas, Consumer<String> progress) throws IOException {
+    ClusterSpecification specification = cluster.readSpecification();
+    if (specification.shape().historyBytes() == 0) {
+      return;
+    }
+    HistoryGenerator generator = new HistoryGenerator(cluster, specification);
+    Path source = cluster.getReplicaRoot().resolve("history");
+    byte[] signerState = generator.writeStore(source, progress);
+    for (int replica : replicas.toArray()) {
+      generator.installHistory(source, signerState, replica);
+    }
+    FileTrees.deleteTree(source);
+  }
+
+  /** Returns the signer state of a replica that has voted for every block. */
+  private byte[] writeStore(Path directory, Consumer<String> progress) throws IOException {
+    long lastHeight = shape.getHistoryHeight();
+    try (FileChainStore store = FileChainStore.open(directory, chainId)) {
+      storeBlock(store, FullBlock.createGenesis(chainId));
+      while (tip.height() < lastHeight) {
+        long firstHeight = tip.height() + 1;
+        List<List<Batch>> view = IntStream.range(0, (int) Math.min(BLOCKS_PER_VIEW, lastHeight - tip.height())).parallel()
+            .mapToObj(index -> signBatches(firstHeight + index)).toList();
+        view.forEach(batches -> storeBlock(store, createBlock(batches)));
+        store.sync();
+        if (tip.height() * PROGRESS_STEP_COUNT / lastHeight > (firstHeight - 1) * PROGRESS_STEP_COUNT / lastHeight) {
+          progress.accept("Generated " + 100 * tip.height() / lastHeight + "% of the history");
+        }
+      }
+      saveCheckpoint(store);
+      store.sealSegment();
+    }
+    Certificate lock = Objects.requireNonNull(tipCertificate);
+    VotingState voting = new VotingState(tip.view() + 1, lock, null, lock.getRank(), lock, lock.getRank());
+    return new SignerState(0, false, 0, voting, SignerState.createInitial().change(), List.of(), null, null).encode();
+  }
+
+  /** The last block is empty, so that the checker's replay can start from it. */
+  private List<Batch> signBatches(long height) {
+    long firstPair = (height - 1) * ClusterShape.HISTORY_PAIRS_PER_BLOCK;
+    long endPair = Math.min(firstPair + ClusterShape.HISTORY_PAIRS_PER_BLOCK, shape.getHistoryPairCount());
+    RandomGenerator random = new SplittableRandom(height);
+    List<Entry> entries = new ArrayList<>();
+    for (long pair = firstPair; pair < endPair; pair++) {
+      int gateway = (int) (pair % shape.gatewayCount());
+      int bank = shape.getBank(gateway);
+      long firstAccount = Ids.createAccountId(bank, random.nextInt(shape.countAccounts(bank)));
+      long secondAccount = Ids.createAccountId(bank, random.nextInt(shape.countAccounts(bank)));
+      long amount = 1 + random.nextLong(Math.clamp(shape.openingBalance(), 1, 1000));
+      long sequence = 2 * (pair / shape.gatewayCount());
+      entries.add(signTransfer(gateway, sequence, firstAccount, secondAccount, amount));
+      entries.add(signTransfer(gateway, sequence + 1, secondAccount, firstAccount, amount));
+    }
+    return entries.isEmpty() ? List.of() : List.of(Batch.of(0, (int) (height % shape.replicaCount()), entries));
+  }
+
+  private Entry signTransfer(int gateway, long sequence, long debitAccount, long creditAccount, long amount) {
+    Operation transfer = new Operation.Transfer(debitAccount, creditAccount, amount, new UUID(gateway, sequence));
+    return Entry.sign(chainId, 0, new EntryContent(shape.toGatewayId(gateway), sequence, transfer), gatewayKeys.get(gateway));
+  }
+
+  private FullBlock createBlock(List<Batch> batches) {
+    int entryCount = batches.stream().mapToInt(Batch::getEntryCount).sum();
+    // Code 0 is APPLIED, which tells the ledger that each signature is valid.
+    byte[] outcomes = ledger.executeCertified(batches, new byte[entryCount]);
+    EntryPayload payload = new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
+    long height = tip.height() + 1;
+    boolean isLastInView = height % BLOCKS_PER_VIEW == 0 || height == shape.getHistoryHeight();
+    Digest parentHash = tip.computeId().hash();
+    BlockHeader header = new BlockHeader(
+        chainId, 0, Instance.MAIN, Math.ceilDiv(height, BLOCKS_PER_VIEW), height, parentHash, tip.getRank(0), parentHash,
+        payload.computeDigest(), ResultsTree.build(batches, outcomes).getRoot(), entryCount, history.computeRoot(),
+        tip.entryCount() + entryCount, isLastInView ? height : tip.checkpointHeight(),
+        isLastInView ? BlockHeader.LAST_IN_VIEW : 0, height * BLOCK_INTERVAL_MILLIS);
+    Block block = new Block(header, payload, tipCertificate);
+    tipCertificate = signCertificate(Statement.forBlock(StatementKind.PREPARE, header));
+    return new FullBlock(block, batches);
+  }
+
+  private void storeBlock(FileChainStore store, FullBlock block) {
+    tip = block.getHeader();
+    BlockId id = tip.computeId();
+    store.putBlock(id, block);
+    store.commitBlock(id, block);
+    history = history.appendLeaf(id.hashHistoryLeaf());
+  }
+
+  private void saveCheckpoint(FileChainStore store) {
+    LedgerSnapshot snapshot = ledger.takeSnapshot();
+    Certificate checkpoint =
+        signCertificate(Statement.forAttestation(0, tip.computeId(), snapshot.getStateRoot()).withKind(StatementKind.CONFIRM));
+    store.putDocument(Committer.CERTIFICATE_DOCUMENT, signCertificate(Statement.forBlock(StatementKind.COMMIT, tip)).encode());
+    store.putDocument(Checkpointer.CERTIFICATE_DOCUMENT, checkpoint.encode());
+    store.saveSnapshot(checkpoint, snapshot);
+  }
+
+  private Certificate signCertificate(Statement statement) {
+    int size = shape.replicaCount();
+    int signerCount = statement.kind().isCheckpoint() ? Thresholds.getSupermajority(size) : Thresholds.getQuorum(size);
+    byte[] message = statement.createSignedBytes(chainId);
+    return Certificate.of(statement, shape.getAllBanks().filter(bank -> bank < signerCount), bank -> replicaKeys.get(bank).sign(message));
+  }
+
+  private void installHistory(Path source, byte[] signerState, int replica) throws IOException {
+    NodeConfig config = NodeConfig.read(cluster.getConfigFile(replica));
+    FileTrees.deleteTree(config.dataDirectory());
+    Backup.cloneDirectory(source, config.dataDirectory());
+    FileTrees.deleteTree(config.signerDirectory());
+    FileSignerStore.create(config.signerDirectory(), signerState);
+    Files.createFile(cluster.getHistoryMarker(replica));
+  }
+
+  private static List<SoftwareSigningKey> deriveKeys(TestKeys keys, TestKeys.Role role, int count) {
+    return IntStream.range(0, count).parallel().mapToObj(number -> keys.deriveKey(role, number)).toList();
+  }
+}
