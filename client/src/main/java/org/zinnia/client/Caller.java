@@ -1,5 +1,7 @@
 package org.zinnia.client;
 
+import java.util.Objects;
+
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -30,7 +32,7 @@ final class Caller {
             ? failure.getCause()
             : failure;
     Throwable detail = cause.getCause();
-    return cause.getMessage() + (detail == null ? "" : " (" + detail.getMessage() + ")");
+    return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName()) + (detail == null ? "" : " (" + detail.getMessage() + ")");
   }
 
   ClientRuntime getRuntime() {

@@ -1,7 +1,5 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.testbed.scenario.ClusterShape;
-
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +7,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.scenario.ClusterShape;
 
 /** Every sent transfer by gateway and sequence number, in 40 bytes each. */
 final class TransferTable {
@@ -44,7 +43,10 @@ final class TransferTable {
   /** Returns false, and changes nothing, if the sequence number was sent before. */
   boolean addTransfer(GatewayRecord.Sent sent) {
     long index = sent.sequence() - firstSequence;
-    if (sent.gateway() < 0 || sent.gateway() >= rowsByGateway.length || index < 0 || index >= MAXIMUM_ROW_COUNT) {
+    if (sent.gateway() < 0
+        || sent.gateway() >= rowsByGateway.length
+        || index < 0
+        || index >= MAXIMUM_ROW_COUNT) {
       throw new InvalidDataException("record " + sent + " is outside the cluster");
     }
     int offset = (int) index * ROW_LENGTH;
@@ -69,7 +71,8 @@ final class TransferTable {
     }
     long[] rows = rowsByGateway[gateway];
     long index = sequence - firstSequence;
-    boolean wasSent = index < rows.length / ROW_LENGTH && rows[(int) index * ROW_LENGTH + SENT_MICROS] != 0;
+    boolean wasSent =
+        index < rows.length / ROW_LENGTH && rows[(int) index * ROW_LENGTH + SENT_MICROS] != 0;
     return wasSent ? new Row(gateway, sequence, rows, (int) index * ROW_LENGTH) : null;
   }
 

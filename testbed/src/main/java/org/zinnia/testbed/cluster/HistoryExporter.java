@@ -1,8 +1,5 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.consensus.evidence.ProofPool;
-import org.zinnia.consensus.context.ReplicaContext;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -10,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.node.NodeConfig;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -80,7 +79,9 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
       }
     }
     List<EpochRecord> records = new ArrayList<>();
-    for (byte[] bytes; (bytes = store.getDocument(ReplicaContext.EPOCH_DOCUMENT_PREFIX + records.size())) != null; ) {
+    for (byte[] bytes;
+        (bytes = store.getDocument(ReplicaContext.EPOCH_DOCUMENT_PREFIX + records.size()))
+            != null; ) {
       records.add(ByteReader.decode(bytes, EpochRecord::read));
     }
     byte[] proofs = store.getDocument(ProofPool.DOCUMENT);
@@ -107,7 +108,13 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
     }
     return Stream.concat(
         convertBlocks(store, displacedIds, true),
-        convertBlocks(store, chain.links().stream().map(ChainExport.Link::id).filter(id -> id.height() >= shape.getHistoryHeight()).toList(), false));
+        convertBlocks(
+            store,
+            chain.links().stream()
+                .map(ChainExport.Link::id)
+                .filter(id -> id.height() >= shape.getHistoryHeight())
+                .toList(),
+            false));
   }
 
   private Stream<ExportedBlock> convertBlocks(

@@ -1,51 +1,51 @@
 package org.zinnia.testbed.cluster;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import org.zinnia.storage.Backup;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.Batch;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.checkpoint.Checkpointer;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.consensus.signer.VotingState;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.node.NodeConfig;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
-import org.zinnia.consensus.checkpoint.Checkpointer;
-import org.zinnia.testbed.scenario.ClusterShape;
-import org.zinnia.consensus.chain.Committer;
-import java.util.function.Consumer;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.entry.Entry;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.storage.FileChainStore;
-import org.zinnia.storage.FileSignerStore;
-import java.nio.file.Files;
 import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.protocol.committee.Genesis;
-import java.io.IOException;
-import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.chain.Instance;
-import java.util.stream.IntStream;
-import org.zinnia.ledger.Ledger;
-import org.zinnia.ledger.LedgerSnapshot;
-import org.zinnia.protocol.crypto.LibraryVerifier;
-import java.util.List;
-import java.util.UUID;
-import org.zinnia.protocol.hash.MerkleFrontier;
-import org.zinnia.node.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.zinnia.protocol.entry.Operation;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
-import org.zinnia.protocol.entry.ResultsTree;
-import org.zinnia.consensus.signer.SignerState;
-import org.zinnia.protocol.crypto.SoftwareSigningKey;
-import java.util.SplittableRandom;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Thresholds;
-import org.zinnia.consensus.signer.VotingState;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.storage.Backup;
+import org.zinnia.storage.FileChainStore;
+import org.zinnia.storage.FileSignerStore;
+import org.zinnia.testbed.scenario.ClusterShape;
 
 /**
  * Writes a valid history with real signatures and certificates. Each transfer is followed by its
@@ -66,7 +66,8 @@ public final class HistoryGenerator {
   private MerkleFrontier history = MerkleFrontier.EMPTY;
   private @Nullable Certificate tipCertificate;
 
-  private HistoryGenerator(ClusterDirectory cluster, ClusterSpecification specification) throws IOException {
+  private HistoryGenerator(ClusterDirectory cluster, ClusterSpecification specification)
+      throws IOException {
     this.cluster = cluster;
     shape = specification.shape();
     Genesis genesis = cluster.readGenesis();
@@ -74,12 +75,14 @@ public final class HistoryGenerator {
     TestKeys keys = new TestKeys(specification.keySeed());
     replicaKeys = deriveKeys(keys, TestKeys.Role.REPLICA, shape.replicaCount());
     gatewayKeys = deriveKeys(keys, TestKeys.Role.GATEWAY, shape.gatewayCount());
-    ledger = Ledger.fromGenesis(genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE));
+    ledger =
+        Ledger.fromGenesis(genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE));
     tip = BlockHeader.createRoot(chainId, 0, Instance.MAIN);
   }
 
   /** Gives the history to {@code replicas}, which have never run. They share it by hard links. */
-  public static void generateHistory(ClusterDirectory cluster, BankSet replicas, Consumer<String> progress) throws IOException {
+  public static void generateHistory(
+      ClusterDirectory cluster, BankSet replicas, Consumer<String> progress) throws IOException {
     ClusterSpecification specification = cluster.readSpecification();
     if (specification.shape().historyBytes() == 0) {
       return;
@@ -100,11 +103,15 @@ public final class HistoryGenerator {
       storeBlock(store, FullBlock.createGenesis(chainId));
       while (tip.height() < lastHeight) {
         long firstHeight = tip.height() + 1;
-        List<List<Batch>> view = IntStream.range(0, (int) Math.min(BLOCKS_PER_VIEW, lastHeight - tip.height())).parallel()
-            .mapToObj(index -> signBatches(firstHeight + index)).toList();
+        List<List<Batch>> view =
+            IntStream.range(0, (int) Math.min(BLOCKS_PER_VIEW, lastHeight - tip.height()))
+                .parallel()
+                .mapToObj(index -> signBatches(firstHeight + index))
+                .toList();
         view.forEach(batches -> storeBlock(store, createBlock(batches)));
         store.sync();
-        if (tip.height() * PROGRESS_STEP_COUNT / lastHeight > (firstHeight - 1) * PROGRESS_STEP_COUNT / lastHeight) {
+        if (tip.height() * PROGRESS_STEP_COUNT / lastHeight
+            > (firstHeight - 1) * PROGRESS_STEP_COUNT / lastHeight) {
           progress.accept("Generated " + 100 * tip.height() / lastHeight + "% of the history");
         }
       }
@@ -112,14 +119,18 @@ public final class HistoryGenerator {
       store.sealSegment();
     }
     Certificate lock = Objects.requireNonNull(tipCertificate);
-    VotingState voting = new VotingState(tip.view() + 1, lock, null, lock.getRank(), lock, lock.getRank());
-    return new SignerState(0, false, 0, voting, SignerState.createInitial().change(), List.of(), null, null).encode();
+    VotingState voting =
+        new VotingState(tip.view() + 1, lock, null, lock.getRank(), lock, lock.getRank());
+    return new SignerState(
+            0, false, 0, voting, SignerState.createInitial().change(), List.of(), null, null)
+        .encode();
   }
 
   /** The last block is empty, so that the checker's replay can start from it. */
   private List<Batch> signBatches(long height) {
     long firstPair = (height - 1) * ClusterShape.HISTORY_PAIRS_PER_BLOCK;
-    long endPair = Math.min(firstPair + ClusterShape.HISTORY_PAIRS_PER_BLOCK, shape.getHistoryPairCount());
+    long endPair =
+        Math.min(firstPair + ClusterShape.HISTORY_PAIRS_PER_BLOCK, shape.getHistoryPairCount());
     RandomGenerator random = new SplittableRandom(height);
     List<Entry> entries = new ArrayList<>();
     for (long pair = firstPair; pair < endPair; pair++) {
@@ -132,27 +143,49 @@ public final class HistoryGenerator {
       entries.add(signTransfer(gateway, sequence, firstAccount, secondAccount, amount));
       entries.add(signTransfer(gateway, sequence + 1, secondAccount, firstAccount, amount));
     }
-    return entries.isEmpty() ? List.of() : List.of(Batch.of(0, (int) (height % shape.replicaCount()), entries));
+    return entries.isEmpty()
+        ? List.of()
+        : List.of(Batch.of(0, (int) (height % shape.replicaCount()), entries));
   }
 
-  private Entry signTransfer(int gateway, long sequence, long debitAccount, long creditAccount, long amount) {
-    Operation transfer = new Operation.Transfer(debitAccount, creditAccount, amount, new UUID(gateway, sequence));
-    return Entry.sign(chainId, 0, new EntryContent(shape.toGatewayId(gateway), sequence, transfer), gatewayKeys.get(gateway));
+  private Entry signTransfer(
+      int gateway, long sequence, long debitAccount, long creditAccount, long amount) {
+    Operation transfer =
+        new Operation.Transfer(debitAccount, creditAccount, amount, new UUID(gateway, sequence));
+    return Entry.sign(
+        chainId,
+        0,
+        new EntryContent(shape.toGatewayId(gateway), sequence, transfer),
+        gatewayKeys.get(gateway));
   }
 
   private FullBlock createBlock(List<Batch> batches) {
     int entryCount = batches.stream().mapToInt(Batch::getEntryCount).sum();
     // Code 0 is APPLIED, which tells the ledger that each signature is valid.
     byte[] outcomes = ledger.executeCertified(batches, new byte[entryCount]);
-    EntryPayload payload = new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
+    EntryPayload payload =
+        new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
     long height = tip.height() + 1;
     boolean isLastInView = height % BLOCKS_PER_VIEW == 0 || height == shape.getHistoryHeight();
     Digest parentHash = tip.computeId().hash();
-    BlockHeader header = new BlockHeader(
-        chainId, 0, Instance.MAIN, Math.ceilDiv(height, BLOCKS_PER_VIEW), height, parentHash, tip.getRank(0), parentHash,
-        payload.computeDigest(), ResultsTree.build(batches, outcomes).getRoot(), entryCount, history.computeRoot(),
-        tip.entryCount() + entryCount, isLastInView ? height : tip.checkpointHeight(),
-        isLastInView ? BlockHeader.LAST_IN_VIEW : 0, height * BLOCK_INTERVAL_MILLIS);
+    BlockHeader header =
+        new BlockHeader(
+            chainId,
+            0,
+            Instance.MAIN,
+            Math.ceilDiv(height, BLOCKS_PER_VIEW),
+            height,
+            parentHash,
+            tip.getRank(0),
+            parentHash,
+            payload.computeDigest(),
+            ResultsTree.build(batches, outcomes).getRoot(),
+            entryCount,
+            history.computeRoot(),
+            tip.entryCount() + entryCount,
+            isLastInView ? height : tip.checkpointHeight(),
+            isLastInView ? BlockHeader.LAST_IN_VIEW : 0,
+            height * BLOCK_INTERVAL_MILLIS);
     Block block = new Block(header, payload, tipCertificate);
     tipCertificate = signCertificate(Statement.forBlock(StatementKind.PREPARE, header));
     return new FullBlock(block, batches);
@@ -169,17 +202,27 @@ public final class HistoryGenerator {
   private void saveCheckpoint(FileChainStore store) {
     LedgerSnapshot snapshot = ledger.takeSnapshot();
     Certificate checkpoint =
-        signCertificate(Statement.forAttestation(0, tip.computeId(), snapshot.getStateRoot()).withKind(StatementKind.CONFIRM));
-    store.putDocument(Committer.CERTIFICATE_DOCUMENT, signCertificate(Statement.forBlock(StatementKind.COMMIT, tip)).encode());
+        signCertificate(
+            Statement.forAttestation(0, tip.computeId(), snapshot.getStateRoot())
+                .withKind(StatementKind.CONFIRM));
+    store.putDocument(
+        Committer.CERTIFICATE_DOCUMENT,
+        signCertificate(Statement.forBlock(StatementKind.COMMIT, tip)).encode());
     store.putDocument(Checkpointer.CERTIFICATE_DOCUMENT, checkpoint.encode());
     store.saveSnapshot(checkpoint, snapshot);
   }
 
   private Certificate signCertificate(Statement statement) {
     int size = shape.replicaCount();
-    int signerCount = statement.kind().isCheckpoint() ? Thresholds.getSupermajority(size) : Thresholds.getQuorum(size);
+    int signerCount =
+        statement.kind().isCheckpoint()
+            ? Thresholds.getSupermajority(size)
+            : Thresholds.getQuorum(size);
     byte[] message = statement.createSignedBytes(chainId);
-    return Certificate.of(statement, shape.getAllBanks().filter(bank -> bank < signerCount), bank -> replicaKeys.get(bank).sign(message));
+    return Certificate.of(
+        statement,
+        shape.getAllBanks().filter(bank -> bank < signerCount),
+        bank -> replicaKeys.get(bank).sign(message));
   }
 
   private void installHistory(Path source, byte[] signerState, int replica) throws IOException {
@@ -192,6 +235,9 @@ public final class HistoryGenerator {
   }
 
   private static List<SoftwareSigningKey> deriveKeys(TestKeys keys, TestKeys.Role role, int count) {
-    return IntStream.range(0, count).parallel().mapToObj(number -> keys.deriveKey(role, number)).toList();
+    return IntStream.range(0, count)
+        .parallel()
+        .mapToObj(number -> keys.deriveKey(role, number))
+        .toList();
   }
 }

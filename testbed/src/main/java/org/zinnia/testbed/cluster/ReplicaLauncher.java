@@ -1,13 +1,12 @@
 package org.zinnia.testbed.cluster;
 
-import java.nio.file.Files;
-import org.zinnia.protocol.codec.InvalidDataException;
-
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.testbed.record.ProcessUsage;
 import org.zinnia.testbed.replica.ReplicaMain;
 
@@ -21,8 +20,11 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
 
   public Process startProcess(int replica, ReplicaMain.Role role) throws IOException {
     InvalidDataException.require(
-        specification.shape().historyBytes() == 0 || replica >= specification.shape().replicaCount() || Files.exists(cluster.getHistoryMarker(replica)),
-        "replica %d lacks the generated history; create the cluster with 'cluster init --host'", replica);
+        specification.shape().historyBytes() == 0
+            || replica >= specification.shape().replicaCount()
+            || Files.exists(cluster.getHistoryMarker(replica)),
+        "replica %d lacks the generated history; create the cluster with 'cluster init --host'",
+        replica);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(

@@ -1,7 +1,5 @@
 package org.zinnia.testbed.command;
 
-import org.zinnia.testbed.cluster.HistoryGenerator;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +10,7 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.testbed.cluster.ClusterDirectory;
 import org.zinnia.testbed.cluster.ClusterInitializer;
 import org.zinnia.testbed.cluster.ClusterSpecification;
+import org.zinnia.testbed.cluster.HistoryGenerator;
 import org.zinnia.testbed.cluster.PortRanges;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.WanProfile;
@@ -83,17 +82,24 @@ final class ClusterInitCommand extends BaseCommand {
   @Option(names = "--seed", paramLabel = "NUMBER", description = "Determines every private key.")
   private long keySeed = 1;
 
-  @Option(names = "--history-bytes", paramLabel = "BYTES", description = "The size of a valid history to generate.")
+  @Option(
+      names = "--history-bytes",
+      paramLabel = "BYTES",
+      description = "The size of a valid history to generate.")
   private long historyBytes;
 
-  @Option(names = "--host", paramLabel = "NAME", description = "With --hosts: generate the history for this machine's replicas.")
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description = "With --hosts: generate the history for this machine's replicas.")
   private @Nullable String host;
 
   @Mixin private NodeOptions nodeOptions;
 
   @Override
   public Integer call() throws IOException {
-    ClusterShape shape = new ClusterShape(replicaCount, gatewayCount, accountCount, openingBalance, historyBytes);
+    ClusterShape shape =
+        new ClusterShape(replicaCount, gatewayCount, accountCount, openingBalance, historyBytes);
     int firstPort =
         basePort != null
             ? basePort
@@ -111,7 +117,8 @@ final class ClusterInitCommand extends BaseCommand {
     initializer.createFiles(cluster, nodeOptions.getValues());
     initializer.writeClientKeys(cluster);
     if (hosts.isEmpty() || host != null) {
-      HistoryGenerator.generateHistory(cluster, specification.findReplicas(host), this::printProgress);
+      HistoryGenerator.generateHistory(
+          cluster, specification.findReplicas(host), this::printProgress);
     }
     String chainId = cluster.readGenesis().computeChainId().toHex();
     printResult(

@@ -17,6 +17,7 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.cluster.ClusterSpecification;
@@ -28,6 +29,8 @@ import org.zinnia.testbed.wan.NetworkState;
 /** The credentials of one shard's gateways, and the client runtimes that they share. */
 final class GatewayPool implements AutoCloseable {
   private static final int CONCURRENT_QUERY_COUNT = 128;
+  private static final int ATTEMPT_COUNT = 15;
+  private static final long RETRY_MILLIS = 1000;
 
   private final ClusterShape shape;
   private final TestKeys keys;
@@ -113,16 +116,26 @@ final class GatewayPool implements AutoCloseable {
         .toList();
   }
 
-  private Identity loadIdentity(int gateway) {
+  /** Retries, because the first connections to a cluster that has just started can time out. */
+  private Identity loadIdentity(int gateway) throws InterruptedException {
     Credentials credentials =
         new Credentials(shape.toGatewayId(gateway), keys.deriveKey(TestKeys.Role.GATEWAY, gateway));
-    long firstSequence =
-        new QueryClient(getRuntime(gateway), credentials)
-            .getGateway(credentials.gatewayId()).getGatewaysList().stream()
+    QueryClient client = new QueryClient(getRuntime(gateway), credentials);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        long firstSequence =
+            client.getGateway(credentials.gatewayId()).getGatewaysList().stream()
                 .flatMap(state -> state.getUsedSequencesList().stream())
                 .mapToLong(Wire.Gateway.Interval::getEnd)
                 .max()
                 .orElse(0);
-    return new Identity(gateway, credentials, firstSequence);
+        return new Identity(gateway, credentials, firstSequence);
+      } catch (UnavailableException exception) {
+        if (attempt == ATTEMPT_COUNT) {
+          throw exception;
+        }
+        Thread.sleep(RETRY_MILLIS);
+      }
+    }
   }
 }

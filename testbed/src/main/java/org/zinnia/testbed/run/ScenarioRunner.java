@@ -1,7 +1,5 @@
 package org.zinnia.testbed.run;
 
-import org.zinnia.testbed.cluster.HistoryGenerator;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -19,6 +17,7 @@ import org.zinnia.testbed.cluster.ClusterInitializer;
 import org.zinnia.testbed.cluster.ClusterSpecification;
 import org.zinnia.testbed.cluster.FileTrees;
 import org.zinnia.testbed.cluster.HistoryExporter;
+import org.zinnia.testbed.cluster.HistoryGenerator;
 import org.zinnia.testbed.cluster.PortRanges;
 import org.zinnia.testbed.cluster.ReplicaGroup;
 import org.zinnia.testbed.cluster.ReplicaLauncher;
@@ -145,7 +144,11 @@ public final class ScenarioRunner {
     for (int pollCount = 1; ; pollCount++) {
       List<StatusSample> statuses = replicas.readStatuses(scenario.shape().getAllBanks());
       long activeCount =
-          statuses.stream().filter(status -> status.isHealthy() && status.height() > scenario.shape().getHistoryHeight()).count();
+          statuses.stream()
+              .filter(
+                  status ->
+                      status.isHealthy() && status.height() > scenario.shape().getHistoryHeight())
+              .count();
       if (activeCount == scenario.shape().replicaCount()) {
         return;
       }

@@ -1,11 +1,10 @@
 package org.zinnia.testbed.scenario;
 
-import org.zinnia.protocol.entry.Entry;
-
 import java.util.stream.IntStream;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 
 /**
@@ -19,7 +18,9 @@ public record ClusterShape(
   public static final int MINIMUM_REPLICA_COUNT = 4;
   public static final int MAXIMUM_ACCOUNT_COUNT = 100_000_000;
 
-  /** A generated history consists of pairs of transfers, in blocks as large as those at peak load. */
+  /**
+   * A generated history consists of pairs of transfers, in blocks as large as those at peak load.
+   */
   public static final int HISTORY_PAIRS_PER_BLOCK = 768;
 
   public ClusterShape(int replicaCount, int gatewayCount, int accountCount, long openingBalance) {

@@ -11,7 +11,6 @@ import org.zinnia.protocol.committee.BankSet;
  */
 public record Scenario(
     ClusterShape shape,
-    
     WanProfile wan,
     double timingScale,
     LoadProfile load,

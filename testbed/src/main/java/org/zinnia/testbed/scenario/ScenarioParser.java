@@ -41,11 +41,11 @@ public final class ScenarioParser {
             root.getField("replicas").readInt(0, Integer.MAX_VALUE),
             root.getField("gateways").readInt(0, Integer.MAX_VALUE),
             root.getField("accounts").readInt(0, Integer.MAX_VALUE),
-            root.getField("opening_balance").readLong(0, Long.MAX_VALUE), root.readOptional("history_bytes", 0L, field -> field.readLong(0, Long.MAX_VALUE)));
+            root.getField("opening_balance").readLong(0, Long.MAX_VALUE),
+            root.readOptional("history_bytes", 0L, field -> field.readLong(0, Long.MAX_VALUE)));
     JsonFields load = root.getField("load");
     return new Scenario(
         shape,
-        
         WanProfile.load(root.readOptional("wan", "none", JsonFields::readString), directory),
         root.readOptional("timing_scale", 1.0, field -> field.readDouble(1, 100)),
         load.hasField("trace") ? readTraceLoad(load, directory, shape) : readGeneratedLoad(load),
