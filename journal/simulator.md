@@ -17,7 +17,7 @@ malicious code in the product. The goal was 100,000 seeds in about ten minutes o
 A view belongs to its leader's side, so the malicious replicas need no coordination. With the default
 configuration, 31 replicas, one-way delays up to 150 ms and a simulated 120 s fork, the first
 conflicting commit came 2.1 to 2.9 s after the command, and the longest pause between commits was
-0.9 s on the first side and 2.1 s on the second.
+0.9 s on the first side and 2.1 s on the second (measured before the two fixes below).
 
 Two wrong guesses, both invisible at the simulator's usual slow block interval:
 
@@ -25,7 +25,8 @@ Two wrong guesses, both invisible at the simulator's usual slow block interval:
   certificate. Status gossip does not carry prepare certificates. With 25 ms blocks and long delays,
   one of four forks at 31 replicas and one of 120 at 13 produced proof before the heal. The adversary
   now hands the second side's leaders the highest certificate from before the fork, sends a commit
-  vote only after an honest one, and keeps a lock for that side. None of the 120 leaks since.
+  vote only after an honest one, and keeps a lock for that side. None of the 120 leaks since;
+  I did not measure the three changes separately.
 - I assumed that the leader would serve the batches of a same-view block. It serves only uncommitted
   ones, and on a fast network the first side commits before the second asks. A run on real processes
   showed it; `ForkModeTest` reproduces it with 1 ms links.
