@@ -139,6 +139,7 @@ class GenesisCeremonyTest {
           ,count | BANKDEF0,4294967295,EUR,1,2 | count is 2; expected 1 to 1
           ,count | BANKDEF0,0,EUR,1,2;BANKDEF0,1,EUR,1,1 | account 1 of BANKDEF0 twice
           ,credit_limit | BANKDEF0,0,EUR,1,5 | unknown column "credit_limit"
+          ,comment | '' | has no data row
           ,index | BANKDEF0,0,EUR,1,5 | appears twice
           """)
   void refusesAnAmbiguousOrInvalidRow(String extraColumns, String rows, String expectedMessage)

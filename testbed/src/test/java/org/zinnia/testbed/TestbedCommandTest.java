@@ -99,6 +99,21 @@ class TestbedCommandTest {
   }
 
   @Test
+  void replacesAKilledReplicaByAFreshSeatUnderLoad() throws IOException {
+    var events =
+        """
+        {"at_s": 0, "action": "kill", "replicas": [3]},
+        {"at_s": 0, "action": "replace", "replicas": [3]}
+        """;
+
+    var report = runCommand(0, "run", "--output-dir=" + directory, writeScenario(events));
+
+    assertThat(report.path("epoch").asInt()).isOne();
+    assertThat(report.path("committee_size").asInt()).isEqualTo(4);
+    assertThat(report.path("excluded")).isEmpty();
+  }
+
+  @Test
   void leavesNoReplicaBehindWhenItIsKilledDuringAPause() throws Exception {
     var runner =
         new ProcessBuilder(

@@ -19,7 +19,10 @@ import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvReadFeature;
 import tools.jackson.dataformat.csv.CsvSchema;
 
-/** Reads a CSV file whose first row names its columns. An unknown column is an error. */
+/**
+ * Reads a CSV file whose first row names its columns. An unknown column is an error, because it can
+ * be a misspelled optional one.
+ */
 record CsvTable(List<String> requiredColumns, List<String> optionalColumns, char delimiter) {
   private static final CsvMapper MAPPER =
       CsvMapper.builder().enable(CsvReadFeature.WRAP_AS_ARRAY).build();
@@ -63,6 +66,7 @@ record CsvTable(List<String> requiredColumns, List<String> optionalColumns, char
   /** Skips rows without any value. Errors name the row as a spreadsheet numbers it. */
   void visitRows(Path file, Consumer<Row> visitor) throws IOException {
     int rowNumber = 1;
+    boolean hasDataRow = false;
     List<String> header = List.of();
     try (InputStream input = Files.newInputStream(file);
         MappingIterator<String[]> rows =
@@ -79,6 +83,7 @@ record CsvTable(List<String> requiredColumns, List<String> optionalColumns, char
           header = parseHeader(cells);
         } else {
           visitor.accept(parseRow(header, cells));
+          hasDataRow = true;
         }
       }
     } catch (JacksonException exception) {
@@ -92,7 +97,7 @@ record CsvTable(List<String> requiredColumns, List<String> optionalColumns, char
       throw new InvalidDataException(file + ", row " + rowNumber + ": " + exception.getMessage());
     }
     InvalidDataException.require(
-        !header.isEmpty(), "%s is empty; expected the columns %s", file, requiredColumns);
+        hasDataRow, "%s has no data row; expected the columns %s", file, requiredColumns);
   }
 
   private List<String> parseHeader(List<String> cells) {

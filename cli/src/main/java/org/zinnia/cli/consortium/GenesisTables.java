@@ -26,7 +26,7 @@ public record GenesisTables(List<Member> members, char delimiter) {
     List<Genesis.AccountRange> rows = new ArrayList<>();
     new CsvTable(
             List.of("bic", "index", "currency", "balance_minor_units"),
-            List.of("count", "credit_limit_minor_units"),
+            List.of("count", "credit_limit_minor_units", "comment"),
             delimiter)
         .visitRows(file, row -> rows.add(parseRange(row)));
     rows.sort(Comparator.comparingLong(Genesis.AccountRange::firstAccountId));
@@ -58,7 +58,7 @@ public record GenesisTables(List<Member> members, char delimiter) {
 
   public List<Genesis.Gateway> readGateways(Path file) throws IOException {
     List<Genesis.Gateway> gateways = new ArrayList<>();
-    new CsvTable(List.of("bic", "index", "public_key"), List.of(), delimiter)
+    new CsvTable(List.of("bic", "index", "public_key"), List.of("comment"), delimiter)
         .visitRows(
             file,
             row ->

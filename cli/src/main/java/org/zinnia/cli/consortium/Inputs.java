@@ -71,6 +71,10 @@ public final class Inputs {
   public static void checkMember(Member member) {
     ByteReader.decode(member.encode(), Member::read);
     InvalidDataException.require(!member.name().isBlank(), "the name is blank");
+    // The JVM substitutes this character for argument bytes that the locale cannot decode.
+    InvalidDataException.require(
+        member.name().indexOf('\uFFFD') < 0,
+        "the name has an undecodable character; use a UTF-8 locale");
     InvalidDataException.require(
         BIC.matcher(member.bic()).matches(),
         "\"%s\" is not a BIC of 8 or 11 capital letters and digits",

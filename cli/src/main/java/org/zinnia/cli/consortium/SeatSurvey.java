@@ -3,6 +3,7 @@ package org.zinnia.cli.consortium;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -86,11 +87,16 @@ public final class SeatSurvey {
     }
     Map<Integer, Wire.GetStatusResponse> answers = collectCurrentStatuses(occupants);
     BankSet changed = BankSet.of(occupants.keySet().stream().mapToInt(Integer::intValue).toArray());
-    BankSet ready =
-        changed.filter(bank -> answers.containsKey(bank) && isCaughtUp(answers.get(bank)));
-    if (!ready.equals(changed)) {
-      return "the new replicas of banks %s do not answer, or are below height %d"
-          .formatted(changed.subtract(ready), getCheckpointHeight());
+    BankSet silent = changed.filter(bank -> !answers.containsKey(bank));
+    if (!silent.isEmpty()) {
+      return "the new replicas of banks %s do not answer for epoch %d at their gateway addresses"
+          .formatted(silent, getEpoch());
+    }
+    BankSet lagging =
+        changed.filter(bank -> !isCaughtUp(Objects.requireNonNull(answers.get(bank))));
+    if (!lagging.isEmpty()) {
+      return "the new replicas of banks %s are below height %d"
+          .formatted(lagging, getCheckpointHeight());
     }
     // A continued seat keeps its signer state, so it signs only if its present replica would.
     BankSet fresh =

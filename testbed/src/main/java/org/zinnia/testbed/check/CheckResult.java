@@ -10,6 +10,7 @@ import org.zinnia.protocol.evidence.Proof;
 /**
  * The verdicts and figures of one run.
  *
+ * @param changePauseSeconds how long each committee change paused writes
  * @param stoppedReplicas the honest replicas that were not running at the end
  * @param history the verified epochs
  * @param proofs the valid proofs that honest replicas hold
@@ -21,6 +22,7 @@ public record CheckResult(
     Verdicts verdicts,
     TrafficFigures traffic,
     RecoveryFigures recovery,
+    List<Double> changePauseSeconds,
     Cost cost,
     Reconciliation reconciliation,
     BankSet excludedReplicas,

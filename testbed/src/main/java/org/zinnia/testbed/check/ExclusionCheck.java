@@ -3,6 +3,7 @@ package org.zinnia.testbed.check;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.document.Documents;
@@ -53,8 +54,12 @@ final class ExclusionCheck {
     return history;
   }
 
+  /** Includes the banks that were readmitted later. */
   BankSet getExcludedReplicas() {
-    return input.shape().getAllBanks().subtract(history.getCommittee().getBanks());
+    return IntStream.rangeClosed(0, history.getEpoch())
+        .mapToObj(
+            epoch -> input.shape().getAllBanks().subtract(history.getCommittee(epoch).getBanks()))
+        .reduce(BankSet.EMPTY, BankSet::union);
   }
 
   /** Returns the valid proofs. */

@@ -46,7 +46,8 @@ public final class PromiseChecker {
             .filter(
                 replica ->
                     !timelines.get(replica).listSamplesFrom(window.finishMicros()).isEmpty());
-    HistoryCheck histories = new HistoryCheck(input, running, verdicts);
+    HistoryCheck histories =
+        new HistoryCheck(input, running.union(SeatChangeCheck.listStandbys(input)), verdicts);
     ChainExport chain = histories.getReferenceChain();
     ExclusionCheck exclusions = new ExclusionCheck(input, histories, timelines, verdicts);
     log.visitReceipts(this::noteReceiptTime);
@@ -54,6 +55,9 @@ public final class PromiseChecker {
     ReceiptCheck receipts = new ReceiptCheck(input, log, chain, verdicts);
     log.visitReceipts(receipts::checkReceipt);
     checkLiveness(running);
+    SeatChangeCheck seatChanges =
+        new SeatChangeCheck(input, exclusions.getHistory(), timelines, verdicts);
+    seatChanges.checkChanges();
     if (input.scenario() != null) {
       new AttackCheck(
               input, window, timelines, exclusions, receipts, sameViews.hasForkedView(), verdicts)
@@ -68,6 +72,7 @@ public final class PromiseChecker {
         verdicts,
         traffic,
         RecoveryFigures.compute(input, window, honestTimelines, traffic, resumeMicrosByEpoch),
+        seatChanges.listPauseSeconds(resumeMicrosByEpoch),
         computeCost(honestTimelines),
         new CheckResult.Reconciliation(
             receipts.hasConflictingReceipts(), receipts.getCount(Disposition.KEPT),

@@ -11,9 +11,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.adversary.AdversaryCommand;
 import org.zinnia.testbed.record.StatusSample;
@@ -27,13 +29,16 @@ import org.zinnia.testbed.wan.NetworkState;
  * One thread applies events; any thread may read the status.
  */
 public final class ReplicaGroup implements Closeable {
-  private final NavigableMap<Integer, ReplicaProcess> processes = new TreeMap<>();
+  private final NavigableMap<Integer, ReplicaProcess> processes = new ConcurrentSkipListMap<>();
+  private final ReplicaLauncher launcher;
   private final Map<Integer, AdversaryCommand> misbehaviors = new HashMap<>();
   private final BankSet replicas;
   private final BankSet maliciousReplicas;
+  private volatile BankSet standbys = BankSet.EMPTY;
   private NetworkState network = NetworkState.INITIAL;
 
   public ReplicaGroup(ReplicaLauncher launcher, BankSet replicas, BankSet maliciousReplicas) {
+    this.launcher = launcher;
     this.replicas = replicas;
     this.maliciousReplicas = maliciousReplicas;
     for (int replica : replicas.toArray()) {
@@ -55,6 +60,16 @@ public final class ReplicaGroup implements Closeable {
       applyProcessFault(fault);
       return;
     }
+    if (event instanceof Event.ChangeSeats change) {
+      changeSeats(change.replicas());
+      return;
+    }
+    for (int standby : standbys.toArray()) {
+      getProcess(standby)
+          .sendMessage(
+              ControlMessage.create(
+                  network, launcher.specification().shape().getBank(standby), null));
+    }
     for (int replica : replicas.toArray()) {
       AdversaryCommand attack = createAttack(event, replica);
       if (attack instanceof AdversaryCommand.Misbehave) {
@@ -65,7 +80,7 @@ public final class ReplicaGroup implements Closeable {
   }
 
   public BankSet getRunningReplicas() {
-    return replicas.filter(replica -> getProcess(replica).isRunning());
+    return replicas.union(standbys).filter(replica -> getProcess(replica).isRunning());
   }
 
   public BankSet getRunningHonestReplicas() {
@@ -90,7 +105,32 @@ public final class ReplicaGroup implements Closeable {
 
   @Override
   public void close() throws IOException {
-    killReplicas(replicas);
+    killReplicas(replicas.union(standbys));
+  }
+
+  /** Blocks until the new epoch has begun. The banks' earlier processes stay as they are. */
+  private void changeSeats(BankSet banks) throws IOException {
+    InvalidDataException.require(
+        launcher.specification().hosts().isEmpty(),
+        "readmit and replace need a cluster on one machine");
+    SeatCeremony ceremony = new SeatCeremony(launcher, banks);
+    ceremony.createStandbys();
+    BankSet added = BankSet.EMPTY;
+    for (int bank : banks.toArray()) {
+      int standby = launcher.specification().shape().toStandby(bank);
+      processes.put(standby, new ReplicaProcess(launcher, standby, ReplicaMain.Role.HONEST));
+      added = added.add(standby);
+      standbys = standbys.union(added);
+      getProcess(standby).startProcess(ControlMessage.create(network, bank, null));
+    }
+    // A process writes its first sample once its operator API listens.
+    while (readStatuses(added).size() < added.size()) {
+      if (!listCrashes().isEmpty() || Thread.currentThread().isInterrupted()) {
+        throw new IOException("the new replicas did not start: " + listCrashes());
+      }
+      LockSupport.parkNanos(200_000_000);
+    }
+    ceremony.submitChange();
   }
 
   private @Nullable AdversaryCommand createAttack(Event event, int replica) {

@@ -11,7 +11,6 @@ import org.zinnia.node.Node;
 import org.zinnia.node.NodeConfig;
 import org.zinnia.node.NodeHooks;
 import org.zinnia.node.hook.MessageInterceptor;
-import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.testbed.cluster.ClusterDirectory;
 import org.zinnia.testbed.record.BlockingTask;
@@ -53,12 +52,7 @@ public final class ReplicaMain {
             ? ControlMessage.create(NetworkState.INITIAL, replica, null)
             : readControlMessage();
     NodeConfig config = NodeConfig.read(cluster.getConfigFile(replica));
-    WanShaper shaper =
-        new WanShaper(
-            cluster.readSpecification().wan(),
-            Documents.readGenesis(config.genesisFile()),
-            replica,
-            first);
+    WanShaper shaper = new WanShaper(cluster.readSpecification(), replica, first);
     AdversaryInterceptor adversary =
         role == Role.MALICIOUS
             ? new AdversaryInterceptor(

@@ -6,9 +6,10 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.zinnia.node.hook.LinkShaper;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.testbed.scenario.WanProfile;
+import org.zinnia.testbed.cluster.ClusterSpecification;
+import org.zinnia.testbed.cluster.TestKeys;
+import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.wan.WanModel;
 
 /** Applies the WAN profile and the current link conditions to one replica's outbound frames. */
@@ -19,16 +20,16 @@ final class WanShaper implements LinkShaper {
   private final RandomGenerator random = new SplittableRandom();
   private volatile ControlMessage conditions;
 
-  WanShaper(WanProfile profile, Genesis genesis, int replica, ControlMessage conditions) {
-    model = new WanModel(profile);
-    this.replica = replica;
+  WanShaper(ClusterSpecification specification, int replica, ControlMessage conditions) {
+    ClusterShape shape = specification.shape();
+    model = new WanModel(specification.wan());
+    this.replica = shape.getBank(replica);
     this.conditions = conditions;
-    genesis
-        .members()
-        .forEach(
-            member ->
-                banksByTransportKey.put(
-                    member.replica().transportKey(), banksByTransportKey.size()));
+    TestKeys keys = new TestKeys(specification.keySeed());
+    for (int peer = 0; peer < shape.toStandby(shape.replicaCount()); peer++) {
+      banksByTransportKey.put(
+          keys.deriveKey(TestKeys.Role.TRANSPORT, peer).getPublicKey(), shape.getBank(peer));
+    }
   }
 
   void setConditions(ControlMessage conditions) {

@@ -86,6 +86,8 @@ public final class JsonReport {
     Arrays.stream(result.excludedReplicas().toArray()).forEach(json.putArray("excluded")::add);
     Arrays.stream(result.stoppedReplicas().toArray())
         .forEach(json.putArray("stopped_replicas")::add);
+    result.changePauseSeconds().forEach(json.putArray("committee_change_pauses_s")::add);
+    json.put("committee_size", result.history().getCommittee().getSize());
     json.put("kept_count", reconciliation.keptCount())
         .put("replayed_count", reconciliation.replayedCount())
         .put("reverted_count", reconciliation.revertedCount())

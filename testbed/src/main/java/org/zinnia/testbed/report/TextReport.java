@@ -80,6 +80,11 @@ public final class TextReport {
               json.path("replayed_count").asLong(),
               json.path("reverted_count").asLong()));
     }
+    for (JsonNode pause : json.path("committee_change_pauses_s")) {
+      lines.add(
+          "Change:    writes paused for %s; %d seats at the end"
+              .formatted(formatSeconds(pause), json.path("committee_size").asInt()));
+    }
     if (json.path("recovery_s").isNumber()) {
       lines.add(
           "Recovery:  writes refused after %s, resumed after %s, backlog cleared after %s"

@@ -49,9 +49,14 @@ public record ClusterShape(
     return historyBytes == 0 ? 0 : Math.ceilDiv(getHistoryPairCount(), HISTORY_PAIRS_PER_BLOCK) + 1;
   }
 
-  /** Returns the bank of a gateway number or an account number. */
+  /** Returns the bank of a gateway number, an account number or a replica number. */
   public int getBank(int number) {
     return number % replicaCount;
+  }
+
+  /** Returns the replica number of the machine that readmits or replaces {@code bank}. */
+  public int toStandby(int bank) {
+    return replicaCount + bank;
   }
 
   public BankSet getAllBanks() {

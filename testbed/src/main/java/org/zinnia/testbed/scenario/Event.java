@@ -35,6 +35,17 @@ public sealed interface Event {
   record Fork(ForkMode mode, BankSet malicious, List<BankSet> sides, BankSet oneSideOnly)
       implements Event {}
 
+  enum SeatAction {
+    READMIT,
+    REPLACE
+  }
+
+  /**
+   * Starts a clean machine with new keys for each of {@code replicas}, and seats them by one
+   * proposal.
+   */
+  record ChangeSeats(SeatAction action, BankSet replicas) implements Event {}
+
   record Reveal() implements Event {}
 
   record Misbehave(MisbehaviorMode mode, BankSet replicas) implements Event {}
@@ -53,6 +64,7 @@ public sealed interface Event {
       case Heal _ -> "heal";
       case Delay delay -> "delay " + delay.replicas + " by " + delay.delayMillis + " ms";
       case Fork fork -> formatName(fork.mode) + " fork by " + fork.malicious;
+      case ChangeSeats change -> formatName(change.action) + " " + change.replicas;
       case Reveal _ -> "reveal";
       case Misbehave misbehave ->
           "misbehave (" + formatName(misbehave.mode) + ") " + misbehave.replicas;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.testbed.adversary.ForkMode;
 import org.zinnia.testbed.adversary.MisbehaviorMode;
 
@@ -22,14 +23,23 @@ record EventParser(ClusterShape shape) {
     DELAY,
     FORK,
     REVEAL,
-    MISBEHAVE
+    MISBEHAVE,
+    READMIT,
+    REPLACE
   }
 
   List<Scenario.TimedEvent> readEvents(JsonFields field) {
     List<Scenario.TimedEvent> events = new ArrayList<>(field.readList(this::readTimedEvent));
     events.sort(Comparator.comparingDouble(Scenario.TimedEvent::atSeconds));
     boolean hasHiddenCertificate = false;
+    BankSet changedSeats = BankSet.EMPTY;
     for (Scenario.TimedEvent timed : events) {
+      if (timed.event() instanceof Event.ChangeSeats change) {
+        field.require(
+            changedSeats.intersect(change.replicas()).isEmpty(),
+            "gives a bank a new replica twice");
+        changedSeats = changedSeats.union(change.replicas());
+      }
       hasHiddenCertificate |=
           timed.event() instanceof Event.Fork fork && fork.mode() == ForkMode.HIDDEN_CERTIFICATE;
       field.require(
@@ -70,6 +80,7 @@ record EventParser(ClusterShape shape) {
             readReplicas(field.getField("replicas")),
             field.getField("delay_ms").readInt(0, 600_000));
       }
+      case READMIT, REPLACE -> readSeatChange(field);
       case FORK -> readFork(field);
       case MISBEHAVE -> {
         field.requireKeys("at_s", "action", "mode", "replicas");
@@ -87,6 +98,17 @@ record EventParser(ClusterShape shape) {
         field.getField("action").readEnum(Event.ProcessAction.values()),
         isLeader ? null : readReplicas(replicas),
         field.readOptional("keep_signer_state", false, JsonFields::readBoolean));
+  }
+
+  private Event readSeatChange(JsonFields field) {
+    field.requireKeys("at_s", "action", "replicas");
+    BankSet replicas = readReplicas(field.getField("replicas"));
+    field.require(!replicas.isEmpty(), "names no replica");
+    field.require(
+        2 * shape.replicaCount() <= Ids.MAXIMUM_BANK_COUNT,
+        "needs a cluster of at most " + Ids.MAXIMUM_BANK_COUNT / 2 + " replicas");
+    return new Event.ChangeSeats(
+        field.getField("action").readEnum(Event.SeatAction.values()), replicas);
   }
 
   private Event readFork(JsonFields field) {

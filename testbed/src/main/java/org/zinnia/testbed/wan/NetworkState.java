@@ -31,7 +31,7 @@ public record NetworkState(
             .forEach(replica -> delays.put(replica, delay.delayMillis()));
         yield new NetworkState(partition, fork, Map.copyOf(delays));
       }
-      case Event.ProcessFault _, Event.Reveal _, Event.Misbehave _ -> this;
+      case Event.ProcessFault _, Event.Reveal _, Event.Misbehave _, Event.ChangeSeats _ -> this;
     };
   }
 

@@ -64,6 +64,7 @@ class ScenarioParserTest {
           [[0], [2]]       | [[0], [0, 2]]  | on more than one side
           [[0], [2]]       | [[0, 1], [2]]  | has malicious replicas [1] in sides
           [1, 3]           | [1]            | must list each replica in malicious or in sides
+          "kill", "replicas": "leader" | "readmit", "replicas": [] | names no replica
           "kill", "replicas": "leader" | "reveal" | without an earlier hidden-certificate fork
           """)
   void namesTheInvalidField(String original, String replacement, String expectedMessage) {

@@ -1,0 +1,139 @@
+package org.zinnia.testbed.cluster;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.zinnia.cli.ZinniaCommand;
+import org.zinnia.cli.base.CommandRunner;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.node.NodeLayout;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.testbed.scenario.ClusterShape;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/**
+ * Gives banks new machines through the {@code zinnia} commands, as docs/consortium.md describes.
+ */
+final class SeatCeremony {
+  private static final String TIMEOUT_SECONDS = "100";
+  private static final int ATTEMPT_COUNT = 3;
+
+  private final ClusterDirectory cluster;
+  private final ClusterShape shape;
+  private final TestKeys keys;
+  private final BankSet banks;
+
+  SeatCeremony(ReplicaLauncher launcher, BankSet banks) {
+    cluster = launcher.cluster();
+    shape = launcher.specification().shape();
+    keys = new TestKeys(launcher.specification().keySeed());
+    this.banks = banks;
+  }
+
+  /** Creates a node for each bank, with new keys and ports and the options of its first node. */
+  void createStandbys() throws IOException {
+    Genesis genesis = cluster.readGenesis();
+    int port = PortRanges.findFreeBasePort(banks.size());
+    for (int bank : banks.toArray()) {
+      int standby = shape.toStandby(bank);
+      SoftwareSigningKey replicaKey = keys.deriveKey(TestKeys.Role.REPLICA, standby);
+      SoftwareSigningKey transportKey = keys.deriveKey(TestKeys.Role.TRANSPORT, standby);
+      Map<String, Object> options =
+          new TomlMapper().readValue(cluster.getConfigFile(bank), new TypeReference<>() {});
+      options.put("member_file", getFile(bank, "member.json").toString());
+      options.put("peer_listen_address", "127.0.0.1:" + port++);
+      options.put("gateway_listen_address", "127.0.0.1:" + port++);
+      options.put("operator_listen_address", "127.0.0.1:" + port++);
+      ReplicaIdentity identity =
+          new ReplicaIdentity(
+              replicaKey.getPublicKey(), transportKey.getPublicKey(),
+              String.valueOf(options.get("peer_listen_address")),
+                  String.valueOf(options.get("gateway_listen_address")));
+      Member member = genesis.members().get(bank);
+      Path directory = Files.createDirectories(cluster.getReplicaDirectory(standby));
+      Documents.create(
+          getFile(bank, "member.json"),
+          MemberDocument.sign(
+              new Member(member.name(), member.bic(), member.adminKey(), identity),
+              keys.deriveKey(TestKeys.Role.ADMIN, bank)));
+      NodeLayout.initialize(directory, cluster.getGenesisFile(), transportKey, replicaKey, options);
+    }
+  }
+
+  /** The standbys must be running. Returns once the epoch with their seats has begun. */
+  void submitChange() throws IOException {
+    Path proposalFile = getFile(banks.toArray()[0], "proposal.json");
+    List<Object> creation =
+        new ArrayList<>(
+            List.of("proposal", "create", "committee-change", "--output", proposalFile));
+    for (int bank : banks.toArray()) {
+      runCommand(
+          List.of(
+              "member",
+              "ready",
+              getFile(bank, "member.json"),
+              "--fresh",
+              "--config",
+              cluster.getConfigFile(shape.toStandby(bank)),
+              "--output",
+              getFile(bank, "seat.json"),
+              "--timeout",
+              TIMEOUT_SECONDS));
+      creation.add(getFile(bank, "seat.json"));
+    }
+    runCommand(creation);
+    for (int bank : shape.getAllBanks().toArray()) {
+      Path keyFile = proposalFile.resolveSibling("admin-" + bank + ".key");
+      KeyFiles.write(keyFile, keys.deriveKey(TestKeys.Role.ADMIN, bank));
+      runCommand(List.of("proposal", "sign", proposalFile, "--admin-key", keyFile));
+    }
+    runCommand(List.of("proposal", "submit", proposalFile, "--timeout", TIMEOUT_SECONDS));
+  }
+
+  private Path getFile(int bank, String name) {
+    return cluster.getReplicaDirectory(shape.toStandby(bank)).resolve(name);
+  }
+
+  /** Repeats the command after exit code 3, as an operator would, and logs it with its output. */
+  private void runCommand(List<Object> arguments) throws IOException {
+    String[] words =
+        Stream.concat(arguments.stream(), Stream.of("--genesis", cluster.getGenesisFile()))
+            .map(Object::toString)
+            .toArray(String[]::new);
+    StringWriter output = new StringWriter();
+    String header = Instant.now() + " zinnia " + String.join(" ", words) + "\n";
+    int exitCode = ExitCodes.UNAVAILABLE;
+    for (int attempt = 0; attempt < ATTEMPT_COUNT && exitCode == ExitCodes.UNAVAILABLE; attempt++) {
+      exitCode =
+          CommandRunner.createCommandLine(new ZinniaCommand())
+              .setOut(new PrintWriter(output))
+              .setErr(new PrintWriter(output))
+              .execute(words);
+    }
+    Files.writeString(
+        cluster.getLogDirectory().resolve("ceremony.log"),
+        header + output,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+    if (exitCode != ExitCodes.SUCCESS) {
+      throw new IOException(
+          "the ceremony for banks " + banks + " failed: " + output.toString().strip());
+    }
+  }
+}
