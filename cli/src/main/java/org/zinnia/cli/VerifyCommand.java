@@ -1,5 +1,10 @@
 package org.zinnia.cli;
 
+import org.zinnia.node.audit.BundleFile;
+import org.zinnia.cli.base.CommandException;
+import java.nio.file.Files;
+import picocli.CommandLine.Mixin;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "verify",
     description = {
-      "Verify a receipt, evidence or a reversal proof offline, and say which key signed what.",
+      "Verify a receipt, evidence, a reversal proof or an incident bundle offline, and say which key signed what.",
       "Exit code 0: valid. 1: invalid."
     },
     footer = "  zinnia verify evidence.json --genesis genesis.json")
@@ -33,21 +38,22 @@ final class VerifyCommand extends BaseCommand {
       description = "The genesis file, which is the only trusted input.")
   private Path genesisFile;
 
+  @Mixin private BundleOptions bundle;
+
   @Override
   public Integer call() throws IOException {
     Genesis genesis = Documents.readGenesis(genesisFile);
+    boolean isBundle = Files.isRegularFile(file) && BundleFile.isBundle(file);
+    if (!isBundle && bundle.hasReversalDirectory()) {
+      throw new CommandException(ExitCodes.USAGE, "--reversals-dir requires an incident bundle, and " + file + " is none");
+    }
     try {
-      Document document = Documents.read(file);
-      List<String> findings = Documents.verify(document, genesis);
-      String type = Documents.getTypeName(document.getClass());
-      ObjectNode json =
-          createObject()
-              .put("valid", true)
-              .put("type", type)
-              .put("chain_id", genesis.computeChainId().toHex());
-      json.setAll(Documents.toJson(document).retain("culprits"));
-      findings.forEach(json.putArray("findings")::add);
-      printResult(json, Stream.concat(Stream.of("VALID " + type), findings.stream()).toList());
+      ObjectNode json = createObject().put("valid", true).put("chain_id", genesis.computeChainId().toHex());
+      List<String> findings =
+          isBundle
+              ? BundleOptions.describeResult(bundle.verifyBundle(file, genesis, this::printProgress), genesis, json.put("type", "incident"))
+              : verifyDocument(genesis, json);
+      printResult(json, Stream.concat(Stream.of("VALID " + json.path("type").asString()), findings.stream()).toList());
       return ExitCodes.SUCCESS;
     } catch (InvalidDataException exception) {
       printResult(
@@ -55,5 +61,14 @@ final class VerifyCommand extends BaseCommand {
           "INVALID: " + exception.getMessage());
       return ExitCodes.INVALID;
     }
+  }
+
+  /** Adds the result to {@code json} and returns it as text. */
+  private List<String> verifyDocument(Genesis genesis, ObjectNode json) throws IOException {
+    Document document = Documents.read(file);
+    List<String> findings = Documents.verify(document, genesis);
+    json.setAll(Documents.toJson(document).retain("type", "culprits"));
+    findings.forEach(json.putArray("findings")::add);
+    return findings;
   }
 }

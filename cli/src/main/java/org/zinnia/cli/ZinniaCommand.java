@@ -21,7 +21,10 @@ import picocli.CommandLine.Option;
       AccountCommand.class,
       TransferCommand.class,
       VerifyCommand.class,
-      EvidenceCommand.class
+      EvidenceCommand.class,
+      IncidentCommand.class,
+      LogCommand.class,
+      BackupCommand.class
     },
     footer = {
       "  zinnia verify evidence.json --genesis genesis.json",

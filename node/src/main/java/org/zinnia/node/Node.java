@@ -1,5 +1,12 @@
 package org.zinnia.node;
 
+import org.zinnia.protocol.crypto.SignatureVerifier;
+
+import org.zinnia.node.operator.ConsoleRoutes;
+import org.zinnia.node.incident.IncidentService;
+import org.zinnia.node.operator.Route;
+import org.zinnia.node.operator.TimeSeries;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,13 +135,21 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private void startServers(NodeConfig config, NodeKeys keys) throws IOException {
-    servers.add(GatewayServer.start(runner));
-    NodeMetrics metrics =
-        new NodeMetrics(runner, runner.link.counters, () -> runner.getStore().getMetrics());
+  private List<Route> createOperatorRoutes(NodeKeys keys) {
+    NodeMetrics metrics = new NodeMetrics(runner, runner.link.counters, () -> runner.getStore().getMetrics());
+    IncidentService incidents = new IncidentService(runner, () -> runner.getStore().sync());
+    servers.add(incidents);
+    TimeSeries series = new TimeSeries(runner);
+    threads.maintenanceExecutor().scheduleWithFixedDelay(series::takeSample, TimeSeries.INTERVAL_MILLIS, TimeSeries.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     List<Route> routes = new ArrayList<>(OperatorRoutes.createRoutes(runner, metrics));
     routes.add(ReadinessRoute.createRoute(runner, keys.replicaKeys()));
-    servers.add(OperatorServer.start(config.operatorListenAddress(), routes));
+    routes.addAll(ConsoleRoutes.createRoutes(incidents, series));
+    return routes;
+  }
+
+  private void startServers(NodeConfig config, NodeKeys keys) throws IOException {
+    servers.add(GatewayServer.start(runner));
+    servers.add(OperatorServer.start(config.operatorListenAddress(), createOperatorRoutes(keys)));
     runner.link.transport.bindListener(config.peerListenAddress());
     LOG.atInfo()
         .addKeyValue("chain_id", runner.getHead().history().getChainId().toHex())

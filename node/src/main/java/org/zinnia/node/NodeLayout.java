@@ -98,7 +98,7 @@ public final class NodeLayout {
         config, Documents.readGenesis(config.genesisFile()).computeChainId(), keepsSignerState);
   }
 
-  static boolean hasEntries(Path directory) throws IOException {
+  public static boolean hasEntries(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       return false;
     }

@@ -2,6 +2,7 @@ package org.zinnia.node.operator;
 
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -32,6 +33,14 @@ public final class NodeMetrics implements ReplicaListener {
   private final LongAdder committedEntries = new LongAdder();
   private final LongAdder rollbacks = new LongAdder();
   private final LongAdder rejectedMessages = new LongAdder();
+  private final Histogram commitLatency =
+      Histogram.builder()
+          .name("zinnia_commit_latency_seconds")
+          .help("From a block's proposal, by the leader's clock, to its commit here.")
+          .classicOnly()
+          .withoutExemplars()
+          .classicUpperBounds(0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 2, 5, 10)
+          .register(registry);
 
   public NodeMetrics(
       ReplicaHost host, TransportCounters counters, Supplier<StorageMetrics> storage) {
@@ -67,6 +76,9 @@ public final class NodeMetrics implements ReplicaListener {
   @Override
   public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
     committedBlocks.increment();
+    if (host.getStatus().isWritable()) {
+      commitLatency.observe(TimeSeries.measureLatencyMillis(block.getHeader()) / 1000.0);
+    }
     committedEntries.add(block.getHeader().resultCount());
   }
 

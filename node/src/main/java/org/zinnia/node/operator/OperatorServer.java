@@ -24,6 +24,10 @@ public final class OperatorServer implements AutoCloseable {
   static final int MAXIMUM_BODY_LENGTH = 16 << 20;
 
   private static final int THREAD_COUNT = 4;
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'";
   private static final Logger LOG = LoggerFactory.getLogger(OperatorServer.class);
 
   private final HttpServer server;
@@ -69,6 +73,7 @@ public final class OperatorServer implements AutoCloseable {
       exchange.getResponseHeaders().set("Content-Type", response.contentType());
       exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
       exchange.getResponseHeaders().set("Cache-Control", "no-store");
+      exchange.getResponseHeaders().set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
       boolean hasBody = response.body().length > 0 && !exchange.getRequestMethod().equals("HEAD");
       exchange.sendResponseHeaders(response.statusCode(), hasBody ? response.body().length : -1);
       if (hasBody) {

@@ -1,5 +1,7 @@
 package org.zinnia.testbed.cluster;
 
+import org.zinnia.cli.base.FileTrees;
+
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -1,5 +1,7 @@
 package org.zinnia.testbed.run;
 
+import org.zinnia.cli.base.FileTrees;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -15,7 +17,6 @@ import org.zinnia.testbed.check.PromiseChecker;
 import org.zinnia.testbed.cluster.ClusterDirectory;
 import org.zinnia.testbed.cluster.ClusterInitializer;
 import org.zinnia.testbed.cluster.ClusterSpecification;
-import org.zinnia.testbed.cluster.FileTrees;
 import org.zinnia.testbed.cluster.HistoryExporter;
 import org.zinnia.testbed.cluster.HistoryGenerator;
 import org.zinnia.testbed.cluster.PortRanges;

@@ -1,4 +1,4 @@
-package org.zinnia.testbed.cluster;
+package org.zinnia.cli.base;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +19,7 @@ public final class FileTrees {
   }
 
   /** Replaces {@code target}. */
-  static void copyTree(Path source, Path target) throws IOException {
+  public static void copyTree(Path source, Path target) throws IOException {
     deleteTree(target);
     for (Path path : listPaths(source)) {
       Files.copy(path, target.resolve(source.relativize(path)));

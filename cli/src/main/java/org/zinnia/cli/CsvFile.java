@@ -1,0 +1,51 @@
+package org.zinnia.cli;
+
+import java.io.Closeable;
+import tools.jackson.dataformat.csv.CsvMapper;
+import tools.jackson.dataformat.csv.CsvSchema;
+import java.util.regex.Pattern;
+import tools.jackson.databind.SequenceWriter;
+import tools.jackson.databind.SerializationFeature;
+
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+
+/** A new UTF-8 CSV file with a header row, safe to open in a spreadsheet. */
+final class CsvFile implements Closeable {
+  private static final CsvMapper MAPPER = new CsvMapper();
+
+  /** A spreadsheet evaluates a cell that starts with one of these, also after white space. */
+  private static final Pattern FORMULA = Pattern.compile("(?sU)\\s*[=+\\-@＝＋－＠].*");
+
+  private final PendingFile file;
+  private final SequenceWriter writer;
+
+  CsvFile(Path path, List<String> columns) throws IOException {
+    file = new PendingFile(path);
+    writer =
+        MAPPER
+            .writer(CsvSchema.emptySchema().withLineSeparator("\r\n"))
+            .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+            .writeValues(file.getOutput());
+    writeRow(columns);
+  }
+
+  /** Numbers stay numbers. Text that would be a formula gets a leading apostrophe. */
+  void writeRow(List<?> cells) {
+    writer.write(
+        cells.stream()
+            .map(cell -> cell instanceof String text && FORMULA.matcher(text).matches() ? "'" + text : cell)
+            .toArray());
+  }
+
+  void publishFile() throws IOException {
+    writer.close();
+    file.publishFile();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

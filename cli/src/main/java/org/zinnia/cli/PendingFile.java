@@ -1,0 +1,50 @@
+package org.zinnia.cli;
+
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.channels.FileChannel;
+import java.io.OutputStream;
+import java.nio.file.StandardOpenOption;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Objects;
+import java.nio.file.Path;
+
+/** A new file with mode 0600 that gets its name only when it is complete and durable. */
+final class PendingFile implements Closeable {
+  private final Path file;
+  private final Path temporaryFile;
+  private final OutputStream output;
+
+  PendingFile(Path file) throws IOException {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    this.file = file;
+    temporaryFile =
+        Files.createTempFile(Objects.requireNonNull(file.toAbsolutePath().getParent()), ".zinnia-", ".tmp");
+    output = new BufferedOutputStream(Files.newOutputStream(temporaryFile));
+  }
+
+  OutputStream getOutput() {
+    return output;
+  }
+
+  void publishFile() throws IOException {
+    output.close();
+    try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+      channel.force(true);
+    }
+    Files.move(temporaryFile, file);
+  }
+
+  /** Deletes the content unless it is published. */
+  @Override
+  public void close() throws IOException {
+    try (output) {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+}

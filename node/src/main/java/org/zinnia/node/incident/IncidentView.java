@@ -1,0 +1,139 @@
+package org.zinnia.node.incident;
+
+import tools.jackson.databind.node.ArrayNode;
+import java.time.Instant;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.document.Culprit;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.evidence.Offense;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.ReplicaStatus;
+import java.util.stream.Stream;
+
+/** The bodies of /v1/incidents. Their field names are a public contract. */
+record IncidentView(
+    int epoch, ChainHead head, ReplicaStatus status, ChainStore store, Timeline timeline) {
+
+  ObjectNode describeOverview() {
+    EpochHistory history = head.history();
+    Decision decision = findDecision();
+    List<Proof> proofs = listProofs();
+    boolean isOpen =
+        decision == null
+            || (status.recovery() != null && TimelineRecorder.findRecoveringEpoch(status) == epoch);
+    Timeline.Event start = timeline.findEvent(Timeline.Kind.FROZEN);
+    Timeline.Event end = timeline.findEvent(Timeline.Kind.WRITES_RESUMED);
+    ObjectNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("id", epoch)
+            .put("state", isOpen ? "OPEN" : "CLOSED")
+            .put("cause", describeCause(decision, proofs))
+            .put("started", start == null ? null : formatTime(start))
+            .put("resumed", end == null ? null : formatTime(end))
+            .put("seats_before", history.getCommittee(epoch).getSize())
+            .put("seats_after", decision == null ? null : history.getCommittee(epoch + 1).getSize());
+    ArrayNode culprits = json.putArray("culprits");
+    Culprit.listAll(proofs, history).forEach(culprit -> culprits.add(RecordMapper.toJson(culprit)));
+    return json;
+  }
+
+  ObjectNode describeDetails(SummaryCache.Result result) {
+    ObjectNode json = describeOverview();
+    ArrayNode events = json.putArray("timeline");
+    for (Timeline.Event event : timeline.events()) {
+      events
+          .addObject()
+          .put("time", formatTime(event))
+          .put("kind", event.kind().name())
+          .put("detail", event.detail());
+    }
+    ArrayNode proofs = json.putArray("proofs");
+    listProofs().forEach(proof -> describeProof(proofs.addObject(), proof));
+    Decision decision = findDecision();
+    json.putNull("decision").putNull("summary");
+    if (decision != null) {
+      describeDecision(json.putObject("decision"), decision);
+    }
+    if (result.summary() != null) {
+      json.set("summary", RecordMapper.toJson(result.summary()));
+    }
+    return json.put("summary_computing", result.isComputing())
+        .put("summary_status", result.reason());
+  }
+
+  private String describeCause(@Nullable Decision decision, List<Proof> proofs) {
+    if (decision == null) {
+      return status.state() == ReplicaState.RECONFIGURING ? "COMMITTEE_CHANGE" : "MISBEHAVIOR";
+    }
+    if (decision.displaced().stream().anyMatch(DisplacedSegment::isCommitted)) {
+      return "FORK";
+    }
+    return proofs.isEmpty() && decision.change() != null ? "COMMITTEE_CHANGE" : "MISBEHAVIOR";
+  }
+
+  private void describeProof(ObjectNode json, Proof proof) {
+    Offense offense =
+        Offense.isSameView(proof.first(), proof.second())
+            ? Offense.EQUIVOCATION
+            : Offense.LOCK_VIOLATION;
+    json.put("offense", offense.name())
+        .set("first", RecordMapper.toJson(proof.first()))
+        .set("second", RecordMapper.toJson(proof.second()));
+    ArrayNode banks = json.putArray("banks");
+    Culprit.listAll(List.of(proof), head.history()).forEach(culprit -> banks.add(culprit.bank()));
+  }
+
+  private void describeDecision(ObjectNode json, Decision decision) {
+    BlockHeader winner = decision.winner();
+    json.put("winner_height", winner.height()).put("winner_hash", winner.computeId().hash().toHex());
+    ArrayNode reporters = json.putArray("reporters");
+    decision.reports().forEach(report -> reporters.add(report.bank()));
+    ArrayNode segments = json.putArray("displaced");
+    for (DisplacedSegment segment : decision.displaced()) {
+      BlockId forkId = store.getCommittedId(segment.forkHeight());
+      BlockHeader fork = forkId == null ? null : store.getHeader(forkId);
+      segments
+          .addObject()
+          .put("committed", segment.isCommitted())
+          .put("fork_height", segment.forkHeight())
+          .put("parent_height", segment.parentHeight())
+          .put("tip_height", segment.tip().height())
+          .put("tip_hash", segment.tip().hash().toHex())
+          .put("entry_count", countEntries(fork, store.getHeader(segment.tip())))
+          .put("winner_entry_count", countEntries(fork, winner));
+    }
+  }
+
+  /** Returns null while a header is being fetched. */
+  private static @Nullable Long countEntries(@Nullable BlockHeader fork, @Nullable BlockHeader tip) {
+    return fork == null || tip == null ? null : tip.entryCount() - fork.entryCount();
+  }
+
+  private @Nullable Decision findDecision() {
+    List<EpochRecord> records = head.history().getRecords();
+    return epoch < records.size() ? records.get(epoch).decision() : null;
+  }
+
+  private List<Proof> listProofs() {
+    return IncidentProofs.selectProofs(head.history(), epoch, head.proofs());
+  }
+
+  private static String formatTime(Timeline.Event event) {
+    return Instant.ofEpochMilli(event.timeMillis()).toString();
+  }
+}

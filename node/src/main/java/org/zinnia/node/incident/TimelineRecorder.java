@@ -1,0 +1,146 @@
+package org.zinnia.node.incident;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.protocol.document.Culprit;
+import org.zinnia.protocol.epoch.EpochHistory;
+import java.util.concurrent.Executor;
+import java.util.List;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.consensus.ReplicaStatus;
+
+/**
+ * Turns the replica's events into timelines. The core thread only notes the time; {@code executor},
+ * which has one thread, reads and writes the store.
+ */
+final class TimelineRecorder implements ReplicaListener {
+  private static final Logger LOG = LoggerFactory.getLogger(TimelineRecorder.class);
+
+  private final ReplicaHost host;
+  private final Executor executor;
+  private final Runnable syncStorage;
+  private ChainHead lastHead;
+
+  /** Call on the core thread. */
+  TimelineRecorder(ReplicaHost host, Executor executor, Runnable syncStorage) {
+    this.host = host;
+    this.executor = executor;
+    this.syncStorage = syncStorage;
+    lastHead = host.getHead();
+    ReplicaStatus status = host.getStatus();
+    if (status.recovery() != null) {
+      recordEvent(
+          findRecoveringEpoch(status),
+          Timeline.Kind.RESTARTED,
+          "This replica restarted during the epoch change.");
+    }
+    onStatusChanged(status);
+  }
+
+  /** Returns the epoch that the recovery in {@code status} closes. */
+  static int findRecoveringEpoch(ReplicaStatus status) {
+    ReplicaStatus.Recovery recovery = status.recovery();
+    boolean isUndecided =
+        recovery != null && recovery.phase().compareTo(ReplicaStatus.Phase.DECIDING) <= 0;
+    return isUndecided ? status.epoch() : status.epoch() - 1;
+  }
+
+  @Override
+  public void onHeadChanged(ChainHead head) {
+    ChainHead previous = lastHead;
+    lastHead = head;
+    EpochHistory history = head.history();
+    if (!head.proofs().equals(previous.proofs())) {
+      head.proofs().stream()
+          .filter(proof -> !previous.proofs().contains(proof))
+          .forEach(proof -> recordProof(proof, history));
+    }
+    for (int epoch = previous.history().getEpoch(); epoch < history.getEpoch(); epoch++) {
+      recordEvent(
+          epoch,
+          Timeline.Kind.DECIDED,
+          "Epoch %d extends height %d, with %d seats."
+              .formatted(
+                  epoch + 1,
+                  history.getStartHeader(epoch + 1).height(),
+                  history.getCommittee(epoch + 1).getSize()));
+    }
+  }
+
+  @Override
+  public void onRolledBack(long height) {
+    recordEvent(
+        lastHead.history().getEpoch() - 1,
+        Timeline.Kind.ROLLED_BACK,
+        "This replica undid its blocks above height " + height + ".");
+  }
+
+  @Override
+  public void onStatusChanged(ReplicaStatus status) {
+    int epoch = findRecoveringEpoch(status);
+    ReplicaStatus.Recovery recovery = status.recovery();
+    if (recovery == null) {
+      if (status.isWritable()) {
+        recordEvent(
+            epoch,
+            Timeline.Kind.WRITES_RESUMED,
+            "Writes resumed at height " + status.committedTip().height() + ".");
+      }
+      return;
+    }
+    if (epoch == status.epoch()) {
+      recordEvent(epoch, Timeline.Kind.FROZEN, "Writes stopped. " + status.reason());
+    }
+    switch (recovery.phase()) {
+      case DECIDING ->
+          recordEvent(
+              epoch,
+              Timeline.Kind.REPORTS_SUFFICIENT,
+              recovery.signers().size() + " replicas have reported their branches.");
+      case REPLAYING ->
+          recordEvent(
+              epoch,
+              Timeline.Kind.REPLAY_STARTED,
+              "The replay of " + recovery.blocksRemaining() + " displaced blocks started.");
+      case REPORTING, RECONCILING -> {}
+    }
+  }
+
+  private void recordProof(Proof proof, EpochHistory history) {
+    recordEvent(
+        proof.first().epoch(),
+        Timeline.Kind.PROOF_OBTAINED,
+        "The keys of banks %s each signed two contradictory statements."
+            .formatted(
+                Culprit.listAll(List.of(proof), history).stream().map(Culprit::bank).toList()));
+  }
+
+  private void recordEvent(int epoch, Timeline.Kind kind, String detail) {
+    if (epoch >= 0) {
+      Timeline.Event event = new Timeline.Event(System.currentTimeMillis(), kind, detail);
+      executor.execute(() -> saveEvent(epoch, event));
+    }
+  }
+
+  private void saveEvent(int epoch, Timeline.Event event) {
+    try {
+      Timeline stored = Timeline.load(host.getStore(), epoch);
+      Timeline extended = stored.addEvent(event);
+      if (!extended.equals(stored)) {
+        JsonDocuments.save(host, Timeline.getDocumentName(epoch), extended);
+        // A frozen replica may not sync for a long time.
+        syncStorage.run();
+      }
+    } catch (RuntimeException exception) {
+      LOG.atWarn()
+          .addKeyValue("epoch", epoch)
+          .addKeyValue("event", event.kind())
+          .addKeyValue("reason", exception)
+          .log("cannot save a timeline event");
+    }
+  }
+}

@@ -1,0 +1,221 @@
+// One epoch change: branches, progress, timeline, proofs and net changes.
+
+import { createBranchDiagram } from "./branches.js";
+import {
+  createElement,
+  formatClockTime,
+  formatConstant,
+  formatCount,
+  formatDuration,
+  formatHash,
+  formatInteger,
+  renderContent,
+} from "./dom.js";
+
+const PHASES = ["REPORTING", "DECIDING", "RECONCILING", "REPLAYING"];
+const OFFENSES = {
+  EQUIVOCATION: "two votes in one view for blocks that are not on one chain",
+  LOCK_VIOLATION: "a commit vote, and a later statement that ignores it",
+};
+
+function createPanel(title, ...children) {
+  return createElement("section", { class: "panel" }, createElement("h3", {}, title), ...children);
+}
+
+function createNote(...children) {
+  return createElement("p", { class: "note" }, ...children);
+}
+
+function createRow(tag, cells, attributes = {}) {
+  return createElement("tr", attributes, cells.map((cell) => createElement(tag, {}, cell)));
+}
+
+function createBankList(banks, members, className) {
+  return createElement(
+    "ul",
+    { class: `banks ${className}` },
+    banks.map((bank) =>
+      createElement("li", {}, createElement("b", {}, bank), createElement("bdi", {}, members[bank].name)),
+    ),
+  );
+}
+
+function createHeading(incident, incidentCount) {
+  const { started, resumed, seats_before: seatsBefore, seats_after: seatsAfter } = incident;
+  const facts = [
+    started && `Began ${started.slice(0, 10)} ${formatClockTime(started)} UTC`,
+    started && resumed && `Writes refused for ${formatDuration(Date.parse(resumed) - Date.parse(started))}`,
+    seatsAfter !== null && `${seatsBefore} → ${seatsAfter} seats`,
+  ];
+  const otherIds = [...Array(incidentCount).keys()].filter((id) => id !== incident.id);
+  return createElement(
+    "div",
+    { class: "card-heading" },
+    createElement(
+      "h2",
+      {},
+      `Incident ${incident.id}: ${formatConstant(incident.cause).toLowerCase()}`,
+      createElement("span", { class: `tag ${incident.state.toLowerCase()}` }, formatConstant(incident.state)),
+    ),
+    createElement(
+      "div",
+      { class: "legend" },
+      facts.filter(Boolean).map((fact) => createElement("span", {}, fact)),
+      otherIds.map((id) => createElement("a", { href: `#incident-${id}` }, `Incident ${id}`)),
+    ),
+  );
+}
+
+function createProgress(incident, status, members) {
+  const { recovery } = status;
+  const phaseIndex = PHASES.indexOf(recovery.phase);
+  const steps = PHASES.map((phase, index) => {
+    const className = index < phaseIndex ? "finished" : index === phaseIndex ? "current" : "";
+    return createElement("li", { class: className }, formatConstant(phase));
+  });
+  const provenSeats = status.committee.proven_faulty.filter((bank) => members[bank].replica);
+  const seatCount = new Set([...recovery.signers, ...provenSeats]).size;
+  return createPanel(
+    "Progress",
+    createElement("ol", { class: "steps" }, steps),
+    !incident.decision &&
+      createElement("p", {}, createElement("strong", {}, `${seatCount} of the ${recovery.required} required seats`), " have reported or are proven faulty."),
+    recovery.blocks_remaining > 0 && createElement("p", {}, `Blocks remaining: ${formatInteger(recovery.blocks_remaining)}.`),
+    recovery.waiting_for.length > 0 && [
+      createNote("Still awaited:"),
+      createBankList(recovery.waiting_for, members, "awaited"),
+    ],
+  );
+}
+
+function createTimeline({ timeline }) {
+  const rows = timeline.map(({ time, kind, detail }) =>
+    createRow("td", [new Date(time).toISOString().slice(11, 23), formatConstant(kind), detail]),
+  );
+  return createPanel(
+    "Timeline (UTC, this replica's clock)",
+    rows.length > 0
+      ? createElement("table", { class: "timeline" }, createElement("tbody", {}, rows))
+      : createNote("This replica did not observe the epoch change."),
+  );
+}
+
+function createStatementRow({ kind, rank, block_hash: hash, justify_rank: justify }) {
+  const isReport = kind === "REPORT";
+  return createRow("td", [
+    kind,
+    isReport ? "–" : formatInteger(rank.view),
+    isReport ? "–" : formatInteger(rank.height),
+    isReport ? "–" : createElement("code", { title: hash }, formatHash(hash)),
+    `view ${formatInteger(justify.view)}, height ${formatInteger(justify.height)}`,
+  ]);
+}
+
+function createProof({ offense, first, second, banks }, members) {
+  return createElement(
+    "article",
+    { class: "proof" },
+    createElement("p", {}, createElement("strong", {}, formatConstant(offense)), `: ${OFFENSES[offense]}.`),
+    createElement(
+      "table",
+      {},
+      createElement("thead", {}, createRow("th", ["Statement", "View", "Height", "Block", "Justify rank"])),
+      createElement("tbody", {}, [first, second].map(createStatementRow)),
+    ),
+    createNote(banks.length === 1 ? "The key of this bank signed both:" : `The key of each of these ${banks.length} banks signed both:`),
+    createBankList(banks, members, "proven"),
+  );
+}
+
+function createProofs(incident, members) {
+  return (
+    incident.proofs.length > 0 &&
+    createPanel(
+      `Proofs against ${formatCount(incident.culprits.length, "key")}`,
+      incident.proofs.map((proof) => createProof(proof, members)),
+      createNote(
+        createElement("a", { href: "v1/evidence", download: "evidence.json" }, "Download the evidence"),
+        " and ",
+        createElement("a", { href: "verifier/" }, "check it with the independent verifier"),
+        ". A proof shows which key signed, not who used it.",
+      ),
+    )
+  );
+}
+
+function formatAmount(amount) {
+  return BigInt(amount).toLocaleString("en-US", { signDisplay: "exceptZero" }).replace("-", "−");
+}
+
+function createFigures(figures) {
+  return createElement(
+    "dl",
+    { class: "figures" },
+    figures.map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))),
+  );
+}
+
+function createNetChanges(changes, ownBank, members) {
+  const rows = changes.map(({ bank, currency, amount, transfer_count: transferCount }) =>
+    createRow(
+      "td",
+      [createElement("bdi", {}, members[bank].name), formatInteger(transferCount), `${formatAmount(amount)} ${currency}`],
+      bank === ownBank ? { class: "own" } : {},
+    ),
+  );
+  return createElement(
+    "div",
+    { class: "scrollable", tabindex: 0 },
+    createElement(
+      "table",
+      { class: "amounts" },
+      createElement("thead", {}, createRow("th", ["Bank", "Transfers", "Net change, minor units"])),
+      createElement("tbody", {}, rows),
+    ),
+  );
+}
+
+function createEffect(incident, ownBank, members) {
+  const { summary } = incident;
+  if (!summary) {
+    return createPanel("Displaced entries", createNote(`Not available yet: ${incident.summary_status}.`));
+  }
+  const ownAmounts = summary.net_changes
+    .filter(({ bank }) => bank === ownBank)
+    .map(({ amount, currency }) => `${formatAmount(amount)} ${currency}`);
+  return createPanel(
+    "Displaced entries",
+    createFigures([
+      ["Kept", formatInteger(summary.kept_count)],
+      ["Replayed", formatInteger(summary.replayed_count)],
+      ["Reverted", formatInteger(summary.reverted_count)],
+    ]),
+    ownBank !== null && createFigures([["This bank's net change, in minor units", ownAmounts.join(", ") || "None"]]),
+    summary.net_changes.length > 0 && createNetChanges(summary.net_changes, ownBank, members),
+    createNote(
+      "A net change is the difference from what the displaced receipts stated. For the auditor: ",
+      createElement("code", {}, `zinnia incident export ${incident.id} FILE --config node.toml`),
+    ),
+  );
+}
+
+export function renderIncident(incident, incidentCount, status, members) {
+  if (!incident) {
+    renderContent("incident", null, () => [
+      createElement("h2", {}, "Incidents"),
+      createNote("No epoch change has happened."),
+    ]);
+    return;
+  }
+  const isRecovering = incident.state === "OPEN" && status.recovery !== null;
+  const progressInputs = isRecovering && [status.recovery, status.committee, status.checkpoint.height];
+  renderContent("incident", [incident, incidentCount, status.bank, progressInputs], () => [
+    createHeading(incident, incidentCount),
+    createElement(
+      "div",
+      { class: "columns" },
+      createElement("div", {}, createBranchDiagram(incident, status), createTimeline(incident), createProofs(incident, members)),
+      createElement("div", {}, isRecovering && createProgress(incident, status, members), createEffect(incident, status.bank, members)),
+    ),
+  ]);
+}

@@ -1,0 +1,56 @@
+// The member grid. Each status differs in symbol, border and text as well as in color.
+
+import { createElement, renderContent } from "./dom.js";
+
+const STATUSES = {
+  REACHABLE: { symbol: "●", label: "Reachable", note: "reachable" },
+  UNREACHABLE: { symbol: "○", label: "Unreachable", note: "unreachable (no accusation)" },
+  PROVEN_FAULTY: { symbol: "✕", label: "Proven faulty", note: "proven faulty (signed proof)" },
+  NO_SEAT: { symbol: "–", label: "No seat", note: "without a seat" },
+};
+
+function createSymbol(status) {
+  return createElement("span", { class: "symbol", "aria-hidden": true }, STATUSES[status].symbol);
+}
+
+function getClassName(status) {
+  return status.toLowerCase().replace("_", "-");
+}
+
+function createMember(member, status) {
+  const notes = [STATUSES[member.status].label];
+  if (member.bank === status.bank) {
+    notes[0] = member.status === "REACHABLE" ? "This replica" : notes[0];
+  }
+  if (member.status === "PROVEN_FAULTY" && member.replica === null) {
+    notes.push("excluded");
+  } else if (status.recovery?.waiting_for.includes(member.bank)) {
+    notes.push("awaited");
+  } else if (member.bank === status.leader && member.status === "REACHABLE") {
+    notes.push("leader");
+  }
+  const title = [member.name, member.bic, member.replica?.peer_address].filter(Boolean).join(" · ");
+  return createElement(
+    "li",
+    { class: `member ${getClassName(member.status)}`, title },
+    createElement("span", { class: "member-bank" }, member.bank),
+    createElement("bdi", { class: "member-name" }, member.name),
+    createSymbol(member.status),
+    createElement("span", { class: "member-note" }, notes.join(", ")),
+  );
+}
+
+export function renderMembers(members, status) {
+  renderContent("members", [members, status.bank, status.leader, status.recovery?.waiting_for], () =>
+    members.map((member) => createMember(member, status)),
+  );
+  renderContent("member-legend", members, () =>
+    Object.entries(STATUSES).map(([name, { note }]) => {
+      const count = members.filter((member) => member.status === name).length;
+      return (
+        (count > 0 || name !== "NO_SEAT") &&
+        createElement("span", { class: getClassName(name) }, createSymbol(name), ` ${count} ${note}`)
+      );
+    }),
+  );
+}
