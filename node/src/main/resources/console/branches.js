@@ -122,7 +122,7 @@ function createUndecidedDiagram(proof, status) {
   return createDiagram(
     `final up to height ${formatInteger(status.checkpoint.height)}`,
     branches,
-    createLabel(TIP_X + 60, TOP_Y + ROW_HEIGHT / 2 - 4, "start", "Not decided yet", "The replicas choose one from their reports."),
+    createLabel(TIP_X + 60, TOP_Y + ROW_HEIGHT / 2 - 4, "start", "Not decided yet", "The reports determine the choice."),
   );
 }
 

@@ -13,6 +13,7 @@ import {
 } from "./dom.js";
 
 const PHASES = ["REPORTING", "DECIDING", "RECONCILING", "REPLAYING"];
+const CAUSES = { FORK: "fork", MISBEHAVIOR: "contradictory signatures", COMMITTEE_CHANGE: "committee change" };
 const OFFENSES = {
   EQUIVOCATION: "two votes in one view for blocks that are not on one chain",
   LOCK_VIOLATION: "a commit vote, and a later statement that ignores it",
@@ -54,7 +55,7 @@ function createHeading(incident, incidentCount) {
     createElement(
       "h2",
       {},
-      `Incident ${incident.id}: ${formatConstant(incident.cause).toLowerCase()}`,
+      `Incident ${incident.id}: ${CAUSES[incident.cause]}`,
       createElement("span", { class: `tag ${incident.state.toLowerCase()}` }, formatConstant(incident.state)),
     ),
     createElement(
@@ -143,8 +144,13 @@ function createProofs(incident, members) {
   );
 }
 
-function formatAmount(amount) {
-  return BigInt(amount).toLocaleString("en-US", { signDisplay: "exceptZero" }).replace("-", "−");
+/** Exact for any size: the amount never becomes a floating-point number. */
+function formatAmount({ amount, currency }, minorDigits) {
+  const digits = minorDigits[currency] ?? 0;
+  const decimal = `${amount}e-${digits}`;
+  const format = new Intl.NumberFormat("en-US", { signDisplay: "exceptZero", minimumFractionDigits: digits });
+  const unit = currency in minorDigits ? currency : `${currency} minor units`;
+  return `${format.format(decimal).replace("-", "−")} ${unit}`;
 }
 
 function createFigures(figures) {
@@ -155,12 +161,12 @@ function createFigures(figures) {
   );
 }
 
-function createNetChanges(changes, ownBank, members) {
-  const rows = changes.map(({ bank, currency, amount, transfer_count: transferCount }) =>
+function createNetChanges({ summary, minor_digits: minorDigits }, ownBank, members) {
+  const rows = summary.net_changes.map((change) =>
     createRow(
       "td",
-      [createElement("bdi", {}, members[bank].name), formatInteger(transferCount), `${formatAmount(amount)} ${currency}`],
-      bank === ownBank ? { class: "own" } : {},
+      [createElement("bdi", {}, members[change.bank].name), formatInteger(change.transfer_count), formatAmount(change, minorDigits)],
+      change.bank === ownBank ? { class: "own" } : {},
     ),
   );
   return createElement(
@@ -169,7 +175,7 @@ function createNetChanges(changes, ownBank, members) {
     createElement(
       "table",
       { class: "amounts" },
-      createElement("thead", {}, createRow("th", ["Bank", "Transfers", "Net change, minor units"])),
+      createElement("thead", {}, createRow("th", ["Bank", "Transfers", "Net change"])),
       createElement("tbody", {}, rows),
     ),
   );
@@ -182,7 +188,7 @@ function createEffect(incident, ownBank, members) {
   }
   const ownAmounts = summary.net_changes
     .filter(({ bank }) => bank === ownBank)
-    .map(({ amount, currency }) => `${formatAmount(amount)} ${currency}`);
+    .map((change) => formatAmount(change, incident.minor_digits));
   return createPanel(
     "Displaced entries",
     createFigures([
@@ -190,8 +196,8 @@ function createEffect(incident, ownBank, members) {
       ["Replayed", formatInteger(summary.replayed_count)],
       ["Reverted", formatInteger(summary.reverted_count)],
     ]),
-    ownBank !== null && createFigures([["This bank's net change, in minor units", ownAmounts.join(", ") || "None"]]),
-    summary.net_changes.length > 0 && createNetChanges(summary.net_changes, ownBank, members),
+    ownBank !== null && createFigures([["This bank's net change", ownAmounts.join(", ") || "None"]]),
+    summary.net_changes.length > 0 && createNetChanges(incident, ownBank, members),
     createNote(
       "A net change is the difference from what the displaced receipts stated. For the auditor: ",
       createElement("code", {}, `zinnia incident export ${incident.id} FILE --config node.toml`),

@@ -3,8 +3,8 @@
 import { createElement, createSvg, formatClockTime, renderContent } from "./dom.js";
 
 const WIDTH = 440;
-const HEIGHT = 132;
-const AREA = { left: 44, right: WIDTH - 8, top: 16, bottom: HEIGHT - 20 };
+const HEIGHT = 120;
+const AREA = { left: 44, right: WIDTH - 8, top: 10, bottom: HEIGHT - 20 };
 const MINIMUM_SPAN_MILLIS = 60000;
 /** An idle chain commits less than once a second. A longer gap between values breaks the line. */
 const MAXIMUM_GAP_MILLIS = 3500;
@@ -51,7 +51,7 @@ function createStateBands(samples, scale) {
       bands.at(-1).right = scale.getX(sample.time_ms);
     }
   });
-  return bands.map(({ state, left, right }) => [
+  return bands.map(({ state, left, right }) =>
     createSvg(
       "rect",
       {
@@ -63,8 +63,7 @@ function createStateBands(samples, scale) {
       },
       createSvg("title", {}, state),
     ),
-    right - left > 6.5 * state.length && createSvg("text", { x: left, y: AREA.top - 5 }, state),
-  ]);
+  );
 }
 
 function createAxes(scale) {
@@ -119,6 +118,15 @@ function createPlot({ title, unit, fields, note }, { samples, now_ms: nowMillis 
   );
 }
 
+function createStateLegend(samples) {
+  const states = new Set(samples.map((sample) => sample.state));
+  states.delete("ACTIVE");
+  const entries = [...states].map((state) =>
+    createElement("span", {}, createElement("i", { class: `band ${state.toLowerCase()}` }), state.replace("_", " ")),
+  );
+  return createElement("div", { class: "legend" }, entries, createElement("span", {}, "Times are UTC"));
+}
+
 export function renderPlots(series) {
-  renderContent("plots", series.now_ms, () => PLOTS.map((plot) => createPlot(plot, series)));
+  renderContent("plots", series.now_ms, () => [PLOTS.map((plot) => createPlot(plot, series)), createStateLegend(series.samples)]);
 }

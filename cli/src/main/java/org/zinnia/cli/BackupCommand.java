@@ -1,28 +1,31 @@
 package org.zinnia.cli;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.node.NodeConfig;
+import org.zinnia.node.NodeLayout;
+import org.zinnia.node.audit.StoredChain;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.storage.Backup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.io.UncheckedIOException;
-
-import org.zinnia.storage.Backup;
-import org.zinnia.cli.base.BaseCommand;
-import org.zinnia.protocol.document.Documents;
-import org.zinnia.cli.base.ExitCodes;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.node.NodeConfig;
-import org.zinnia.node.NodeLayout;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import org.zinnia.node.audit.StoredChain;
 
 @Command(
     name = "backup",
     description = "Back up and restore a node's data. A backup never has keys or signer state.",
-    subcommands = {BackupCommand.Create.class, BackupCommand.Verify.class, BackupCommand.Restore.class},
+    subcommands = {
+      BackupCommand.Create.class,
+      BackupCommand.Verify.class,
+      BackupCommand.Restore.class
+    },
     footer = "  zinnia backup create /backup/monday --config bank0/node.toml")
 final class BackupCommand extends BaseCommand {
 
@@ -36,7 +39,8 @@ final class BackupCommand extends BaseCommand {
               .put("directory", directory.toString())
               .put("file_count", summary.fileCount())
               .put("bytes", summary.byteCount()),
-          "%s %s: %d files, %d bytes.%s".formatted(action, directory, summary.fileCount(), summary.byteCount(), advice));
+          "%s %s: %d files, %d bytes.%s"
+              .formatted(action, directory, summary.fileCount(), summary.byteCount(), advice));
       return ExitCodes.SUCCESS;
     }
 
@@ -55,7 +59,8 @@ final class BackupCommand extends BaseCommand {
 
   @Command(
       name = "create",
-      description = "Copy the log, indexes and snapshots of a running or stopped node to a new directory.",
+      description =
+          "Copy the log, indexes and snapshots of a running or stopped node to a new directory.",
       footer = "  zinnia backup create /backup/monday --config bank0/node.toml")
   static final class Create extends BackupVerb {
     @Option(names = "--config", paramLabel = "FILE", description = "The node's configuration.")
@@ -65,12 +70,16 @@ final class BackupCommand extends BaseCommand {
     public Integer call() throws IOException {
       NodeConfig config = NodeConfig.read(configFile);
       printProgress("Copying " + config.dataDirectory());
-      Backup.Summary summary = Backup.create(config.dataDirectory(), config.archiveDirectory(), directory);
-      boolean isShared = Files.getFileStore(directory).equals(Files.getFileStore(config.dataDirectory()));
+      Backup.Summary summary =
+          Backup.create(config.dataDirectory(), config.archiveDirectory(), directory);
+      boolean isShared =
+          Files.getFileStore(directory).equals(Files.getFileStore(config.dataDirectory()));
       return printSummary(
           "Created",
           summary,
-          isShared ? " It is on the node's own file system, so it does not protect against a disk fault." : "");
+          isShared
+              ? " It is on the node's own file system, so it does not protect against a disk fault."
+              : "");
     }
   }
 
@@ -103,7 +112,8 @@ final class BackupCommand extends BaseCommand {
     public Integer call() throws IOException {
       NodeConfig config = NodeConfig.read(configFile);
       requireEmptyDirectory("data_directory", config.dataDirectory());
-      // Its segments could be mistaken for those that the restored node writes under the same numbers.
+      // Its segments could be mistaken for those that the restored node writes under the same
+      // numbers.
       requireEmptyDirectory("archive_directory", config.archiveDirectory());
       Backup.Summary summary = verifyBackup();
       StoredChain.open(directory, null, Documents.readGenesis(config.genesisFile())).close();
@@ -115,10 +125,12 @@ final class BackupCommand extends BaseCommand {
               + configFile);
     }
 
-    private static void requireEmptyDirectory(String key, @Nullable Path directory) throws IOException {
+    private static void requireEmptyDirectory(String key, @Nullable Path directory)
+        throws IOException {
       if (directory != null && NodeLayout.hasEntries(directory)) {
         throw new InvalidDataException(
-            "%s %s is not empty. Stop the node and move that directory away first".formatted(key, directory));
+            "%s %s is not empty. Stop the node and move that directory away first"
+                .formatted(key, directory));
       }
     }
   }

@@ -1,21 +1,20 @@
 package org.zinnia.cli;
 
-import tools.jackson.databind.node.ArrayNode;
-import org.zinnia.cli.base.FileTrees;
-import java.io.InputStream;
-import tools.jackson.databind.node.ObjectNode;
-import picocli.CommandLine.Option;
-
-import java.util.ArrayList;
-import org.zinnia.node.audit.BundleVerifier;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import org.zinnia.protocol.committee.Genesis;
 import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.FileTrees;
+import org.zinnia.node.audit.BundleVerifier;
+import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.document.RecordMapper;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The options that apply to an incident bundle, and its verification. */
 final class BundleOptions {
@@ -36,12 +35,14 @@ final class BundleOptions {
   }
 
   /** The CSV files appear only if the bundle is valid. */
-  BundleVerifier.Result verifyBundle(Path file, Genesis genesis, Consumer<String> progress) throws IOException {
+  BundleVerifier.Result verifyBundle(Path file, Genesis genesis, Consumer<String> progress)
+      throws IOException {
     Path scratchDirectory = Files.createTempDirectory(scratchRoot, "zinnia-verify-");
     try (InputStream input = Files.newInputStream(file);
         ReversalFiles reversals = new ReversalFiles(reversalDirectory, genesis)) {
       BundleVerifier.Result result =
-          BundleVerifier.verifyBundle(input, genesis, scratchDirectory, new ThrottledProgress(progress), reversals);
+          BundleVerifier.verifyBundle(
+              input, genesis, scratchDirectory, new ThrottledProgress(progress), reversals);
       reversals.publishFiles();
       return result;
     } finally {
@@ -50,7 +51,8 @@ final class BundleOptions {
   }
 
   /** Adds the verified figures to {@code json} and returns them as text. */
-  static List<String> describeResult(BundleVerifier.Result result, Genesis genesis, ObjectNode json) {
+  static List<String> describeResult(
+      BundleVerifier.Result result, Genesis genesis, ObjectNode json) {
     ArrayNode culprits = json.put("incident", result.manifest().incident()).putArray("culprits");
     result.culprits().forEach(culprit -> culprits.add(RecordMapper.toJson(culprit)));
     json.set("summary", RecordMapper.toJson(result.manifest().summary()))
@@ -58,7 +60,8 @@ final class BundleOptions {
     result.findings().forEach(json.putArray("findings")::add);
     List<String> lines = new ArrayList<>(result.findings());
     lines.addAll(
-        IncidentText.formatNetChanges(result.manifest().summary(), bank -> genesis.members().get(bank).name()));
+        IncidentText.formatNetChanges(
+            result.manifest().summary(), bank -> genesis.members().get(bank).name()));
     lines.add("Checksum: " + result.checksum().toHex());
     return lines;
   }

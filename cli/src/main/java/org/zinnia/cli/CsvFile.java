@@ -1,15 +1,14 @@
 package org.zinnia.cli;
 
 import java.io.Closeable;
-import tools.jackson.dataformat.csv.CsvMapper;
-import tools.jackson.dataformat.csv.CsvSchema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import tools.jackson.databind.SequenceWriter;
 import tools.jackson.databind.SerializationFeature;
-
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
+import tools.jackson.dataformat.csv.CsvMapper;
+import tools.jackson.dataformat.csv.CsvSchema;
 
 /** A new UTF-8 CSV file with a header row, safe to open in a spreadsheet. */
 final class CsvFile implements Closeable {
@@ -35,7 +34,11 @@ final class CsvFile implements Closeable {
   void writeRow(List<?> cells) {
     writer.write(
         cells.stream()
-            .map(cell -> cell instanceof String text && FORMULA.matcher(text).matches() ? "'" + text : cell)
+            .map(
+                cell ->
+                    cell instanceof String text && FORMULA.matcher(text).matches()
+                        ? "'" + text
+                        : cell)
             .toArray());
   }
 

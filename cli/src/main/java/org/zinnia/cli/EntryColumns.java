@@ -2,25 +2,39 @@ package org.zinnia.cli;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
-import java.util.List;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.document.RecordMapper;
 
-/** The CSV columns that describe an entry. Ids are split, because a spreadsheet reads 2:30 as a time. */
+/**
+ * The CSV columns that describe an entry. Ids are split, because a spreadsheet reads 2:30 as a
+ * time.
+ */
 final class EntryColumns {
   static final List<String> NAMES =
       List.of(
-          "gateway_bank", "gateway_index", "sequence", "operation", "reference",
-          "debit_bank", "debit_index", "credit_bank", "credit_index", "amount");
+          "gateway_bank",
+          "gateway_index",
+          "sequence",
+          "operation",
+          "reference",
+          "debit_bank",
+          "debit_index",
+          "credit_bank",
+          "credit_index",
+          "amount");
 
   private EntryColumns() {}
 
   static List<Object> listCells(EntryContent content) {
     List<Object> cells = new ArrayList<>();
     Collections.addAll(
-        cells, Ids.getGatewayBank(content.gatewayId()), Ids.getGatewayIndex(content.gatewayId()), content.sequence());
+        cells,
+        Ids.getGatewayBank(content.gatewayId()),
+        Ids.getGatewayIndex(content.gatewayId()),
+        content.sequence());
     if (content.operation() instanceof Operation.Transfer transfer) {
       Collections.addAll(cells, "transfer", transfer.reference().toString());
       for (long account : new long[] {transfer.debitAccount(), transfer.creditAccount()}) {

@@ -1,30 +1,34 @@
 package org.zinnia.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.node.audit.BundleExporter;
+import org.zinnia.node.audit.StoredChain;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.RecordMapper;
 import picocli.CommandLine.Command;
-import tools.jackson.databind.JsonNode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-
-import org.zinnia.cli.base.BaseCommand;
-import org.zinnia.node.audit.BundleExporter;
-import org.zinnia.cli.base.CommandException;
-import org.zinnia.protocol.document.Documents;
-import org.zinnia.cli.base.ExitCodes;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.nio.file.Path;
-import org.zinnia.protocol.document.RecordMapper;
-import org.zinnia.node.audit.StoredChain;
+import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "incident",
     description = "List, show and export epoch changes: forks, exclusions and committee changes.",
-    subcommands = {IncidentCommand.ListIncidents.class, IncidentCommand.Show.class, IncidentCommand.Export.class},
+    subcommands = {
+      IncidentCommand.ListIncidents.class,
+      IncidentCommand.Show.class,
+      IncidentCommand.Export.class
+    },
     footer = "  zinnia incident show 0 --config bank0/node.toml")
 final class IncidentCommand extends BaseCommand {
   private static final String RESOURCE = "/v1/incidents";
-  private static final String ID_DESCRIPTION = "The incident's id, which is the epoch that it closed.";
+  private static final String ID_DESCRIPTION =
+      "The incident's id, which is the epoch that it closed.";
 
   @Command(
       name = "list",
@@ -43,7 +47,8 @@ final class IncidentCommand extends BaseCommand {
 
   @Command(
       name = "show",
-      description = "Show the timeline, the proven keys, the dispositions and each bank's net change.",
+      description =
+          "Show the timeline, the proven keys, the dispositions and each bank's net change.",
       footer = "  zinnia incident show 0 --config bank0/node.toml")
   static final class Show extends BaseCommand {
     private static final long POLL_INTERVAL_MILLIS = 250;
@@ -55,9 +60,13 @@ final class IncidentCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      int incidentCount = Documents.parseJson(operator.getResource(RESOURCE)).path("incidents").size();
+      int incidentCount =
+          Documents.parseJson(operator.getResource(RESOURCE)).path("incidents").size();
       InvalidDataException.require(
-          id >= 0 && id < incidentCount, "incident %d does not exist: the node knows %d", id, incidentCount);
+          id >= 0 && id < incidentCount,
+          "incident %d does not exist: the node knows %d",
+          id,
+          incidentCount);
       ThrottledProgress progress = new ThrottledProgress(this::printProgress);
       JsonNode incident;
       while ((incident = Documents.parseJson(operator.getResource(RESOURCE + "/" + id)))
@@ -68,7 +77,8 @@ final class IncidentCommand extends BaseCommand {
       }
       JsonNode members = Documents.parseJson(operator.getResource("/v1/members")).path("members");
       printResult(
-          incident, IncidentText.formatDetails(incident, bank -> members.path(bank).path("name").asString()));
+          incident,
+          IncidentText.formatDetails(incident, bank -> members.path(bank).path("name").asString()));
       return ExitCodes.SUCCESS;
     }
   }
@@ -94,7 +104,8 @@ final class IncidentCommand extends BaseCommand {
       try (StoredChain chain = log.openChain();
           PendingFile output = new PendingFile(file)) {
         BundleExporter.Result result =
-            new BundleExporter(chain, id).writeBundle(output.getOutput(), new ThrottledProgress(this::printProgress));
+            new BundleExporter(chain, id)
+                .writeBundle(output.getOutput(), new ThrottledProgress(this::printProgress));
         output.publishFile();
         printResult(
             createObject()
@@ -102,14 +113,18 @@ final class IncidentCommand extends BaseCommand {
                 .put("bytes", Files.size(file))
                 .put("checksum", result.checksum().toHex())
                 .set("summary", RecordMapper.toJson(result.summary())),
-            "Wrote %s (%d bytes, checksum %s).".formatted(file, Files.size(file), result.checksum().toHex()),
+            "Wrote %s (%d bytes, checksum %s)."
+                .formatted(file, Files.size(file), result.checksum().toHex()),
             IncidentText.formatCounts(result.summary()),
-            "Check it with: zinnia verify " + file + " --genesis genesis.json --reversals-dir reversals");
+            "Check it with: zinnia verify "
+                + file
+                + " --genesis genesis.json --reversals-dir reversals");
         return ExitCodes.SUCCESS;
       } catch (IllegalStateException exception) {
         throw new CommandException(
             ExitCodes.UNAVAILABLE,
-            "cannot export incident %d: %s. Retry later, or use another replica".formatted(id, exception.getMessage()));
+            "cannot export incident %d: %s. Retry later, or use another replica"
+                .formatted(id, exception.getMessage()));
       }
     }
   }

@@ -1,16 +1,15 @@
 package org.zinnia.cli;
 
-import tools.jackson.databind.JsonNode;
-
 import java.util.ArrayList;
 import java.util.Collections;
-import org.zinnia.protocol.document.Culprit;
-import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.document.Findings;
-import org.zinnia.node.incident.IncidentSummary;
-import java.util.function.IntFunction;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.zinnia.node.incident.IncidentSummary;
+import org.zinnia.protocol.document.Culprit;
+import org.zinnia.protocol.document.Findings;
 import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.entry.Currency;
+import tools.jackson.databind.JsonNode;
 
 /** The text form of the answers of /v1/incidents. */
 final class IncidentText {
@@ -42,14 +41,23 @@ final class IncidentText {
     List<String> lines = new ArrayList<>();
     lines.add(
         "Incident %s: %s, %s"
-            .formatted(incident.path("id"), incident.path("cause").asString(), incident.path("state").asString()));
+            .formatted(
+                incident.path("id"),
+                incident.path("cause").asString(),
+                incident.path("state").asString()));
     Collections.addAll(lines, "", "Timeline, by this replica's clock:");
     for (JsonNode event : incident.path("timeline")) {
       lines.add(
           "  %-25s %-19s %s"
-              .formatted(event.path("time").asString(), event.path("kind").asString(), event.path("detail").asString()));
+              .formatted(
+                  event.path("time").asString(),
+                  event.path("kind").asString(),
+                  event.path("detail").asString()));
     }
-    Collections.addAll(lines, "", "Keys that each signed two contradictory statements: " + incident.path("culprits").size());
+    Collections.addAll(
+        lines,
+        "",
+        "Keys that each signed two contradictory statements: " + incident.path("culprits").size());
     for (JsonNode culprit : incident.path("culprits")) {
       lines.add("  " + Findings.describeCulprit(RecordMapper.fromJson(culprit, Culprit.class)));
     }
@@ -60,10 +68,13 @@ final class IncidentText {
               .formatted(
                   segment.path("parent_height").asLong() + 1,
                   segment.path("tip_height"),
-                  segment.path("committed").asBoolean() ? "committed" : "no commit certificate was reported"));
+                  segment.path("committed").asBoolean()
+                      ? "committed"
+                      : "no commit certificate was reported"));
     }
     if (incident.hasNonNull("summary")) {
-      IncidentSummary summary = RecordMapper.fromJson(incident.path("summary"), IncidentSummary.class);
+      IncidentSummary summary =
+          RecordMapper.fromJson(incident.path("summary"), IncidentSummary.class);
       lines.add(formatCounts(summary));
       lines.addAll(formatNetChanges(summary, getBankName));
     } else {

@@ -1,32 +1,31 @@
 package org.zinnia.cli;
 
-import picocli.CommandLine.Command;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.node.NodeConfig;
 import org.zinnia.node.audit.LogComparison;
+import org.zinnia.node.audit.LogVerifier;
+import org.zinnia.node.audit.StoredChain;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.storage.FileChainStore;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-
-import org.zinnia.cli.base.BaseCommand;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.cli.base.CommandException;
-import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.storage.FileChainStore;
-import java.nio.file.Files;
-import org.zinnia.protocol.chain.FullBlock;
-import java.io.IOException;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import org.zinnia.node.audit.LogVerifier;
-import org.zinnia.node.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.Outcome;
-import java.nio.file.Path;
-import org.zinnia.node.audit.StoredChain;
-import java.util.stream.Stream;
 
 @Command(
     name = "log",
@@ -38,10 +37,13 @@ final class LogCommand extends BaseCommand {
   @Command(
       name = "export",
       description = "Write the committed entries with their outcomes as CSV.",
-      footer = "  zinnia log export entries.csv --config bank0/node.toml --from-height 1000 --bank 3")
+      footer =
+          "  zinnia log export entries.csv --config bank0/node.toml --from-height 1000 --bank 3")
   static final class Export extends BaseCommand {
     private static final List<String> COLUMNS =
-        Stream.concat(Stream.of("height", "epoch", "leader_time", "outcome"), EntryColumns.NAMES.stream()).toList();
+        Stream.concat(
+                Stream.of("height", "epoch", "leader_time", "outcome"), EntryColumns.NAMES.stream())
+            .toList();
 
     @Parameters(paramLabel = "FILE", description = "The file to create.")
     private Path file;
@@ -51,10 +53,16 @@ final class LogCommand extends BaseCommand {
     @Option(names = "--from-height", paramLabel = "HEIGHT", description = "The first block.")
     private long firstHeight = 1;
 
-    @Option(names = "--to-height", paramLabel = "HEIGHT", description = "The last block. Default: the newest.")
+    @Option(
+        names = "--to-height",
+        paramLabel = "HEIGHT",
+        description = "The last block. Default: the newest.")
     private @Nullable Long lastHeight;
 
-    @Option(names = "--bank", paramLabel = "BANK", description = "Only entries that this bank sent or that credit it.")
+    @Option(
+        names = "--bank",
+        paramLabel = "BANK",
+        description = "Only entries that this bank sent or that credit it.")
     private @Nullable Integer bank;
 
     private long entryCount;
@@ -84,7 +92,8 @@ final class LogCommand extends BaseCommand {
                 .put("entry_count", entryCount)
                 .put("from_height", firstHeight)
                 .put("to_height", endHeight),
-            "Wrote %d entries of heights %d to %d to %s.".formatted(entryCount, firstHeight, endHeight, file));
+            "Wrote %d entries of heights %d to %d to %s."
+                .formatted(entryCount, firstHeight, endHeight, file));
         return ExitCodes.SUCCESS;
       }
     }
@@ -125,7 +134,8 @@ final class LogCommand extends BaseCommand {
         ThrottledProgress progress = new ThrottledProgress(this::printProgress);
         long tipHeight = chain.findCertifiedHeight();
         LogVerifier.Result result =
-            LogVerifier.verifyLog(chain, height -> progress.accept("Height " + height + " of " + tipHeight));
+            LogVerifier.verifyLog(
+                chain, height -> progress.accept("Height " + height + " of " + tipHeight));
         printResult(
             createObject()
                 .put("valid", true)
@@ -135,10 +145,16 @@ final class LogCommand extends BaseCommand {
                 .put("entry_count", result.entryCount())
                 .put("checkpoint_height", result.checkpointHeight()),
             "VALID log: %d entries up to height %d in epoch %d, block %s."
-                .formatted(result.entryCount(), result.tip().height(), result.epoch(), result.tip().hash().toHex()),
+                .formatted(
+                    result.entryCount(),
+                    result.tip().height(),
+                    result.epoch(),
+                    result.tip().hash().toHex()),
             result.checkpointHeight() == 0
                 ? "It has no checkpoint."
-                : "The recomputed state matches the checkpoint at height " + result.checkpointHeight() + ".");
+                : "The recomputed state matches the checkpoint at height "
+                    + result.checkpointHeight()
+                    + ".");
         return ExitCodes.SUCCESS;
       }
     }
@@ -175,9 +191,14 @@ final class LogCommand extends BaseCommand {
                 .put("from_height", comparison.lowestHeight())
                 .put("to_height", comparison.highestHeight()),
             height == null
-                ? "The logs are identical up to height %d, where the shorter one ends.".formatted(comparison.highestHeight())
+                ? "The logs are identical up to height %d, where the shorter one ends."
+                    .formatted(comparison.highestHeight())
                 : "The logs first differ at height %d%s."
-                    .formatted(height, height == comparison.lowestHeight() ? " or below, where one is not stored" : ""));
+                    .formatted(
+                        height,
+                        height == comparison.lowestHeight()
+                            ? " or below, where one is not stored"
+                            : ""));
         return height == null ? ExitCodes.SUCCESS : ExitCodes.INVALID;
       }
     }

@@ -1,16 +1,15 @@
 package org.zinnia.cli;
 
-import picocli.CommandLine.Option;
-
-import org.zinnia.cli.base.CommandException;
-import org.zinnia.protocol.document.Documents;
-import org.zinnia.cli.base.ExitCodes;
 import java.io.IOException;
-import org.zinnia.node.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.node.NodeConfig;
 import org.zinnia.node.audit.StoredChain;
+import org.zinnia.protocol.document.Documents;
+import picocli.CommandLine.Option;
 
 /** The options that name a stored log: a node's, running or stopped, or a backup. */
 final class LogOptions {
@@ -37,6 +36,7 @@ final class LogOptions {
     if (configFile == null && dataDirectory != null && genesisFile != null) {
       return StoredChain.open(dataDirectory, null, Documents.readGenesis(genesisFile));
     }
-    throw new CommandException(ExitCodes.USAGE, "expected either --config, or --data-dir with --genesis");
+    throw new CommandException(
+        ExitCodes.USAGE, "expected either --config, or --data-dir with --genesis");
   }
 }

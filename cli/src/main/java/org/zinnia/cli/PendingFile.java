@@ -2,15 +2,14 @@ package org.zinnia.cli;
 
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.channels.FileChannel;
-import java.io.OutputStream;
-import java.nio.file.StandardOpenOption;
-
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.Objects;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 
 /** A new file with mode 0600 that gets its name only when it is complete and durable. */
 final class PendingFile implements Closeable {
@@ -24,7 +23,8 @@ final class PendingFile implements Closeable {
     }
     this.file = file;
     temporaryFile =
-        Files.createTempFile(Objects.requireNonNull(file.toAbsolutePath().getParent()), ".zinnia-", ".tmp");
+        Files.createTempFile(
+            Objects.requireNonNull(file.toAbsolutePath().getParent()), ".zinnia-", ".tmp");
     output = new BufferedOutputStream(Files.newOutputStream(temporaryFile));
   }
 

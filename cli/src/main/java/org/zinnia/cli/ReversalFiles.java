@@ -1,33 +1,39 @@
 package org.zinnia.cli;
 
 import java.io.Closeable;
-
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.function.Consumer;
-import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.entry.EntryContent;
-import java.nio.file.Files;
-import org.zinnia.protocol.committee.Genesis;
-import java.io.IOException;
-import org.zinnia.protocol.entry.Ids;
 import java.util.List;
-import org.zinnia.protocol.committee.Member;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.Operation;
-import java.nio.file.Path;
 import org.zinnia.ledger.incident.ResultReader;
 import org.zinnia.node.incident.Reversal;
-import java.util.stream.Stream;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 
-/** One CSV file for each bank, with the reverted entries that it sent or that changed its credits. */
+/**
+ * One CSV file for each bank, with the reverted entries that it sent or that changed its credits.
+ */
 final class ReversalFiles implements Consumer<Reversal>, Closeable {
   private static final List<String> COLUMNS =
       Stream.concat(
               EntryColumns.NAMES.stream(),
               Stream.of(
-                  "counterparty", "previous_outcome", "current_outcome", "currency", "net_change",
-                  "displaced_height", "current_height"))
+                  "counterparty",
+                  "previous_outcome",
+                  "current_outcome",
+                  "currency",
+                  "net_change",
+                  "displaced_height",
+                  "current_height"))
           .toList();
 
   private final List<Member> members;
@@ -38,7 +44,9 @@ final class ReversalFiles implements Consumer<Reversal>, Closeable {
     members = genesis.members();
     try {
       for (int bank = 0; directory != null && bank < members.size(); bank++) {
-        files.add(new CsvFile(Files.createDirectories(directory).resolve("bank-" + bank + ".csv"), COLUMNS));
+        files.add(
+            new CsvFile(
+                Files.createDirectories(directory).resolve("bank-" + bank + ".csv"), COLUMNS));
       }
     } catch (IOException exception) {
       close();
@@ -92,7 +100,8 @@ final class ReversalFiles implements Consumer<Reversal>, Closeable {
     files.get(bank).writeRow(cells);
   }
 
-  private static String describeCurrentOutcome(ResultReader.Result previous, ResultReader.@Nullable Result current) {
+  private static String describeCurrentOutcome(
+      ResultReader.Result previous, ResultReader.@Nullable Result current) {
     if (current == null) {
       return "SEQUENCE_UNUSED";
     }

@@ -1,7 +1,6 @@
 package org.zinnia.cli;
 
 import java.util.concurrent.TimeUnit;
-
 import java.util.function.Consumer;
 
 /** Passes on at most one line of progress every two seconds, and none for short work. */

@@ -1,21 +1,20 @@
 package org.zinnia.cli;
 
-import org.zinnia.node.audit.BundleFile;
-import org.zinnia.cli.base.CommandException;
-import java.nio.file.Files;
-import picocli.CommandLine.Mixin;
-
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.node.audit.BundleFile;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,15 +44,23 @@ final class VerifyCommand extends BaseCommand {
     Genesis genesis = Documents.readGenesis(genesisFile);
     boolean isBundle = Files.isRegularFile(file) && BundleFile.isBundle(file);
     if (!isBundle && bundle.hasReversalDirectory()) {
-      throw new CommandException(ExitCodes.USAGE, "--reversals-dir requires an incident bundle, and " + file + " is none");
+      throw new CommandException(
+          ExitCodes.USAGE, "--reversals-dir requires an incident bundle, and " + file + " is none");
     }
     try {
-      ObjectNode json = createObject().put("valid", true).put("chain_id", genesis.computeChainId().toHex());
+      ObjectNode json =
+          createObject().put("valid", true).put("chain_id", genesis.computeChainId().toHex());
       List<String> findings =
           isBundle
-              ? BundleOptions.describeResult(bundle.verifyBundle(file, genesis, this::printProgress), genesis, json.put("type", "incident"))
+              ? BundleOptions.describeResult(
+                  bundle.verifyBundle(file, genesis, this::printProgress),
+                  genesis,
+                  json.put("type", "incident"))
               : verifyDocument(genesis, json);
-      printResult(json, Stream.concat(Stream.of("VALID " + json.path("type").asString()), findings.stream()).toList());
+      printResult(
+          json,
+          Stream.concat(Stream.of("VALID " + json.path("type").asString()), findings.stream())
+              .toList());
       return ExitCodes.SUCCESS;
     } catch (InvalidDataException exception) {
       printResult(

@@ -194,6 +194,54 @@ class SingleBankTest {
         .isNotEmptyDirectory();
   }
 
+  @Test
+  void backsUpOnlineAndRestoresAVerifiableLog() throws IOException {
+    String submit = "transfer submit --from 0:0 --to 0:1 --wait final" + CALLER;
+    runJson(0, submit + " --amount 30 --idempotency-key first");
+    String backup = " --data-dir @backup --genesis @genesis.json";
+
+    runJson(0, "backup create @backup" + CONFIG);
+    runJson(0, "backup verify @backup");
+    runJson(1, submit + " --amount 71 --idempotency-key second");
+
+    assertThat(directory.resolve("backup").toFile().list())
+        .containsExactlyInAnyOrder("FORMAT", "MANIFEST", "index", "log", "snapshots");
+    assertThat(runJson(0, "log verify" + backup).get("entry_count").asInt()).isEqualTo(1);
+    assertThat(runJson(0, "log compare @backup @node/node.toml").get("identical").asBoolean())
+        .isTrue();
+    runJson(0, "log export @entries.csv" + CONFIG);
+    assertThat(Files.readString(directory.resolve("entries.csv")))
+        .containsSubsequence(
+            "height,",
+            ",APPLIED,0,1,0,transfer,",
+            ",0,0,0,1,30\r\n",
+            "REJECTED_INSUFFICIENT_FUNDS");
+    runJson(1, "log export @entries.csv" + CONFIG);
+    runJson(1, "log export @other.csv --to-height 1000000" + CONFIG);
+    assertThat(runJson(1, "backup restore @backup" + CONFIG).get("error").asString())
+        .contains("not empty");
+
+    node.close();
+    Files.move(directory.resolve("node/data"), directory.resolve("lost"));
+    runJson(0, "backup restore @backup" + CONFIG);
+    assertThat(runJson(0, "log verify" + CONFIG)).isEqualTo(runJson(0, "log verify" + backup));
+    Path segment = directory.resolve("backup/log/0000000000.log");
+    byte[] content = Files.readAllBytes(segment);
+    content[100] ^= 1;
+    Files.write(segment, content);
+    assertThat(runJson(1, "backup verify @backup").get("error").asString()).contains("corrupt");
+  }
+
+  @Test
+  void reportsThatThereIsNoIncident() {
+    assertThat(runJson(0, "incident list" + CONFIG).get("incidents")).isEmpty();
+    assertThat(runJson(1, "incident show 0" + CONFIG).get("error").asString())
+        .contains("does not exist");
+    assertThat(runJson(1, "incident export 0 @bundle" + CONFIG).get("error").asString())
+        .contains("not decided");
+    assertThat(directory).isDirectoryNotContaining("regex:.*(bundle|tmp)");
+  }
+
   private JsonNode runJson(int expectedExitCode, String arguments) {
     var run = CommandRun.execute(directory, arguments + " --json");
     assertThat(run.exitCode()).as(run.toString()).isEqualTo(expectedExitCode);

@@ -1,5 +1,7 @@
 package org.zinnia.node;
 
+import org.junit.jupiter.api.Test;
+
 import org.zinnia.protocol.crypto.SignatureVerifier;
 
 import org.zinnia.node.operator.ConsoleRoutes;
@@ -15,11 +17,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.node.gateway.GatewayServer;
+import org.zinnia.node.incident.IncidentService;
+import org.zinnia.node.operator.ConsoleRoutes;
 import org.zinnia.node.operator.NodeMetrics;
 import org.zinnia.node.operator.OperatorRoutes;
 import org.zinnia.node.operator.OperatorServer;
 import org.zinnia.node.operator.ReadinessRoute;
 import org.zinnia.node.operator.Route;
+import org.zinnia.node.operator.TimeSeries;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
 
@@ -136,11 +143,18 @@ public final class Node implements AutoCloseable {
   }
 
   private List<Route> createOperatorRoutes(NodeKeys keys) {
-    NodeMetrics metrics = new NodeMetrics(runner, runner.link.counters, () -> runner.getStore().getMetrics());
+    NodeMetrics metrics =
+        new NodeMetrics(runner, runner.link.counters, () -> runner.getStore().getMetrics());
     IncidentService incidents = new IncidentService(runner, () -> runner.getStore().sync());
     servers.add(incidents);
     TimeSeries series = new TimeSeries(runner);
-    threads.maintenanceExecutor().scheduleWithFixedDelay(series::takeSample, TimeSeries.INTERVAL_MILLIS, TimeSeries.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    threads
+        .maintenanceExecutor()
+        .scheduleWithFixedDelay(
+            series::takeSample,
+            TimeSeries.INTERVAL_MILLIS,
+            TimeSeries.INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
     List<Route> routes = new ArrayList<>(OperatorRoutes.createRoutes(runner, metrics));
     routes.add(ReadinessRoute.createRoute(runner, keys.replicaKeys()));
     routes.addAll(ConsoleRoutes.createRoutes(incidents, series));

@@ -86,20 +86,24 @@ public final class TestCluster implements AutoCloseable {
     var transfer =
         new Operation.Transfer(
             Ids.createAccountId(bank, 0), Ids.createAccountId(bank, 1), 1, new UUID(0, sequence));
-    var content = new EntryContent(Ids.createGatewayId(bank, 1), sequence, transfer);
+    submitEntry(bank, new EntryContent(Ids.createGatewayId(bank, 1), sequence, transfer));
+    waitForBalance(bank, Ids.createAccountId(bank, 1), TestNetwork.OPENING_BALANCE + sequence + 1);
+  }
+
+  /**
+   * Signs with the key of the entry's gateway or admin identity, and submits to node {@code bank}.
+   */
+  public void submitEntry(int bank, EntryContent content) {
+    var sender = network.banks().get(Ids.getGatewayBank(content.gatewayId()));
+    var key =
+        Ids.getGatewayIndex(content.gatewayId()) == 0 ? sender.adminKey() : sender.gatewayKey();
     ReplicaHost host = getHost(bank);
     int epoch = host.getStatus().epoch();
-    var entry =
-        Entry.sign(
-            network.genesis().computeChainId(),
-            epoch,
-            content,
-            network.banks().get(bank).gatewayKey());
+    var entry = Entry.sign(network.genesis().computeChainId(), epoch, content, key);
     var batch = Batch.of(epoch, bank, List.of(entry));
     TestNetwork.waitUntil(
         "the batch to be accepted",
         () -> host.callReplica(replica -> replica.submitBatch(batch)).join());
-    waitForBalance(bank, Ids.createAccountId(bank, 1), TestNetwork.OPENING_BALANCE + sequence + 1);
   }
 
   public void waitForBalance(int index, long accountId, long expectedBalance) {

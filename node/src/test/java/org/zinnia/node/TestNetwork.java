@@ -49,7 +49,7 @@ public record TestNetwork(List<Bank> banks, Genesis genesis) {
 
     public Member createMember(PublicKey admin) {
       return new Member(
-          "Bank",
+          "Bank <img src=x>",
           "TESTUS00",
           admin,
           new ReplicaIdentity(

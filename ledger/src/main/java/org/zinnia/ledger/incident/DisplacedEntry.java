@@ -17,33 +17,36 @@ import org.zinnia.protocol.entry.Disposition;
  */
 public record DisplacedEntry(
     int epoch, ResultReader.Result previous, ResultReader.@Nullable Result current) {
-  /**
-   * Passes each entry of the branch's own blocks to {@code consumer}, in log order, with constant
-   * memory. The replay must be finished. Throws {@link IllegalStateException} if a block is
-   * missing.
-   */
-  public static void visitEntries(
-      DisplacedBranch branch, ResultReader reader, Consumer<DisplacedEntry> consumer) {
-    for (BlockId id : branch.listOwnBlocks()) {
-      listEntries(branch.getEpoch(), id, reader, (_, _) -> true).forEach(consumer);
-    }
-  }
-
   /** Returns the entries of one displaced block that {@code filter} selects by batch and index. */
   public static List<DisplacedEntry> listEntries(
       int epoch, BlockId id, ResultReader reader, BiPredicate<Batch, Integer> filter) {
+    List<DisplacedEntry> entries = new ArrayList<>();
+    visitEntries(epoch, id, reader, filter, entries::add);
+    return entries;
+  }
+
+  /**
+   * Passes the selected entries of one displaced block to {@code consumer}, in log order, with
+   * constant memory. The replay must be finished. Throws {@link IllegalStateException} if a block is
+   * missing.
+   */
+  public static void visitEntries(
+      int epoch,
+      BlockId id,
+      ResultReader reader,
+      BiPredicate<Batch, Integer> filter,
+      Consumer<DisplacedEntry> consumer) {
     BlockResults block = reader.readBlock(id);
     if (block == null) {
       throw new IllegalStateException(
           "the displaced block at height " + id.height() + " is not stored");
     }
-    List<DisplacedEntry> entries = new ArrayList<>();
     block
         .getBlock()
         .visitResults(
             (batch, index, _, leafIndex) -> {
               if (filter.test(batch, index)) {
-                entries.add(
+                consumer.accept(
                     new DisplacedEntry(
                         epoch,
                         new ResultReader.Result(block, leafIndex),
@@ -51,7 +54,6 @@ public record DisplacedEntry(
                             batch.getGatewayId(index), batch.getSequence(index))));
               }
             });
-    return entries;
   }
 
   /** An entry whose sequence number is unused has no effect, so it is {@code REVERTED}. */

@@ -130,12 +130,9 @@ class DisplacedBranchTest implements BlockSource {
     var reader = new ResultReader(this, (_, sequence) -> entryHeights.getOrDefault(sequence, -1L));
     var descriptions = new ArrayList<String>();
     for (var branch : DisplacedBranch.listBranches(history, lateCertificates, this)) {
-      DisplacedEntry.visitEntries(
-          branch,
-          reader,
-          entry ->
-              descriptions.add(
-                  entry.previous().getContent().sequence() + " " + entry.getDisposition()));
+      for (var id : branch.listOwnBlocks()) {
+DisplacedEntry.visitEntries(branch.getEpoch(), id, reader, (_, _) -> true, entry -> descriptions.add(entry.previous().getContent().sequence() + " " + entry.getDisposition()));
+}
     }
     return descriptions;
   }

@@ -1,12 +1,12 @@
 package org.zinnia.node.audit;
 
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.ledger.BlockSource;
-import org.zinnia.protocol.chain.FullBlock;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.BlockSource;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.FullBlock;
 
 /** The blocks of a bundle, with the headers that its manifest adds below and beside them. */
 final class BundleBlocks implements BlockSource {

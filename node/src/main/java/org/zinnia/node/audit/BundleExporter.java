@@ -1,36 +1,35 @@
 package org.zinnia.node.audit;
 
-import org.zinnia.node.incident.IncidentProofs;
-import java.io.OutputStream;
-
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.consensus.sync.Branch;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.consensus.ChainReader;
-import org.zinnia.consensus.port.ChainStore;
-import java.util.function.Consumer;
-import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.ledger.incident.DisplacedBranch;
-import org.zinnia.protocol.epoch.DisplacedSegment;
-import org.zinnia.protocol.epoch.EpochHistory;
 import java.io.IOException;
-import org.zinnia.node.incident.IncidentAnalysis;
-import org.zinnia.node.incident.IncidentScope;
-import org.zinnia.node.incident.IncidentSummary;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.ledger.incident.LateCertificates;
+import java.io.OutputStream;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.zinnia.protocol.hash.MerkleFrontier;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.zinnia.node.incident.Timeline;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ChainReader;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.ledger.incident.DisplacedBranch;
+import org.zinnia.ledger.incident.LateCertificates;
+import org.zinnia.node.incident.IncidentAnalysis;
+import org.zinnia.node.incident.IncidentProofs;
+import org.zinnia.node.incident.IncidentScope;
+import org.zinnia.node.incident.IncidentSummary;
+import org.zinnia.node.incident.Timeline;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
 
 /** Writes everything that {@link BundleVerifier} needs to recompute one incident. */
 public final class BundleExporter {
@@ -56,7 +55,12 @@ public final class BundleExporter {
         epoch,
         history.getEpoch());
     decision = history.getRecords().get(epoch).decision();
-    scope = IncidentScope.find(history, epoch, LateCertificates.decodeDocument(store.getDocument(LateCertificates.DOCUMENT_NAME)), store);
+    scope =
+        IncidentScope.find(
+            history,
+            epoch,
+            LateCertificates.decodeDocument(store.getDocument(LateCertificates.DOCUMENT_NAME)),
+            store);
     firstHeight = decision.winner().height();
     Stream.concat(
             decision.displaced().stream()
@@ -86,24 +90,30 @@ public final class BundleExporter {
     writer.writeFrame(BundleFile.FrameType.MANIFEST, createManifest(summary, checkpoint).format());
     for (long height = firstHeight; height <= scope.end().height(); height++) {
       progress.accept("Writing the surviving block at height " + height);
-      writer.writeFrame(BundleFile.FrameType.SURVIVING_BLOCK, chain.readCommittedBlock(height).encode());
+      writer.writeFrame(
+          BundleFile.FrameType.SURVIVING_BLOCK, chain.readCommittedBlock(height).encode());
     }
     for (BlockId id : displacedIds) {
       progress.accept("Writing the displaced block at height " + id.height());
       writer.writeFrame(
-          BundleFile.FrameType.DISPLACED_BLOCK, requireStored(store.getBlock(id), id.height()).encode());
+          BundleFile.FrameType.DISPLACED_BLOCK,
+          requireStored(store.getBlock(id), id.height()).encode());
     }
-    for (int index = 0; checkpoint != null && index < checkpoint.snapshot().getChunkCount(); index++) {
+    for (int index = 0;
+        checkpoint != null && index < checkpoint.snapshot().getChunkCount();
+        index++) {
       writer.writeFrame(BundleFile.FrameType.STATE_CHUNK, checkpoint.snapshot().getChunk(index));
     }
     return new Result(summary, writer.finishFile());
   }
 
-  private BundleManifest createManifest(IncidentSummary summary, @Nullable CertifiedSnapshot checkpoint) {
+  private BundleManifest createManifest(
+      IncidentSummary summary, @Nullable CertifiedSnapshot checkpoint) {
     ChainReader reader =
         new ChainReader(
             store,
-            new ChainHead(history, chain.findCommitCertificate(), checkpoint, List.of(), List.of(), false));
+            new ChainHead(
+                history, chain.findCommitCertificate(), checkpoint, List.of(), List.of(), false));
     BlockProof endProof = reader.findBlockProof(scope.end());
     if (endProof == null) {
       throw new IllegalStateException("no stored certificate covers the end of the replay yet");
@@ -130,7 +140,9 @@ public final class BundleExporter {
         scope.branches().stream().map(DisplacedBranch::certificate).toList(),
         MerkleFrontier.load(store::getHistoryNodeOrZero, firstHeight),
         endProof,
-        anchorHeights.headSet(firstHeight).stream().map(height -> createAnchor(height, reader)).toList(),
+        anchorHeights.headSet(firstHeight).stream()
+            .map(height -> createAnchor(height, reader))
+            .toList(),
         headerIds.stream().map(id -> requireStored(store.getHeader(id), id.height())).toList(),
         checkpoint == null ? null : checkpoint.checkpoint());
   }

@@ -3,24 +3,23 @@ package org.zinnia.node.audit;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
-import java.security.DigestInputStream;
-import java.security.DigestOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-
-import java.util.Arrays;
 import java.nio.ByteBuffer;
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.document.Documents;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * The framing of an incident bundle: a text line with the format version, then frames of a type, a
@@ -121,7 +120,8 @@ public final class BundleFile {
     private static Frame readFrame(InputStream input) throws IOException {
       ByteReader header = new ByteReader(ByteBuffer.wrap(readBytes(input, 1 + Integer.BYTES)));
       FrameType type = header.readEnum(FrameType.values());
-      return new Frame(type, readBytes(input, header.readInt("frame length", Documents.MAXIMUM_LENGTH)));
+      return new Frame(
+          type, readBytes(input, header.readInt("frame length", Documents.MAXIMUM_LENGTH)));
     }
 
     private static byte[] readBytes(InputStream input, int length) throws IOException {

@@ -1,19 +1,19 @@
 package org.zinnia.node.audit;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.node.incident.IncidentSummary;
+import org.zinnia.node.incident.Timeline;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.document.Documents;
-import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.node.incident.IncidentSummary;
-import java.util.List;
-import org.zinnia.protocol.hash.MerkleFrontier;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.document.RecordMapper;
-import java.nio.charset.StandardCharsets;
-import org.zinnia.node.incident.Timeline;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
 
 /**
  * The first frame of a bundle, as JSON.
@@ -24,7 +24,8 @@ import org.zinnia.node.incident.Timeline;
  * @param endProof commits the last surviving block, and with it the ones before
  * @param anchors the surviving blocks below the first one that the choice of history depends on
  * @param headers the reported blocks that were displaced without a commit certificate
- * @param checkpoint certifies the state chunks; null if there are none and the genesis state applies
+ * @param checkpoint certifies the state chunks; null if there are none and the genesis state
+ *     applies
  */
 public record BundleManifest(
     Digest chainId,

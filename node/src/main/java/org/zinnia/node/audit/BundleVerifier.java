@@ -1,38 +1,37 @@
 package org.zinnia.node.audit;
 
-import org.zinnia.node.incident.IncidentProofs;
-import java.io.InputStream;
-import tools.jackson.databind.node.ObjectNode;
-
-import java.util.ArrayList;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import java.util.function.Consumer;
-import org.zinnia.protocol.document.Culprit;
-import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.ledger.incident.DisplacedBranch;
-import org.zinnia.protocol.document.Documents;
-import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.storage.FileChainStore;
-import org.zinnia.protocol.document.Findings;
-import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.protocol.committee.Genesis;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.ledger.incident.DisplacedBranch;
 import org.zinnia.node.incident.IncidentAnalysis;
+import org.zinnia.node.incident.IncidentProofs;
 import org.zinnia.node.incident.IncidentScope;
 import org.zinnia.node.incident.IncidentSummary;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.ledger.LedgerSnapshot;
-import org.zinnia.protocol.crypto.LibraryVerifier;
-import java.util.List;
-import java.nio.file.Path;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.node.incident.Reversal;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.document.Culprit;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.Findings;
+import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.storage.FileChainStore;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Recomputes an incident from its bundle and the genesis. The blocks go into a scratch chain store,
@@ -55,7 +54,10 @@ public final class BundleVerifier {
   private long unsyncedBytes;
 
   private BundleVerifier(
-      BundleFile.Reader reader, EpochHistory genesisHistory, FileChainStore store, Consumer<String> progress)
+      BundleFile.Reader reader,
+      EpochHistory genesisHistory,
+      FileChainStore store,
+      Consumer<String> progress)
       throws IOException {
     this.reader = reader;
     this.store = store;
@@ -78,8 +80,8 @@ public final class BundleVerifier {
   }
 
   /**
-   * Throws {@link InvalidDataException} with the first fault. What {@code reversals} has received is
-   * valid only if this returns.
+   * Throws {@link InvalidDataException} with the first fault. What {@code reversals} has received
+   * is valid only if this returns.
    *
    * @param scratchDirectory an empty directory with room for the bundle; the caller deletes it
    */
@@ -101,11 +103,11 @@ public final class BundleVerifier {
 
   private Result verifyIncident(Consumer<Reversal> reversals) throws IOException {
     int epoch = manifest.incident();
+    List<String> proofFindings = Findings.verifyAndDescribeProofs(manifest.proofs(), history);
     List<Proof> proofs = IncidentProofs.selectProofs(history, epoch, manifest.proofs());
     InvalidDataException.require(
         proofs.equals(manifest.proofs()),
         "the bundle's proofs differ from those that its epoch record and its epoch require");
-    List<String> proofFindings = Findings.verifyAndDescribeProofs(proofs, history);
     for (Certificate certificate : manifest.commitCertificates()) {
       ChainChecker.verifyCertificate(certificate, StatementKind.COMMIT, history);
     }
@@ -120,7 +122,8 @@ public final class BundleVerifier {
     verifySummary(state, reversals);
     findings.add(
         "At height %d the balances in each of %s have the same total as in the genesis."
-            .formatted(state.getHeight(), CurrencyAudit.verifyBalances(state, history.getGenesis())));
+            .formatted(
+                state.getHeight(), CurrencyAudit.verifyBalances(state, history.getGenesis())));
     findings.addAll(proofFindings);
     findings.add("The timeline is the exporting replica's own account and cannot be verified.");
     return new Result(manifest, Culprit.listAll(proofs, history), checksum, findings);
@@ -203,7 +206,10 @@ public final class BundleVerifier {
     IncidentScope scope =
         IncidentScope.find(history, manifest.incident(), manifest.commitCertificates(), store);
     InvalidDataException.require(
-        scope.branches().stream().map(DisplacedBranch::certificate).toList().equals(manifest.commitCertificates()),
+        scope.branches().stream()
+            .map(DisplacedBranch::certificate)
+            .toList()
+            .equals(manifest.commitCertificates()),
         "the bundle's displaced blocks do not match its commit certificates");
     IncidentSummary summary =
         IncidentAnalysis.computeSummary(
@@ -239,6 +245,7 @@ public final class BundleVerifier {
                 manifest.endProof().isFinal() ? "final" : "saved, not yet final,",
                 scope.end().height()));
     CurrencyAudit.verifyNetChanges(summary)
-        .forEach(currency -> findings.add("The banks' net changes in " + currency + " sum to zero."));
+        .forEach(
+            currency -> findings.add("The banks' net changes in " + currency + " sum to zero."));
   }
 }

@@ -1,22 +1,24 @@
 package org.zinnia.node.audit;
 
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.Instance;
-import java.util.stream.IntStream;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.hash.MerkleFrontier;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.MerkleFrontier;
 
-/** Checks consecutive blocks against their headers and against each other, without executing them. */
+/**
+ * Checks consecutive blocks against their headers and against each other, without executing them.
+ */
 final class ChainChecker {
   private final EpochHistory history;
   private MerkleFrontier ancestors;
@@ -68,7 +70,10 @@ final class ChainChecker {
   static void verifyState(CertifiedSnapshot checkpoint, EpochHistory history) {
     verifyCertificate(checkpoint.checkpoint(), StatementKind.CONFIRM, history);
     InvalidDataException.require(
-        checkpoint.snapshot().getStateRoot().equals(checkpoint.checkpoint().statement().dataDigest()),
+        checkpoint
+            .snapshot()
+            .getStateRoot()
+            .equals(checkpoint.checkpoint().statement().dataDigest()),
         "the ledger state differs from the certified checkpoint at height %d",
         checkpoint.checkpoint().getRank().height());
   }

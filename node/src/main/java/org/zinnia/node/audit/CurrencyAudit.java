@@ -1,18 +1,17 @@
 package org.zinnia.node.audit;
 
 import java.math.BigInteger;
-
-import org.zinnia.protocol.receipt.AccountProof;
 import java.util.Arrays;
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.committee.Genesis;
-import org.zinnia.node.incident.IncidentSummary;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.ledger.LedgerSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.node.incident.IncidentSummary;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.receipt.AccountProof;
 
 /** Checks that an incident neither created nor destroyed money. */
 final class CurrencyAudit {
@@ -23,15 +22,20 @@ final class CurrencyAudit {
     Map<Integer, BigInteger> totals = new TreeMap<>();
     summary
         .netChanges()
-        .forEach(change -> totals.merge(change.currency(), new BigInteger(change.amount()), BigInteger::add));
+        .forEach(
+            change ->
+                totals.merge(change.currency(), new BigInteger(change.amount()), BigInteger::add));
     return requireZeroTotals(totals, "the net changes in %s sum to %s, expected 0");
   }
 
-  /** Returns the currencies, or throws unless each has the same total in {@code state} as at first. */
+  /**
+   * Returns the currencies, or throws unless each has the same total in {@code state} as at first.
+   */
   static List<String> verifyBalances(LedgerSnapshot state, Genesis genesis) {
     Map<Integer, BigInteger> totals = new TreeMap<>();
     for (Genesis.AccountRange range : genesis.accounts()) {
-      BigInteger total = BigInteger.valueOf(range.balance()).multiply(BigInteger.valueOf(range.count()));
+      BigInteger total =
+          BigInteger.valueOf(range.balance()).multiply(BigInteger.valueOf(range.count()));
       totals.merge(range.currency(), total.negate(), BigInteger::add);
     }
     for (int index = 0; index < state.getChunkCount(); index++) {
@@ -49,13 +53,16 @@ final class CurrencyAudit {
     for (AccountProof.Run run : page.runs()) {
       if (run.currency() != 0) {
         Arrays.stream(page.balances(), slot, slot + run.count())
-            .forEach(balance -> totals.merge(run.currency(), BigInteger.valueOf(balance), BigInteger::add));
+            .forEach(
+                balance ->
+                    totals.merge(run.currency(), BigInteger.valueOf(balance), BigInteger::add));
       }
       slot += run.count();
     }
   }
 
-  private static List<String> requireZeroTotals(Map<Integer, BigInteger> totals, String errorFormat) {
+  private static List<String> requireZeroTotals(
+      Map<Integer, BigInteger> totals, String errorFormat) {
     totals.forEach(
         (currency, total) ->
             InvalidDataException.require(

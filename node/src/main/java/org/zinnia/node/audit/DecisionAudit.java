@@ -1,24 +1,24 @@
 package org.zinnia.node.audit;
 
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.ledger.BlockSource;
-import org.zinnia.consensus.sync.Branch;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.zinnia.consensus.recovery.BranchSelection;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.ledger.BlockSource;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.epoch.ClosingRule;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.protocol.codec.InvalidDataException;
-import java.util.List;
-import java.util.Objects;
-import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.epoch.Report;
-import java.util.stream.Stream;
-import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.evidence.Proof;
 
 /** Recomputes a decision's choice of history from its reports, as each of its voters did. */
 final class DecisionAudit {
@@ -41,7 +41,10 @@ final class DecisionAudit {
     verifyReports(history, record, provenSeats);
     BranchSelection selection =
         new BranchSelection(
-            epoch, history.getStartHeader(epoch), decision.reports(), id -> requireBranch(blocks, id));
+            epoch,
+            history.getStartHeader(epoch),
+            decision.reports(),
+            id -> requireBranch(blocks, id));
     InvalidDataException.require(
         selection.findConflicts().isEmpty()
             || provenSeats.size() > Thresholds.getFaultBound(committee.getSize()),

@@ -1,18 +1,17 @@
 package org.zinnia.node.audit;
 
-import org.zinnia.protocol.chain.BlockId;
-
-import org.zinnia.consensus.sync.Branch;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.protocol.codec.InvalidDataException;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
 
 /**
  * Two logs compared from {@code lowestHeight} to {@code highestHeight}, which both store.
  *
  * @param firstDifferentHeight null if they have the same blocks there
  */
-public record LogComparison(long lowestHeight, long highestHeight, @Nullable Long firstDifferentHeight) {
+public record LogComparison(
+    long lowestHeight, long highestHeight, @Nullable Long firstDifferentHeight) {
 
   /** A block hash covers all earlier blocks, so this reads only a logarithmic number of hashes. */
   public static LogComparison compareLogs(ChainStore first, ChainStore second) {

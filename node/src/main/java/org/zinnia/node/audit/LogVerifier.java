@@ -1,18 +1,18 @@
 package org.zinnia.node.audit;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.ledger.Ledger;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.sync.Branch;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.ledger.Ledger;
-import java.util.function.LongConsumer;
-import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.MerkleFrontier;
 
 /** Executes a stored log from the genesis, and checks every signature, outcome and certificate. */
 public final class LogVerifier {

@@ -1,37 +1,36 @@
 package org.zinnia.node.audit;
 
 import java.io.Closeable;
-
-import org.zinnia.protocol.chain.BlockId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.consensus.sync.Branch;
-import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.ledger.GatewayKeys;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
-import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.storage.FileChainStore;
-import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.ledger.GatewayKeys;
-import org.zinnia.protocol.committee.Genesis;
-import java.io.IOException;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.ledger.Ledger;
-import org.zinnia.protocol.crypto.LibraryVerifier;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
 import org.zinnia.protocol.evidence.Proof;
-import java.util.stream.Stream;
+import org.zinnia.storage.FileChainStore;
 
 /** A read-only view of a running or stopped replica's data directory, or of a backup. */
 public record StoredChain(FileChainStore store, EpochHistory history) implements Closeable {
 
   /** Verifies the stored epoch records, and throws unless the directory is of this genesis. */
-  public static StoredChain open(Path dataDirectory, @Nullable Path archiveDirectory, Genesis genesis)
-      throws IOException {
+  public static StoredChain open(
+      Path dataDirectory, @Nullable Path archiveDirectory, Genesis genesis) throws IOException {
     FileChainStore store = FileChainStore.openReadOnly(dataDirectory, archiveDirectory);
     try {
       EpochHistory history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
@@ -134,7 +133,8 @@ public record StoredChain(FileChainStore store, EpochHistory history) implements
   /** Returns null unless the certificate's block is on the committed chain. */
   private @Nullable Certificate findCertificate(String documentName) {
     byte[] document = store.getDocument(documentName);
-    Certificate certificate = document == null ? null : ByteReader.decode(document, Certificate::read);
+    Certificate certificate =
+        document == null ? null : ByteReader.decode(document, Certificate::read);
     return certificate != null && Branch.isCommitted(store, certificate.getBlockId())
         ? certificate
         : null;

@@ -2,11 +2,10 @@ package org.zinnia.node.incident;
 
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-
 import org.zinnia.ledger.Account;
+import org.zinnia.ledger.LedgerSnapshot;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.ledger.LedgerSnapshot;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 

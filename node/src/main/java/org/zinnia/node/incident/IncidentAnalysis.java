@@ -1,39 +1,38 @@
 package org.zinnia.node.incident;
 
 import java.math.BigInteger;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import java.util.function.Consumer;
-import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.ledger.Ledger;
-import java.util.function.LongConsumer;
-import java.util.function.LongToIntFunction;
-
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.ledger.incident.BlockResults;
-import org.zinnia.consensus.port.ChainStore;
 import java.util.Comparator;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.ledger.incident.DisplacedBranch;
-import org.zinnia.ledger.incident.DisplacedEntry;
-import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.EntryContent;
 import java.util.HashSet;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.ledger.LedgerSnapshot;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.ledger.incident.ResultReader;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.ledger.incident.BlockResults;
+import org.zinnia.ledger.incident.DisplacedBranch;
+import org.zinnia.ledger.incident.DisplacedEntry;
+import org.zinnia.ledger.incident.ResultReader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
 
 /**
- * Computes an {@link IncidentSummary} in one pass over the displaced blocks. It holds a bounded cache
- * of blocks, and one hash for each reverted entry that a third branch could repeat.
+ * Computes an {@link IncidentSummary} in one pass over the displaced blocks. It holds a bounded
+ * cache of blocks, and one hash for each reverted entry that a third branch could repeat.
  */
 public final class IncidentAnalysis {
 
@@ -59,7 +58,11 @@ public final class IncidentAnalysis {
   private @Nullable BlockResults lastMatch;
 
   private IncidentAnalysis(
-      IncidentScope scope, ChainStore store, LedgerSnapshot state, LongConsumer progress, Consumer<Reversal> reversals) {
+      IncidentScope scope,
+      ChainStore store,
+      LedgerSnapshot state,
+      LongConsumer progress,
+      Consumer<Reversal> reversals) {
     this.scope = scope;
     this.store = store;
     this.state = state;
@@ -76,7 +79,11 @@ public final class IncidentAnalysis {
    * @param reversals receives each distinct reverted entry, in log order
    */
   public static IncidentSummary computeSummary(
-      IncidentScope scope, ChainStore store, LedgerSnapshot state, LongConsumer progress, Consumer<Reversal> reversals) {
+      IncidentScope scope,
+      ChainStore store,
+      LedgerSnapshot state,
+      LongConsumer progress,
+      Consumer<Reversal> reversals) {
     IncidentAnalysis analysis = new IncidentAnalysis(scope, store, state, progress, reversals);
     for (int index = 0; index < scope.branches().size(); index++) {
       analysis.analyzeBranch(index);
@@ -85,7 +92,8 @@ public final class IncidentAnalysis {
   }
 
   /** Returns the state of {@code checkpoint}, or of the genesis if there is none. */
-  public static LedgerSnapshot selectState(@Nullable CertifiedSnapshot checkpoint, EpochHistory history) {
+  public static LedgerSnapshot selectState(
+      @Nullable CertifiedSnapshot checkpoint, EpochHistory history) {
     return checkpoint == null
         ? Ledger.fromGenesis(history.getGenesis(), history.getVerifier()).takeSnapshot()
         : checkpoint.snapshot();
@@ -105,10 +113,7 @@ public final class IncidentAnalysis {
       if (index >= branch.firstIndex()) {
         // A chain uses a sequence number once, so only a diverging branch can repeat an entry.
         boolean isRepeatable = laterBranches.stream().anyMatch(later -> !later.containsBlock(id));
-        for (DisplacedEntry entry :
-            DisplacedEntry.listEntries(scope.epoch(), id, reader, (_, _) -> true)) {
-          countEntry(entry, currencies, isRepeatable);
-        }
+        DisplacedEntry.visitEntries(scope.epoch(), id, reader, (_, _) -> true, entry -> countEntry(entry, currencies, isRepeatable));
         progress.accept(Arrays.stream(counts).sum());
       }
     }

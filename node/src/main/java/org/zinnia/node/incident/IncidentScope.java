@@ -1,15 +1,15 @@
 package org.zinnia.node.incident;
 
+import java.util.List;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.ledger.BlockSource;
+import org.zinnia.ledger.incident.DisplacedBranch;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.ledger.BlockSource;
-import org.zinnia.consensus.sync.Branch;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.ledger.incident.DisplacedBranch;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
-import java.util.List;
 
 /**
  * The blocks that determine the effect of the change that closed {@code epoch}.

@@ -1,18 +1,17 @@
 package org.zinnia.node.incident;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import tools.jackson.databind.node.ArrayNode;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.ObjectNode;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.port.ChainStore;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.node.ReplicaHost;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Records and describes the epoch changes. An incident's id is the epoch that it closes. */
 public final class IncidentService implements AutoCloseable {

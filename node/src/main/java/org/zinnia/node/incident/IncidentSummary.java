@@ -1,7 +1,7 @@
 package org.zinnia.node.incident;
 
-import org.zinnia.protocol.chain.BlockId;
 import java.util.List;
+import org.zinnia.protocol.chain.BlockId;
 
 /**
  * What became of the displaced entries, as of the block {@code end}.
@@ -20,8 +20,8 @@ public record IncidentSummary(
     List<NetChange> netChanges) {
 
   /**
-   * The effect of the displaced transfers on one bank's accounts in the surviving history, minus the
-   * effect that their displaced receipts stated.
+   * The effect of the displaced transfers on one bank's accounts in the surviving history, minus
+   * the effect that their displaced receipts stated.
    *
    * @param amount minor units in decimal, because a sum can exceed 64 bits
    * @param transferCount the transfers that contribute to {@code amount}

@@ -1,28 +1,29 @@
 package org.zinnia.node.incident;
 
-import tools.jackson.databind.node.ArrayNode;
-import java.time.Instant;
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.stream.Collectors;
+import org.zinnia.protocol.entry.Currency;
+import java.util.Set;
 
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.document.Culprit;
+import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.evidence.Offense;
 import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.document.RecordMapper;
-import org.zinnia.consensus.ReplicaState;
-import org.zinnia.consensus.ReplicaStatus;
-import java.util.stream.Stream;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The bodies of /v1/incidents. Their field names are a public contract. */
 record IncidentView(
@@ -46,7 +47,8 @@ record IncidentView(
             .put("started", start == null ? null : formatTime(start))
             .put("resumed", end == null ? null : formatTime(end))
             .put("seats_before", history.getCommittee(epoch).getSize())
-            .put("seats_after", decision == null ? null : history.getCommittee(epoch + 1).getSize());
+            .put(
+                "seats_after", decision == null ? null : history.getCommittee(epoch + 1).getSize());
     ArrayNode culprits = json.putArray("culprits");
     Culprit.listAll(proofs, history).forEach(culprit -> culprits.add(RecordMapper.toJson(culprit)));
     return json;
@@ -71,9 +73,20 @@ record IncidentView(
     }
     if (result.summary() != null) {
       json.set("summary", RecordMapper.toJson(result.summary()));
+      describeMinorDigits(json.putObject("minor_digits"), result.summary());
     }
     return json.put("summary_computing", result.isComputing())
         .put("summary_status", result.reason());
+  }
+
+  /** Leaves out a currency for which ISO 4217 defines no minor unit. */
+  private static void describeMinorDigits(ObjectNode json, IncidentSummary summary) {
+    Set<String> codes =
+        summary.netChanges().stream().map(change -> Currency.formatCode(change.currency())).collect(Collectors.toSet());
+    java.util.Currency.availableCurrencies()
+        .filter(currency -> codes.contains(currency.getCurrencyCode()))
+        .filter(currency -> currency.getDefaultFractionDigits() >= 0)
+        .forEach(currency -> json.put(currency.getCurrencyCode(), currency.getDefaultFractionDigits()));
   }
 
   private String describeCause(@Nullable Decision decision, List<Proof> proofs) {
@@ -100,7 +113,8 @@ record IncidentView(
 
   private void describeDecision(ObjectNode json, Decision decision) {
     BlockHeader winner = decision.winner();
-    json.put("winner_height", winner.height()).put("winner_hash", winner.computeId().hash().toHex());
+    json.put("winner_height", winner.height())
+        .put("winner_hash", winner.computeId().hash().toHex());
     ArrayNode reporters = json.putArray("reporters");
     decision.reports().forEach(report -> reporters.add(report.bank()));
     ArrayNode segments = json.putArray("displaced");
@@ -120,7 +134,8 @@ record IncidentView(
   }
 
   /** Returns null while a header is being fetched. */
-  private static @Nullable Long countEntries(@Nullable BlockHeader fork, @Nullable BlockHeader tip) {
+  private static @Nullable Long countEntries(
+      @Nullable BlockHeader fork, @Nullable BlockHeader tip) {
     return fork == null || tip == null ? null : tip.entryCount() - fork.entryCount();
   }
 

@@ -1,12 +1,12 @@
 package org.zinnia.node.incident;
 
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.node.ReplicaHost;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.protocol.document.Documents;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.document.RecordMapper;
-import org.zinnia.node.ReplicaHost;
 
 /** Records that are stored as documents of the chain store: a version byte, then JSON. */
 final class JsonDocuments {

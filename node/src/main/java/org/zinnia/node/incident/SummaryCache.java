@@ -1,25 +1,21 @@
 package org.zinnia.node.incident;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.TimeUnit;
-
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.ChainReader;
 import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.protocol.epoch.EpochHistory;
-import java.util.HashMap;
 import org.zinnia.ledger.incident.LateCertificates;
-import org.zinnia.ledger.Ledger;
-import org.zinnia.ledger.LedgerSnapshot;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.node.ReplicaHost;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
  * Computes each incident's summary on first request, on {@code executor}, and stores it. Nothing is
@@ -79,7 +75,11 @@ final class SummaryCache {
             <= history.getStartHeader(history.getEpoch()).height()) {
       return new Result(null, false, "the epoch change is not finished");
     }
-    Inputs inputs = new Inputs(history.getEpoch(), LateCertificates.decodeDocument(host.getStore().getDocument(LateCertificates.DOCUMENT_NAME)));
+    Inputs inputs =
+        new Inputs(
+            history.getEpoch(),
+            LateCertificates.decodeDocument(
+                host.getStore().getDocument(LateCertificates.DOCUMENT_NAME)));
     Computation known = computations.get(epoch);
     if (known != null
         && (known.result.isComputing || (known.inputs.equals(inputs) && !known.isRetryDue()))) {
@@ -112,7 +112,13 @@ final class SummaryCache {
     if (stored != null && stored.isCurrent(scope)) {
       return stored;
     }
-    IncidentSummary summary = IncidentAnalysis.computeSummary(scope, store, IncidentAnalysis.selectState(head.checkpoint(), history), computation::recordProgress, _ -> {});
+    IncidentSummary summary =
+        IncidentAnalysis.computeSummary(
+            scope,
+            store,
+            IncidentAnalysis.selectState(head.checkpoint(), history),
+            computation::recordProgress,
+            _ -> {});
     JsonDocuments.save(host, name, summary);
     LOG.atInfo()
         .addKeyValue("incident", epoch)

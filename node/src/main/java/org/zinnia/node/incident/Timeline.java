@@ -1,9 +1,9 @@
 package org.zinnia.node.incident;
 
 import java.util.ArrayList;
-import org.zinnia.consensus.port.ChainStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.port.ChainStore;
 
 /** What one replica observed of one epoch change, by its own clock. Nobody signs it. */
 public record Timeline(List<Event> events) {
@@ -37,8 +37,7 @@ public record Timeline(List<Event> events) {
   }
 
   /**
-   * Returns this timeline if it already has the event. A rollback proceeds in steps, of which the
-   * last one is kept. A full timeline still accepts one event of each kind.
+   * Returns this timeline if it already has the event. A full timeline still accepts one event of each kind.
    */
   Timeline addEvent(Event event) {
     List<Event> next = new ArrayList<>(events);
@@ -48,10 +47,11 @@ public record Timeline(List<Event> events) {
           case PROOF_OBTAINED ->
               events.stream().noneMatch(other -> other.detail.equals(event.detail));
           case RESTARTED -> true;
-          case ROLLED_BACK -> {
-            next.remove(previous);
-            yield true;
-          }
+ case ROLLED_BACK -> {
+// A rollback proceeds in steps, of which the last one is kept.
+next.remove(previous);
+yield true;
+}
           default -> previous == null;
         };
     if (!isNew || (previous != null && next.size() >= MAXIMUM_EVENT_COUNT)) {

@@ -1,17 +1,18 @@
 package org.zinnia.node.incident;
 
+import org.jspecify.annotations.Nullable;
+
+import java.util.List;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
 import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.node.ReplicaHost;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.epoch.EpochHistory;
-import java.util.concurrent.Executor;
-import java.util.List;
 import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.node.ReplicaHost;
-import org.zinnia.consensus.port.ReplicaListener;
-import org.zinnia.consensus.ReplicaStatus;
 
 /**
  * Turns the replica's events into timelines. The core thread only notes the time; {@code executor},
@@ -24,6 +25,7 @@ final class TimelineRecorder implements ReplicaListener {
   private final Executor executor;
   private final Runnable syncStorage;
   private ChainHead lastHead;
+  private Timeline.@Nullable Event pendingRollback;
 
   /** Call on the core thread. */
   TimelineRecorder(ReplicaHost host, Executor executor, Runnable syncStorage) {
@@ -69,14 +71,19 @@ final class TimelineRecorder implements ReplicaListener {
                   history.getStartHeader(epoch + 1).height(),
                   history.getCommittee(epoch + 1).getSize()));
     }
+    Timeline.Event rollback = pendingRollback;
+    if (rollback != null) {
+      pendingRollback = null;
+      executor.execute(() -> saveEvent(history.getEpoch() - 1, rollback));
+    }
   }
 
+  /** The head with the decision may be announced only after the rollback, so the event waits. */
   @Override
   public void onRolledBack(long height) {
-    recordEvent(
-        lastHead.history().getEpoch() - 1,
-        Timeline.Kind.ROLLED_BACK,
-        "This replica undid its blocks above height " + height + ".");
+    pendingRollback =
+        new Timeline.Event(System.currentTimeMillis(), Timeline.Kind.ROLLED_BACK,
+            "This replica undid its blocks above height " + height + ".");
   }
 
   @Override

@@ -1,15 +1,14 @@
 package org.zinnia.node.operator;
 
-import java.io.InputStream;
-import tools.jackson.databind.JsonNode;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-
 import java.io.IOException;
-import org.zinnia.node.incident.IncidentService;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.zinnia.node.incident.IncidentService;
+import tools.jackson.databind.JsonNode;
 
 /** The web console's files, and the endpoints for incidents and plots. */
 public final class ConsoleRoutes {
@@ -33,7 +32,8 @@ public final class ConsoleRoutes {
         new Route("GET", "/console/*", (uri, _) -> getFile(uri.getPath())),
         new Route("GET", "/verifier/*", (uri, _) -> getFile(uri.getPath())),
         new Route("GET", "/v1/series", (_, _) -> Response.ofJson(200, series.describeSamples())),
-        new Route("GET", "/v1/incidents", (_, _) -> Response.ofJson(200, incidents.describeIncidents())),
+        new Route(
+            "GET", "/v1/incidents", (_, _) -> Response.ofJson(200, incidents.describeIncidents())),
         new Route("GET", "/v1/incidents/*", (uri, _) -> getIncident(incidents, uri.getPath())));
   }
 
@@ -54,7 +54,9 @@ public final class ConsoleRoutes {
       return input == null
           ? Response.ofError(404, "no resource at " + path)
           : new Response(
-              200, Objects.requireNonNull(CONTENT_TYPES.get(matcher.group(1))), input.readAllBytes());
+              200,
+              Objects.requireNonNull(CONTENT_TYPES.get(matcher.group(1))),
+              input.readAllBytes());
     }
   }
 }

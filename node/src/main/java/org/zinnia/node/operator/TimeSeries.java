@@ -1,20 +1,19 @@
 package org.zinnia.node.operator;
 
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.JsonNodeFactory;
-import java.util.LongSummaryStatistics;
-import tools.jackson.databind.node.ObjectNode;
-
 import java.util.ArrayDeque;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.FullBlock;
 import java.util.List;
-import org.zinnia.protocol.hash.MerkleTree;
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.node.ReplicaHost;
-import org.zinnia.consensus.port.ReplicaListener;
 import org.zinnia.consensus.ReplicaState;
 import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.node.ReplicaHost;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.hash.MerkleTree;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The last 15 minutes of throughput, latency and checkpoint age, one sample a second. */
 public final class TimeSeries implements ReplicaListener {
@@ -76,7 +75,8 @@ public final class TimeSeries implements ReplicaListener {
   }
 
   ObjectNode describeSamples() {
-    ObjectNode json = JsonNodeFactory.instance.objectNode().put("now_ms", System.currentTimeMillis());
+    ObjectNode json =
+        JsonNodeFactory.instance.objectNode().put("now_ms", System.currentTimeMillis());
     ArrayNode array = json.putArray("samples");
     for (Sample sample : copySamples()) {
       array

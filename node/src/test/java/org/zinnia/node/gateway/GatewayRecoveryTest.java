@@ -5,15 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.node.TestNetwork.waitUntil;
 import static org.zinnia.node.gateway.Gateways.createTransfer;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,7 +22,7 @@ import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.ChainReader;
-import org.zinnia.node.NodeHooks;
+import org.zinnia.node.DiskCopyFork;
 import org.zinnia.node.ReplicaHost;
 import org.zinnia.node.TestCluster;
 import org.zinnia.protocol.committee.BankSet;
@@ -37,10 +32,6 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 
-/**
- * Replicas 2 and 3 fork the chain: each commits with replica 0, and then from a copy of its disk
- * with replica 1.
- */
 @Timeout(180)
 class GatewayRecoveryTest {
   private static final long REPLAYED_AMOUNT = 1;
@@ -49,6 +40,7 @@ class GatewayRecoveryTest {
 
   @TempDir Path directory;
   private TestCluster cluster;
+  private DiskCopyFork fork;
   private Gateways gateways;
   private volatile boolean isCut;
   private long firstBranchHeight;
@@ -60,18 +52,8 @@ class GatewayRecoveryTest {
     var history = new EpochHistory(cluster.network.genesis(), LibraryVerifier.INSTANCE);
     try (var _ = cluster;
         var runtime = new ClientRuntime(history, 1, (_, _, _) -> isCut ? LinkShaper.CUT : 0)) {
-      cluster.startAllNodes();
-      waitUntil(
-          "a checkpoint",
-          () ->
-              IntStream.range(0, 4)
-                  .allMatch(index -> cluster.getHost(index).getHead().checkpoint() != null));
-      List.of(0, 1, 2, 3).forEach(cluster::stopNode);
-      for (int index : List.of(2, 3)) {
-        copyDirectory(directory.resolve("node" + index), directory.resolve("copy" + index));
-      }
-
-      startNodes(0, 2, 3);
+      fork = new DiskCopyFork(cluster, directory);
+      fork.startFirstBranch();
       try (var payer = GatewayClient.builder(runtime, gateways.getGateway(0)).open()) {
         var submissions = new ArrayList<Submission>();
         for (long amount : List.of(REPLAYED_AMOUNT, REVERTED_AMOUNT, KEPT_AMOUNT)) {
@@ -87,7 +69,7 @@ class GatewayRecoveryTest {
                 .cursor();
         isCut = true;
         commitSecondBranch();
-        startNodes(0);
+        fork.revealFirstBranch();
         isCut = false;
 
         assertThat(submissions.get(0).getFinal().get().disposition())
@@ -108,14 +90,10 @@ class GatewayRecoveryTest {
    */
   private void commitSecondBranch() throws Exception {
     ReplicaHost firstHost = cluster.getHost(0);
-    List.of(0, 2, 3).forEach(cluster::stopNode);
+    fork.stopFirstBranch();
     firstBranchHeight =
         new ChainReader(firstHost.getStore(), firstHost.getHead()).getReadableHeight();
-    for (int index : List.of(2, 3)) {
-      Files.move(directory.resolve("node" + index), directory.resolve("used" + index));
-      Files.move(directory.resolve("copy" + index), directory.resolve("node" + index));
-    }
-    startNodes(1, 2, 3);
+    fork.startSecondBranch();
     try (var runtime = new ClientRuntime(cluster.network.genesis());
         var client =
             GatewayClient.builder(runtime, gateways.getGateway(0))
@@ -180,25 +158,10 @@ class GatewayRecoveryTest {
         .allMatch(batch -> batch.transfers().isEmpty() && batch.reversals().isEmpty());
   }
 
-  private void startNodes(int... indexes) throws IOException {
-    for (int index : indexes) {
-      cluster.startNode(index, Map.of(), NodeHooks.NONE);
-    }
-  }
-
   private static List<String> listReversals(List<EventFeed.Batch> batches) {
     return batches.stream()
         .flatMap(batch -> batch.reversals().stream())
         .map(proof -> Gateways.getAmount(proof.displacedReceipt()) + " " + proof.getDisposition())
         .toList();
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(
-            path, target.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
-      }
-    }
   }
 }

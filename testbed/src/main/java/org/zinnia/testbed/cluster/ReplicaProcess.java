@@ -1,7 +1,5 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.cli.base.FileTrees;
-
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.FileTrees;
 import org.zinnia.node.NodeConfig;
 import org.zinnia.node.NodeLayout;
 import org.zinnia.protocol.codec.InvalidDataException;

@@ -1,7 +1,5 @@
 package org.zinnia.testbed.run;
 
-import org.zinnia.cli.base.FileTrees;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -10,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
+import org.zinnia.cli.base.FileTrees;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.check.CheckResult;
 import org.zinnia.testbed.check.Promise;

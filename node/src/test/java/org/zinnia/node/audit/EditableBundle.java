@@ -1,0 +1,76 @@
+package org.zinnia.node.audit;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.node.audit.BundleFile.FrameType;
+import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.document.Documents;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The frames of a bundle, to be changed and written again with a correct checksum. */
+final class EditableBundle {
+  final ObjectNode manifest;
+  private final Map<FrameType, List<byte[]>> frames = new EnumMap<>(FrameType.class);
+
+  EditableBundle(byte[] content) throws IOException {
+    var reader = new BundleFile.Reader(new ByteArrayInputStream(content));
+    manifest = (ObjectNode) Documents.parseJson(reader.pollFrame(FrameType.MANIFEST));
+    for (var type :
+        List.of(FrameType.SURVIVING_BLOCK, FrameType.DISPLACED_BLOCK, FrameType.STATE_CHUNK)) {
+      frames.put(type, new ArrayList<>());
+      for (byte[] payload; (payload = reader.pollFrame(type)) != null; ) {
+        frames.get(type).add(payload);
+      }
+    }
+  }
+
+  List<byte[]> getFrames(FrameType type) {
+    return frames.get(type);
+  }
+
+  ObjectNode getObject(String pointer) {
+    return (ObjectNode) manifest.at(pointer);
+  }
+
+  ArrayNode getArray(String pointer) {
+    return (ArrayNode) manifest.at(pointer);
+  }
+
+  /** Changes the first digit of a hexadecimal field. */
+  void changeHex(String pointer, String field) {
+    String hex = getObject(pointer).get(field).asString();
+    getObject(pointer).put(field, (hex.startsWith("0") ? "1" : "0") + hex.substring(1));
+  }
+
+  /** Changes the last entry of the first block that has one. */
+  void changeEntry(FrameType type) {
+    byte[] block =
+        frames.get(type).stream()
+            .filter(frame -> ByteReader.decode(frame, FullBlock::read).getOutcomes().length > 0)
+            .findFirst()
+            .orElseThrow();
+    block[block.length - Signature.LENGTH - 1] ^= 1;
+  }
+
+  byte[] encode() throws IOException {
+    var output = new ByteArrayOutputStream();
+    var writer = new BundleFile.Writer(output);
+    writer.writeFrame(FrameType.MANIFEST, manifest.toString().getBytes(StandardCharsets.UTF_8));
+    for (var entry : frames.entrySet()) {
+      for (byte[] payload : entry.getValue()) {
+        writer.writeFrame(entry.getKey(), payload);
+      }
+    }
+    writer.finishFile();
+    return output.toByteArray();
+  }
+}

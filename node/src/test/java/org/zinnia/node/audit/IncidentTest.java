@@ -1,0 +1,250 @@
+package org.zinnia.node.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.zinnia.node.NodeHooks;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
+import org.zinnia.node.audit.BundleFile.FrameType;
+import org.zinnia.node.incident.IncidentSummary;
+import org.zinnia.node.incident.Reversal;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.Culprit;
+import org.zinnia.storage.FileChainStore;
+import tools.jackson.databind.JsonNode;
+
+/** One real fork, as the operator and the auditor see it afterwards. */
+@Timeout(240)
+class IncidentTest {
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static byte[] bundle;
+
+  record Tampering(String expectedCause, Consumer<EditableBundle> change) {
+    @Override
+    public String toString() {
+      return expectedCause;
+    }
+  }
+
+  @BeforeAll
+  static void recoverFromFork() throws IOException {
+    cluster = RecoveredCluster.start(directory);
+    bundle = exportBundle(0);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void recomputesTheDispositionsAndNetChanges() throws IOException {
+    var reversals = new ArrayList<Reversal>();
+
+    var result = verifyBundle(bundle, reversals::add);
+
+    IncidentSummary summary = result.manifest().summary();
+    assertThat(List.of(summary.keptCount(), summary.replayedCount(), summary.revertedCount()))
+        .containsExactly(1L, 2L, 4L);
+    assertThat(summary.netChanges())
+        .map(change -> change.bank() + " " + change.amount() + " " + change.transferCount())
+        .containsExactly("0 -899998 4", "1 1499998 2", "3 -600000 1");
+    assertThat(reversals)
+        .map(reversal -> reversal.computeNetChange(0))
+        .containsExactly(2L, 600_000L, -1_500_000L, 0L);
+    assertThat(result.culprits()).map(Culprit::bank).containsExactly(2, 3);
+    assertThat(result.findings()).contains("The banks' net changes in EUR sum to zero.");
+    assertThat(verifyBundle(exportBundle(1), _ -> {}).manifest().summary().netChanges())
+        .isEqualTo(summary.netChanges());
+  }
+
+  @Test
+  void servesTheSameIncidentBeforeAndAfterARestart() throws IOException {
+    JsonNode before = waitForSummary();
+    cluster.stopNode(0);
+    cluster.startNode(0, Map.of(), NodeHooks.NONE);
+    cluster.waitUntilActive(0);
+
+    assertThat(waitForSummary()).isEqualTo(before);
+    assertThat(before.get("summary")).isEqualTo(new EditableBundle(bundle).manifest.get("summary"));
+    assertThat(before.get("timeline").findValuesAsString("kind"))
+        .containsSubsequence("DECIDED", "ROLLED_BACK", "WRITES_RESUMED");
+    assertThat(cluster.getJson(0, "/v1/incidents").at("/incidents/0/cause").asString())
+        .isEqualTo("FORK");
+  }
+
+  static Stream<Tampering> listTamperings() {
+    String decision = "/epoch_records/0/decision";
+    return Stream.of(
+        new Tampering("the bundle is for chain", edit -> edit.changeHex("", "chain_id")),
+        new Tampering("lacks the epoch record", edit -> edit.manifest.put("incident", 1)),
+        new Tampering(
+            "not the certified block", edit -> edit.getArray(decision + "/reports").remove(0)),
+        new Tampering(
+            "not the certified block", edit -> edit.getArray(decision + "/displaced").removeAll()),
+        new Tampering("proofs differ", edit -> edit.getArray("/proofs").removeAll()),
+        new Tampering(
+            "did not sign the first statement",
+            edit -> edit.changeHex("/proofs/0/culprits/0", "first_signature")),
+        new Tampering(
+            "invalid signature",
+            edit -> edit.changeHex("/commit_certificates/0/statement", "block_hash")),
+        new Tampering(
+            "its commit certificates", edit -> edit.getArray("/commit_certificates").removeAll()),
+        new Tampering("history", edit -> edit.changeHex("/end_proof/header", "results_root")),
+        new Tampering("history path", edit -> edit.changeHex("/anchors/0/header", "results_root")),
+        
+        new Tampering(
+            "summary's reverted_count",
+            edit -> edit.getObject("/summary").put("reverted_count", "3")),
+        new Tampering(
+            "summary's net_changes",
+            edit -> edit.getObject("/summary/net_changes/0").put("amount", "0")),
+        new Tampering("batches do not match", edit -> edit.changeEntry(FrameType.SURVIVING_BLOCK)),
+        new Tampering("batches do not match", edit -> edit.changeEntry(FrameType.DISPLACED_BLOCK)),
+        new Tampering(
+            "does not extend", edit -> edit.getFrames(FrameType.SURVIVING_BLOCK).remove(1)),
+        new Tampering(
+            "history root", edit -> edit.getFrames(FrameType.SURVIVING_BLOCK).removeFirst()),
+        new Tampering(
+            "do not end with", edit -> edit.getFrames(FrameType.SURVIVING_BLOCK).removeLast()),
+        new Tampering(
+            "lacks the reported block",
+            edit -> edit.getFrames(FrameType.DISPLACED_BLOCK).removeFirst()),
+        new Tampering(
+            "differs from the certified checkpoint",
+            edit -> {
+              byte[] page = edit.getFrames(FrameType.STATE_CHUNK).getLast();
+              page[page.length - 1] ^= 1;
+            }));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTamperings")
+  void rejectsTamperingDespiteACorrectChecksum(Tampering tampering) throws IOException {
+    var edit = new EditableBundle(bundle);
+    tampering.change.accept(edit);
+
+    assertThatThrownBy(() -> verifyBundle(edit.encode(), _ -> {}))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContaining(tampering.expectedCause);
+  }
+
+  @Test
+  void rejectsChangedBytesAndTruncation() {
+    for (int offset = 0; offset < bundle.length; offset += bundle.length / 60) {
+      byte[] changed = bundle.clone();
+      changed[offset] ^= 1;
+      for (byte[] content : List.of(changed, Arrays.copyOf(bundle, offset))) {
+        assertThatThrownBy(() -> verifyBundle(content, _ -> {}), "offset %d", offset)
+            .isInstanceOf(InvalidDataException.class);
+      }
+    }
+  }
+
+  @Test
+  void verifiesTheLogAcrossTheRecoveryAndFindsTheFork() throws IOException {
+    try (StoredChain first = openChain(0);
+        StoredChain second = openChain(1);
+        var displaced = FileChainStore.openReadOnly(directory.resolve("used2/data"))) {
+      LogVerifier.Result result = LogVerifier.verifyLog(first, _ -> {});
+      long forkHeight =
+          first.history().getRecords().getFirst().decision().displaced().getFirst().forkHeight();
+
+      assertThat(result.epoch()).isEqualTo(1);
+      assertThat(result.entryCount()).isEqualTo(12);
+      assertThat(LogComparison.compareLogs(first.store(), second.store()).firstDifferentHeight())
+          .isNull();
+      assertThat(LogComparison.compareLogs(first.store(), displaced).firstDifferentHeight())
+          .isEqualTo(forkHeight + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/, 200",
+    "/console/console.js, 200",
+    "/console/../logback.xml, 404",
+    "/console/absent.js, 404",
+    "/v1/incidents/1, 404",
+    "/v1/incidents/-1, 404"
+  })
+  void servesOnlyExistingResourcesUnderAStrictPolicy(String path, int expectedStatus) {
+    var response = cluster.sendRequest(1, path, null);
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.headers().firstValue("Content-Security-Policy").orElseThrow())
+        .startsWith("default-src 'none'")
+        .doesNotContain("unsafe");
+  }
+
+  @Test
+  void showsTheIncidentInABrowser() throws IOException, InterruptedException {
+    Path browser = HeadlessBrowser.findExecutable();
+    assumeTrue(browser != null, "chromium is not in PATH");
+    waitForSummary();
+
+    String page =
+        HeadlessBrowser.renderPage(
+            browser,
+            "http://" + cluster.getHost(0).getConfig().operatorListenAddress() + "/",
+            directory);
+
+    assertThat(page)
+        .contains("Next action", "Checkpoint age", "2 proven faulty", "Incident 0: fork")
+        .contains("Surviving branch", "Displaced branch", "signed both", "−8,999.98 EUR")
+        .contains("Bank &lt;img src=x&gt;")
+        .doesNotContain("<img src=\"x\"", "undefined", "NaN");
+  }
+
+  private static JsonNode waitForSummary() {
+    TestNetwork.waitUntil(
+        "the summary", () -> cluster.getJson(0, "/v1/incidents/0").hasNonNull("summary"));
+    return cluster.getJson(0, "/v1/incidents/0");
+  }
+
+  private static StoredChain openChain(int index) throws IOException {
+    return StoredChain.open(
+        cluster.readConfig(index).dataDirectory(), null, cluster.network.genesis());
+  }
+
+  private static byte[] exportBundle(int index) throws IOException {
+    try (StoredChain chain = openChain(index)) {
+      var output = new ByteArrayOutputStream();
+      new BundleExporter(chain, 0).writeBundle(output, _ -> {});
+      return output.toByteArray();
+    }
+  }
+
+  private static BundleVerifier.Result verifyBundle(byte[] content, Consumer<Reversal> reversals)
+      throws IOException {
+    return BundleVerifier.verifyBundle(
+        new ByteArrayInputStream(content),
+        cluster.network.genesis(),
+        Files.createTempDirectory(directory, "scratch"),
+        _ -> {},
+        reversals);
+  }
+}

@@ -1,0 +1,92 @@
+package org.zinnia.node.audit;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.zinnia.node.DiskCopyFork;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
+import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+
+/**
+ * Four nodes after a fork whose displaced branch has one kept, two replayed and four reverted
+ * entries. Every account opens with 1,000,000.
+ */
+final class RecoveredCluster {
+  private RecoveredCluster() {}
+
+  static TestCluster start(Path directory) throws IOException {
+    var cluster = new TestCluster(directory, 4);
+    var fork = new DiskCopyFork(cluster, directory);
+    var kept = createTransfer(2, "0:0", "1:1", 3);
+    var fundedLater = createTransfer(4, "0:0", "1:0", 1_500_000);
+    var opening = new Operation.OpenAccount(Ids.createAccountId(0, 7), Currency.parseCode("EUR"));
+
+    fork.startFirstBranch();
+    commitEntries(
+        cluster,
+        0,
+        List.of(
+            createTransfer(0, "0:0", "1:1", 1),
+            createTransfer(1, "0:0", "1:1", 2),
+            kept,
+            createTransfer(3, "0:1", "3:0", 600_000),
+            fundedLater,
+            new EntryContent(Ids.createAdminId(0), 0, opening),
+            createTransfer(5, "0:1", "0:7", 300_000)));
+    fork.stopFirstBranch();
+
+    // This branch has more entries, so it survives.
+    fork.startSecondBranch();
+    var entries =
+        new ArrayList<>(
+            List.of(
+                createTransfer(1, "0:0", "2:0", 9),
+                kept,
+                createTransfer(0, "1:0", "0:0", 700_000),
+                fundedLater,
+                createTransfer(6, "0:1", "2:0", 900_000)));
+    IntStream.range(0, 3)
+        .forEach(sequence -> entries.add(createTransfer(sequence, "2:0", "2:1", 1)));
+    commitEntries(cluster, 1, entries);
+
+    fork.revealFirstBranch();
+    for (int index : List.of(0, 1)) {
+      var host = cluster.getHost(index);
+      TestNetwork.waitUntil(
+          "a checkpoint of epoch 1",
+          () ->
+              host.getHead().checkpoint() != null
+                  && host.getHead().checkpoint().snapshot().getEpoch() == 1);
+    }
+    return cluster;
+  }
+
+  private static void commitEntries(TestCluster cluster, int index, List<EntryContent> entries) {
+    for (EntryContent entry : entries) {
+      cluster.submitEntry(index, entry);
+      TestNetwork.waitUntil(
+          "the commit of " + entry,
+          () ->
+              cluster.getHost(index).getStore().findEntryHeight(entry.gatewayId(), entry.sequence())
+                  >= 0);
+    }
+  }
+
+  private static EntryContent createTransfer(
+      long sequence, String debit, String credit, long amount) {
+    long debitAccount = IdParser.parseAccountId(debit);
+    return new EntryContent(
+        Ids.createGatewayId(Ids.getAccountBank(debitAccount), 1),
+        sequence,
+        new Operation.Transfer(
+            debitAccount, IdParser.parseAccountId(credit), amount, new UUID(sequence, amount)));
+  }
+}
