@@ -1,14 +1,5 @@
 package org.zinnia.node;
 
-import org.junit.jupiter.api.Test;
-
-import org.zinnia.protocol.crypto.SignatureVerifier;
-
-import org.zinnia.node.operator.ConsoleRoutes;
-import org.zinnia.node.incident.IncidentService;
-import org.zinnia.node.operator.Route;
-import org.zinnia.node.operator.TimeSeries;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +16,6 @@ import org.zinnia.node.operator.OperatorServer;
 import org.zinnia.node.operator.ReadinessRoute;
 import org.zinnia.node.operator.Route;
 import org.zinnia.node.operator.TimeSeries;
-import org.zinnia.protocol.crypto.LibraryVerifier;
-import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
 

@@ -27,8 +27,8 @@ public record DisplacedEntry(
 
   /**
    * Passes the selected entries of one displaced block to {@code consumer}, in log order, with
-   * constant memory. The replay must be finished. Throws {@link IllegalStateException} if a block is
-   * missing.
+   * constant memory. The replay must be finished. Throws {@link IllegalStateException} if a block
+   * is missing.
    */
   public static void visitEntries(
       int epoch,

@@ -131,8 +131,15 @@ class DisplacedBranchTest implements BlockSource {
     var descriptions = new ArrayList<String>();
     for (var branch : DisplacedBranch.listBranches(history, lateCertificates, this)) {
       for (var id : branch.listOwnBlocks()) {
-DisplacedEntry.visitEntries(branch.getEpoch(), id, reader, (_, _) -> true, entry -> descriptions.add(entry.previous().getContent().sequence() + " " + entry.getDisposition()));
-}
+        DisplacedEntry.visitEntries(
+            branch.getEpoch(),
+            id,
+            reader,
+            (_, _) -> true,
+            entry ->
+                descriptions.add(
+                    entry.previous().getContent().sequence() + " " + entry.getDisposition()));
+      }
     }
     return descriptions;
   }

@@ -113,7 +113,12 @@ public final class IncidentAnalysis {
       if (index >= branch.firstIndex()) {
         // A chain uses a sequence number once, so only a diverging branch can repeat an entry.
         boolean isRepeatable = laterBranches.stream().anyMatch(later -> !later.containsBlock(id));
-        DisplacedEntry.visitEntries(scope.epoch(), id, reader, (_, _) -> true, entry -> countEntry(entry, currencies, isRepeatable));
+        DisplacedEntry.visitEntries(
+            scope.epoch(),
+            id,
+            reader,
+            (_, _) -> true,
+            entry -> countEntry(entry, currencies, isRepeatable));
         progress.accept(Arrays.stream(counts).sum());
       }
     }

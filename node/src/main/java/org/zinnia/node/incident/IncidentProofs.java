@@ -1,10 +1,8 @@
 package org.zinnia.node.incident;
 
 import java.util.ArrayList;
-import org.zinnia.protocol.committee.BankSet;
-
 import java.util.List;
-import java.util.stream.Stream;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
@@ -13,10 +11,15 @@ import org.zinnia.protocol.evidence.Proof;
 public final class IncidentProofs {
   private IncidentProofs() {}
 
-  /** Returns the proofs that the change of {@code epoch} counted, and those that name further seats. */
+  /**
+   * Returns the proofs that the change of {@code epoch} counted, and those that name further seats.
+   */
   public static List<Proof> selectProofs(EpochHistory history, int epoch, List<Proof> heldProofs) {
     List<Proof> selected =
-        new ArrayList<>(epoch < history.getEpoch() ? history.getRecords().get(epoch).getAllProofs() : List.of());
+        new ArrayList<>(
+            epoch < history.getEpoch()
+                ? history.getRecords().get(epoch).getAllProofs()
+                : List.of());
     Committee committee = history.getCommittee(epoch);
     for (Proof proof : heldProofs) {
       BankSet provenSeats = committee.findBanks(Proof.collectKeys(selected));

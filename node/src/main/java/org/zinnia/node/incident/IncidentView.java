@@ -1,11 +1,9 @@
 package org.zinnia.node.incident;
 
-import java.util.stream.Collectors;
-import org.zinnia.protocol.entry.Currency;
-import java.util.Set;
-
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.ReplicaState;
@@ -15,6 +13,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -82,11 +81,14 @@ record IncidentView(
   /** Leaves out a currency for which ISO 4217 defines no minor unit. */
   private static void describeMinorDigits(ObjectNode json, IncidentSummary summary) {
     Set<String> codes =
-        summary.netChanges().stream().map(change -> Currency.formatCode(change.currency())).collect(Collectors.toSet());
+        summary.netChanges().stream()
+            .map(change -> Currency.formatCode(change.currency()))
+            .collect(Collectors.toSet());
     java.util.Currency.availableCurrencies()
         .filter(currency -> codes.contains(currency.getCurrencyCode()))
         .filter(currency -> currency.getDefaultFractionDigits() >= 0)
-        .forEach(currency -> json.put(currency.getCurrencyCode(), currency.getDefaultFractionDigits()));
+        .forEach(
+            currency -> json.put(currency.getCurrencyCode(), currency.getDefaultFractionDigits()));
   }
 
   private String describeCause(@Nullable Decision decision, List<Proof> proofs) {

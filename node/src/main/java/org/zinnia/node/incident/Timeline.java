@@ -37,7 +37,8 @@ public record Timeline(List<Event> events) {
   }
 
   /**
-   * Returns this timeline if it already has the event. A full timeline still accepts one event of each kind.
+   * Returns this timeline if it already has the event. A full timeline still accepts one event of
+   * each kind.
    */
   Timeline addEvent(Event event) {
     List<Event> next = new ArrayList<>(events);
@@ -47,11 +48,11 @@ public record Timeline(List<Event> events) {
           case PROOF_OBTAINED ->
               events.stream().noneMatch(other -> other.detail.equals(event.detail));
           case RESTARTED -> true;
- case ROLLED_BACK -> {
-// A rollback proceeds in steps, of which the last one is kept.
-next.remove(previous);
-yield true;
-}
+          case ROLLED_BACK -> {
+            // A rollback proceeds in steps, of which the last one is kept.
+            next.remove(previous);
+            yield true;
+          }
           default -> previous == null;
         };
     if (!isNew || (previous != null && next.size() >= MAXIMUM_EVENT_COUNT)) {

@@ -1,9 +1,8 @@
 package org.zinnia.node.incident;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.ChainHead;
@@ -82,7 +81,9 @@ final class TimelineRecorder implements ReplicaListener {
   @Override
   public void onRolledBack(long height) {
     pendingRollback =
-        new Timeline.Event(System.currentTimeMillis(), Timeline.Kind.ROLLED_BACK,
+        new Timeline.Event(
+            System.currentTimeMillis(),
+            Timeline.Kind.ROLLED_BACK,
             "This replica undid its blocks above height " + height + ".");
   }
 

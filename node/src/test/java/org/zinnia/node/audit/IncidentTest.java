@@ -115,7 +115,6 @@ class IncidentTest {
             "its commit certificates", edit -> edit.getArray("/commit_certificates").removeAll()),
         new Tampering("history", edit -> edit.changeHex("/end_proof/header", "results_root")),
         new Tampering("history path", edit -> edit.changeHex("/anchors/0/header", "results_root")),
-        
         new Tampering(
             "summary's reverted_count",
             edit -> edit.getObject("/summary").put("reverted_count", "3")),
