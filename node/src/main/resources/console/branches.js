@@ -42,7 +42,12 @@ function createDiagram(trunkDetail, branches, continuation) {
   const height = TOP_Y + (branches.length - 1) * ROW_HEIGHT + 32;
   return createSvg(
     "svg",
-    { class: "branches", viewBox: `0 0 ${WIDTH} ${height}`, role: "img", "aria-label": "The branches" },
+    {
+      class: "branches",
+      viewBox: `0 0 ${WIDTH} ${height}`,
+      role: "img",
+      "aria-label": "The branches",
+    },
     continuation,
     branches.map((branch, index) => createBranch(branch, index, forkY)),
     createSvg(
@@ -75,7 +80,13 @@ function createContinuation(incident) {
       { class: "surviving" },
       createSvg("path", { class: "link", d: `M${TIP_X} ${TOP_Y}H${NEXT_X}m-8 -6l8 6l-8 6` }),
       [0, 66, 132].map((offset) => createBlock(replayX + offset, TOP_Y)),
-      createLabel(replayX - 7, TOP_Y - 33, "start", `Epoch ${incident.id + 1}`, formatCount(incident.seats_after, "seat")),
+      createLabel(
+        replayX - 7,
+        TOP_Y - 33,
+        "start",
+        `Epoch ${incident.id + 1}`,
+        formatCount(incident.seats_after, "seat"),
+      ),
     ),
     createSvg("path", { class: "replay", d: arrow }),
     createLabel(
@@ -83,7 +94,9 @@ function createContinuation(incident) {
       displacedY - 32,
       "start",
       "Replay",
-      summary ? `${formatInteger(summary.replayed_count)} replayed, ${formatInteger(summary.reverted_count)} reverted` : "before any new entry",
+      summary
+        ? `${formatInteger(summary.replayed_count)} replayed, ${formatInteger(summary.reverted_count)} reverted`
+        : "before any new entry",
     ),
   ];
 }
@@ -94,13 +107,18 @@ function createDecidedDiagram(incident) {
   const [first] = segments;
   // A segment that only extends another one is not a branch of its own.
   const displaced = segments
-    .filter((segment) => segment === first || (segment.committed && segment.parent_height === segment.fork_height))
+    .filter(
+      (segment) =>
+        segment === first || (segment.committed && segment.parent_height === segment.fork_height),
+    )
     .map((segment) => ({
       className: "displaced",
       heading: segment.committed ? "Displaced branch" : "Displaced branch, no commit reported",
       detail:
         describeLength(segment.tip_height - segment.fork_height, segment.entry_count) +
-        (segment.fork_height === first.fork_height ? "" : `, above height ${formatInteger(segment.fork_height)}`),
+        (segment.fork_height === first.fork_height
+          ? ""
+          : `, above height ${formatInteger(segment.fork_height)}`),
       tip: describeTip(segment.tip_height, segment.tip_hash),
     }));
   const surviving = {
@@ -109,7 +127,11 @@ function createDecidedDiagram(incident) {
     detail: describeLength(decision.winner_height - first.fork_height, first.winner_entry_count),
     tip: describeTip(decision.winner_height, decision.winner_hash),
   };
-  return createDiagram(`up to height ${formatInteger(first.fork_height)}`, [surviving, ...displaced], createContinuation(incident));
+  return createDiagram(
+    `up to height ${formatInteger(first.fork_height)}`,
+    [surviving, ...displaced],
+    createContinuation(incident),
+  );
 }
 
 function createUndecidedDiagram(proof, status) {
@@ -122,7 +144,13 @@ function createUndecidedDiagram(proof, status) {
   return createDiagram(
     `final up to height ${formatInteger(status.checkpoint.height)}`,
     branches,
-    createLabel(TIP_X + 60, TOP_Y + ROW_HEIGHT / 2 - 4, "start", "Not decided yet", "The reports determine the choice."),
+    createLabel(
+      TIP_X + 60,
+      TOP_Y + ROW_HEIGHT / 2 - 4,
+      "start",
+      "Not decided yet",
+      "The reports determine the choice.",
+    ),
   );
 }
 

@@ -13,7 +13,11 @@ import {
 } from "./dom.js";
 
 const PHASES = ["REPORTING", "DECIDING", "RECONCILING", "REPLAYING"];
-const CAUSES = { FORK: "fork", MISBEHAVIOR: "contradictory signatures", COMMITTEE_CHANGE: "committee change" };
+const CAUSES = {
+  FORK: "fork",
+  MISBEHAVIOR: "contradictory signatures",
+  COMMITTEE_CHANGE: "committee change",
+};
 const OFFENSES = {
   EQUIVOCATION: "two votes in one view for blocks that are not on one chain",
   LOCK_VIOLATION: "a commit vote, and a later statement that ignores it",
@@ -28,7 +32,11 @@ function createNote(...children) {
 }
 
 function createRow(tag, cells, attributes = {}) {
-  return createElement("tr", attributes, cells.map((cell) => createElement(tag, {}, cell)));
+  return createElement(
+    "tr",
+    attributes,
+    cells.map((cell) => createElement(tag, {}, cell)),
+  );
 }
 
 function createBankList(banks, members, className) {
@@ -36,7 +44,12 @@ function createBankList(banks, members, className) {
     "ul",
     { class: `banks ${className}` },
     banks.map((bank) =>
-      createElement("li", {}, createElement("b", {}, bank), createElement("bdi", {}, members[bank].name)),
+      createElement(
+        "li",
+        {},
+        createElement("b", {}, bank),
+        createElement("bdi", {}, members[bank].name),
+      ),
     ),
   );
 }
@@ -45,7 +58,9 @@ function createHeading(incident, incidentCount) {
   const { started, resumed, seats_before: seatsBefore, seats_after: seatsAfter } = incident;
   const facts = [
     started && `Began ${started.slice(0, 10)} ${formatClockTime(started)} UTC`,
-    started && resumed && `Writes refused for ${formatDuration(Date.parse(resumed) - Date.parse(started))}`,
+    started &&
+      resumed &&
+      `Writes refused for ${formatDuration(Date.parse(resumed) - Date.parse(started))}`,
     seatsAfter !== null && `${seatsBefore} → ${seatsAfter} seats`,
   ];
   const otherIds = [...Array(incidentCount).keys()].filter((id) => id !== incident.id);
@@ -56,7 +71,11 @@ function createHeading(incident, incidentCount) {
       "h2",
       {},
       `Incident ${incident.id}: ${CAUSES[incident.cause]}`,
-      createElement("span", { class: `tag ${incident.state.toLowerCase()}` }, formatConstant(incident.state)),
+      createElement(
+        "span",
+        { class: `tag ${incident.state.toLowerCase()}` },
+        formatConstant(incident.state),
+      ),
     ),
     createElement(
       "div",
@@ -80,8 +99,14 @@ function createProgress(incident, status, members) {
     "Progress",
     createElement("ol", { class: "steps" }, steps),
     !incident.decision &&
-      createElement("p", {}, createElement("strong", {}, `${seatCount} of the ${recovery.required} required seats`), " have reported or are proven faulty."),
-    recovery.blocks_remaining > 0 && createElement("p", {}, `Blocks remaining: ${formatInteger(recovery.blocks_remaining)}.`),
+      createElement(
+        "p",
+        {},
+        createElement("strong", {}, `${seatCount} of the ${recovery.required} required seats`),
+        " have reported or are proven faulty.",
+      ),
+    recovery.blocks_remaining > 0 &&
+      createElement("p", {}, `Blocks remaining: ${formatInteger(recovery.blocks_remaining)}.`),
     recovery.waiting_for.length > 0 && [
       createNote("Still awaited:"),
       createBankList(recovery.waiting_for, members, "awaited"),
@@ -116,14 +141,27 @@ function createProof({ offense, first, second, banks }, members) {
   return createElement(
     "article",
     { class: "proof" },
-    createElement("p", {}, createElement("strong", {}, formatConstant(offense)), `: ${OFFENSES[offense]}.`),
+    createElement(
+      "p",
+      {},
+      createElement("strong", {}, formatConstant(offense)),
+      `: ${OFFENSES[offense]}.`,
+    ),
     createElement(
       "table",
       {},
-      createElement("thead", {}, createRow("th", ["Statement", "View", "Height", "Block", "Justify rank"])),
+      createElement(
+        "thead",
+        {},
+        createRow("th", ["Statement", "View", "Height", "Block", "Justify rank"]),
+      ),
       createElement("tbody", {}, [first, second].map(createStatementRow)),
     ),
-    createNote(banks.length === 1 ? "The key of this bank signed both:" : `The key of each of these ${banks.length} banks signed both:`),
+    createNote(
+      banks.length === 1
+        ? "The key of this bank signed both:"
+        : `The key of each of these ${banks.length} banks signed both:`,
+    ),
     createBankList(banks, members, "proven"),
   );
 }
@@ -135,7 +173,11 @@ function createProofs(incident, members) {
       `Proofs against ${formatCount(incident.culprits.length, "key")}`,
       incident.proofs.map((proof) => createProof(proof, members)),
       createNote(
-        createElement("a", { href: "v1/evidence", download: "evidence.json" }, "Download the evidence"),
+        createElement(
+          "a",
+          { href: "v1/evidence", download: "evidence.json" },
+          "Download the evidence",
+        ),
         " and ",
         createElement("a", { href: "verifier/" }, "check it with the independent verifier"),
         ". A proof shows which key signed, not who used it.",
@@ -148,7 +190,10 @@ function createProofs(incident, members) {
 function formatAmount({ amount, currency }, minorDigits) {
   const digits = minorDigits[currency] ?? 0;
   const decimal = `${amount}e-${digits}`;
-  const format = new Intl.NumberFormat("en-US", { signDisplay: "exceptZero", minimumFractionDigits: digits });
+  const format = new Intl.NumberFormat("en-US", {
+    signDisplay: "exceptZero",
+    minimumFractionDigits: digits,
+  });
   const unit = currency in minorDigits ? currency : `${currency} minor units`;
   return `${format.format(decimal).replace("-", "−")} ${unit}`;
 }
@@ -157,7 +202,9 @@ function createFigures(figures) {
   return createElement(
     "dl",
     { class: "figures" },
-    figures.map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))),
+    figures.map(([name, value]) =>
+      createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
+    ),
   );
 }
 
@@ -165,7 +212,11 @@ function createNetChanges({ summary, minor_digits: minorDigits }, ownBank, membe
   const rows = summary.net_changes.map((change) =>
     createRow(
       "td",
-      [createElement("bdi", {}, members[change.bank].name), formatInteger(change.transfer_count), formatAmount(change, minorDigits)],
+      [
+        createElement("bdi", {}, members[change.bank].name),
+        formatInteger(change.transfer_count),
+        formatAmount(change, minorDigits),
+      ],
       change.bank === ownBank ? { class: "own" } : {},
     ),
   );
@@ -184,7 +235,10 @@ function createNetChanges({ summary, minor_digits: minorDigits }, ownBank, membe
 function createEffect(incident, ownBank, members) {
   const { summary } = incident;
   if (!summary) {
-    return createPanel("Displaced entries", createNote(`Not available yet: ${incident.summary_status}.`));
+    return createPanel(
+      "Displaced entries",
+      createNote(`Not available yet: ${incident.summary_status}.`),
+    );
   }
   const ownAmounts = summary.net_changes
     .filter(({ bank }) => bank === ownBank)
@@ -196,7 +250,8 @@ function createEffect(incident, ownBank, members) {
       ["Replayed", formatInteger(summary.replayed_count)],
       ["Reverted", formatInteger(summary.reverted_count)],
     ]),
-    ownBank !== null && createFigures([["This bank's net change", ownAmounts.join(", ") || "None"]]),
+    ownBank !== null &&
+      createFigures([["This bank's net change", ownAmounts.join(", ") || "None"]]),
     summary.net_changes.length > 0 && createNetChanges(incident, ownBank, members),
     createNote(
       "A net change is the difference from what the displaced receipts stated. For the auditor: ",
@@ -214,14 +269,29 @@ export function renderIncident(incident, incidentCount, status, members) {
     return;
   }
   const isRecovering = incident.state === "OPEN" && status.recovery !== null;
-  const progressInputs = isRecovering && [status.recovery, status.committee, status.checkpoint.height];
+  const progressInputs = isRecovering && [
+    status.recovery,
+    status.committee,
+    status.checkpoint.height,
+  ];
   renderContent("incident", [incident, incidentCount, status.bank, progressInputs], () => [
     createHeading(incident, incidentCount),
     createElement(
       "div",
       { class: "columns" },
-      createElement("div", {}, createBranchDiagram(incident, status), createTimeline(incident), createProofs(incident, members)),
-      createElement("div", {}, isRecovering && createProgress(incident, status, members), createEffect(incident, status.bank, members)),
+      createElement(
+        "div",
+        {},
+        createBranchDiagram(incident, status),
+        createTimeline(incident),
+        createProofs(incident, members),
+      ),
+      createElement(
+        "div",
+        {},
+        isRecovering && createProgress(incident, status, members),
+        createEffect(incident, status.bank, members),
+      ),
     ),
   ]);
 }

@@ -41,15 +41,22 @@ function createMember(member, status) {
 }
 
 export function renderMembers(members, status) {
-  renderContent("members", [members, status.bank, status.leader, status.recovery?.waiting_for], () =>
-    members.map((member) => createMember(member, status)),
+  renderContent(
+    "members",
+    [members, status.bank, status.leader, status.recovery?.waiting_for],
+    () => members.map((member) => createMember(member, status)),
   );
   renderContent("member-legend", members, () =>
     Object.entries(STATUSES).map(([name, { note }]) => {
       const count = members.filter((member) => member.status === name).length;
       return (
         (count > 0 || name !== "NO_SEAT") &&
-        createElement("span", { class: getClassName(name) }, createSymbol(name), ` ${count} ${note}`)
+        createElement(
+          "span",
+          { class: getClassName(name) },
+          createSymbol(name),
+          ` ${count} ${note}`,
+        )
       );
     }),
   );

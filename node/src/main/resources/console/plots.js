@@ -113,7 +113,9 @@ function createPlot({ title, unit, fields, note }, { samples, now_ms: nowMillis 
       { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${title} in ${unit}` },
       createStateBands(samples, scale),
       createAxes(scale),
-      fields.map((field, index) => createLine(samples, field, scale, `line line-${index}`)).reverse(),
+      fields
+        .map((field, index) => createLine(samples, field, scale, `line line-${index}`))
+        .reverse(),
     ),
   );
 }
@@ -122,11 +124,24 @@ function createStateLegend(samples) {
   const states = new Set(samples.map((sample) => sample.state));
   states.delete("ACTIVE");
   const entries = [...states].map((state) =>
-    createElement("span", {}, createElement("i", { class: `band ${state.toLowerCase()}` }), state.replace("_", " ")),
+    createElement(
+      "span",
+      {},
+      createElement("i", { class: `band ${state.toLowerCase()}` }),
+      state.replace("_", " "),
+    ),
   );
-  return createElement("div", { class: "legend" }, entries, createElement("span", {}, "Times are UTC"));
+  return createElement(
+    "div",
+    { class: "legend" },
+    entries,
+    createElement("span", {}, "Times are UTC"),
+  );
 }
 
 export function renderPlots(series) {
-  renderContent("plots", series.now_ms, () => [PLOTS.map((plot) => createPlot(plot, series)), createStateLegend(series.samples)]);
+  renderContent("plots", series.now_ms, () => [
+    PLOTS.map((plot) => createPlot(plot, series)),
+    createStateLegend(series.samples),
+  ]);
 }
