@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.FileTrees;
 import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.checkpoint.Checkpointer;
 import org.zinnia.consensus.signer.SignerState;
