@@ -1,12 +1,11 @@
 package org.zinnia.client;
 
-import java.util.Objects;
-
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +31,8 @@ final class Caller {
             ? failure.getCause()
             : failure;
     Throwable detail = cause.getCause();
-    return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName()) + (detail == null ? "" : " (" + detail.getMessage() + ")");
+    return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName())
+        + (detail == null ? "" : " (" + detail.getMessage() + ")");
   }
 
   ClientRuntime getRuntime() {

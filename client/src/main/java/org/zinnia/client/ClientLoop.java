@@ -58,7 +58,9 @@ final class ClientLoop implements Executor {
   }
 
   private void runTasks(long dueMillis) {
-    while (!eventLoop.isShuttingDown() && !tasksByMillis.isEmpty() && tasksByMillis.firstKey() <= dueMillis) {
+    while (!eventLoop.isShuttingDown()
+        && !tasksByMillis.isEmpty()
+        && tasksByMillis.firstKey() <= dueMillis) {
       for (Runnable task : tasksByMillis.pollFirstEntry().getValue()) {
         try {
           task.run();

@@ -71,7 +71,10 @@ final class ShapedCall<RequestT, ResponseT> {
   /** No callback runs afterwards. */
   void cancel() {
     isClosed = true;
-    call.cancel("cancelled by the client", null);
+    // Closing the runtime has cancelled every call, and the transport accepts no more tasks.
+    if (!loop.getEventLoop().isShuttingDown()) {
+      call.cancel("cancelled by the client", null);
+    }
   }
 
   private void handleResponse(ResponseT response) {

@@ -42,7 +42,8 @@ public final class DemoScenario {
         shape,
         WanProfile.load("reference", Path.of("")),
         timingScale,
-        LoadProfile.createSteady(rate, healSeconds + 25, Math.rint(15 + 5 * pace)),
+        LoadProfile.createSteady(
+            rate, healSeconds + Math.rint(15 + 10 * pace), Math.rint(15 + 5 * pace)),
         ScenarioParser.DEFAULT_DRAIN_SECONDS * pace,
         List.of(
             new Scenario.TimedEvent(

@@ -22,6 +22,7 @@ import org.zinnia.cli.base.ExitCodes;
  */
 public record OfflineVerification(Path directory, Consumer<String> output) {
   private static final int MAXIMUM_LINE_COUNT = 6;
+  private static final Pattern WRAPPED_LINE = Pattern.compile("(.{1,100})(?: |$)");
   private static final Pattern SIGNATURE = Pattern.compile("\"[0-9a-f]{128}\"");
 
   public boolean verifyFiles() throws IOException {
@@ -61,7 +62,10 @@ public record OfflineVerification(Path directory, Consumer<String> output) {
                 "--genesis",
                 directory.resolve("genesis.json").toString());
     List<String> lines = text.toString().lines().toList();
-    lines.stream().limit(MAXIMUM_LINE_COUNT).forEach(line -> output.accept("   " + line));
+    lines.stream()
+        .limit(MAXIMUM_LINE_COUNT)
+        .flatMap(line -> WRAPPED_LINE.matcher(line).results())
+        .forEach(match -> output.accept("   " + match.group(1)));
     if (lines.size() > MAXIMUM_LINE_COUNT) {
       output.accept("   ... and " + (lines.size() - MAXIMUM_LINE_COUNT) + " more lines");
     }

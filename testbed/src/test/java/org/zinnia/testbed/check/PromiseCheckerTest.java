@@ -157,11 +157,11 @@ class PromiseCheckerTest {
 
   @Test
   void findsAWriteThatWasAcceptedDuringAConflict() throws IOException {
-    // Replica 0 now appears to have been frozen while it took the transfers before the fork.
+    // Replica 0 now appears to have been frozen while it took the transfers of epoch 0.
     editor.editSamples(
         0,
         sample ->
-            sample.timeMicros() > run.window().warmupEndMicros()
+            sample.epoch() > 0
                 ? sample
                 : RecordEditor.changeSample(
                     sample, ReplicaState.CONFLICT, false, sample.members(), 0));
