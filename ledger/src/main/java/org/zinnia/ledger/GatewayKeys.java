@@ -1,8 +1,10 @@
 package org.zinnia.ledger;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -13,8 +15,11 @@ import org.zinnia.protocol.entry.Batch;
  * a stale or speculative key; execution uses a verdict only if its key is the right one.
  */
 public final class GatewayKeys {
-  private final Map<Integer, PublicKey> keys = new ConcurrentHashMap<>();
+  private final Int2ObjectOpenHashMap<PublicKey> keys = new Int2ObjectOpenHashMap<>();
   private final EntryVerifier verifier;
+
+  /** An unchanging copy of {@link #keys} for reads without a lock; null after a change. */
+  private volatile @Nullable Int2ObjectMap<PublicKey> publishedKeys;
 
   /** Creates an empty set for {@link Ledger#fromSnapshot} to fill. */
   public GatewayKeys(CertificateVerifier verifier) {
@@ -23,14 +28,15 @@ public final class GatewayKeys {
 
   /** Returns null for an unknown or revoked gateway. */
   public @Nullable PublicKey getKey(int gatewayId) {
-    return keys.get(gatewayId);
+    Int2ObjectMap<PublicKey> current = publishedKeys;
+    return (current != null ? current : publishKeys()).get(gatewayId);
   }
 
   /**
    * Returns all keys, in no particular order. The ledger passes only keys that it installs by
    * execution to {@link SignatureVerifier#registerKey}; the host registers these after loading.
    */
-  public List<PublicKey> listKeys() {
+  public synchronized List<PublicKey> listKeys() {
     return List.copyOf(keys.values());
   }
 
@@ -54,18 +60,26 @@ public final class GatewayKeys {
     return new ComputedVerdicts(verifier, selector);
   }
 
-  void putKey(int gatewayId, PublicKey key) {
+  synchronized void putKey(int gatewayId, PublicKey key) {
+    publishedKeys = null;
     keys.put(gatewayId, key);
   }
 
-  void removeKey(int gatewayId) {
+  synchronized void removeKey(int gatewayId) {
+    publishedKeys = null;
     keys.remove(gatewayId);
   }
 
-  /** A key that stays valid is never absent in between. */
-  void replaceKeys(Map<Integer, PublicKey> validKeys) {
+  synchronized void replaceKeys(Map<Integer, PublicKey> validKeys) {
+    publishedKeys = null;
+    keys.clear();
     keys.putAll(validKeys);
-    keys.keySet().retainAll(validKeys.keySet());
+  }
+
+  private synchronized Int2ObjectMap<PublicKey> publishKeys() {
+    Int2ObjectMap<PublicKey> current = Objects.requireNonNullElseGet(publishedKeys, keys::clone);
+    publishedKeys = current;
+    return current;
   }
 
   private @Nullable PublicKey selectKey(Batch batch, int index) {

@@ -3,6 +3,7 @@ package org.zinnia.protocol.crypto;
 import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.zinnia.protocol.crypto.fixedkey.Batch;
 import org.zinnia.protocol.crypto.fixedkey.Comb;
@@ -39,6 +40,9 @@ public final class FixedKeyVerifier implements SignatureVerifier {
     }
   }
 
+  private static final AtomicInteger INSTANCE_COUNT = new AtomicInteger();
+
+  private final int instanceId = INSTANCE_COUNT.incrementAndGet();
   private final TableStore tables;
   private final Supplier<Batch> batchSource;
   private final ConcurrentMap<PublicKey, Integer> tableAddresses = new ConcurrentHashMap<>();
@@ -127,8 +131,8 @@ public final class FixedKeyVerifier implements SignatureVerifier {
     Batch batch = batchSource.get();
     int slotCount = 0;
     for (int i = 0; i < count; i++) {
-      Integer tableAddress = tableAddresses.get(keys[i]);
-      if (tableAddress == null || messageLength > MAX_MESSAGE_LENGTH) {
+      int tableAddress = findTableAddress(keys[i]);
+      if (tableAddress == TableStore.NO_TABLE || messageLength > MAX_MESSAGE_LENGTH) {
         results[i] =
             BatchArguments.verifyElement(
                 LibraryVerifier.INSTANCE, i, keys, messages, messageLength, signatures);
@@ -140,5 +144,18 @@ public final class FixedKeyVerifier implements SignatureVerifier {
         slotCount = 0;
       }
     }
+  }
+
+  private int findTableAddress(PublicKey key) {
+    long cachedTable = key.cachedTable;
+    if ((int) (cachedTable >>> Integer.SIZE) == instanceId) {
+      return (int) cachedTable;
+    }
+    Integer address = tableAddresses.get(key);
+    if (address == null) {
+      return TableStore.NO_TABLE;
+    }
+    key.cachedTable = ((long) instanceId << Integer.SIZE) | address;
+    return address;
   }
 }

@@ -7,6 +7,12 @@ import java.util.HexFormat;
 public final class PublicKey extends FixedLengthBytes implements Comparable<PublicKey> {
   public static final int LENGTH = 32;
 
+  /**
+   * A {@link FixedKeyVerifier}'s id and the address of its table for this key, or 0. It saves a map
+   * lookup.
+   */
+  volatile long cachedTable;
+
   private PublicKey(byte[] bytes) {
     super("public key", bytes, LENGTH);
   }

@@ -19,6 +19,11 @@ final class GeneratedWorkload implements Workload {
   private static final int HOT_BANK = 0;
   private static final int HOT_ACCOUNT = 0;
 
+  /**
+   * The rate rises linearly during this part of the warm-up, while every JVM is still compiling.
+   */
+  private static final double RAMP_FRACTION = 0.8;
+
   private final ClusterShape shape;
   private final LoadProfile profile;
   private final int[] hotGateways;
@@ -28,11 +33,13 @@ final class GeneratedWorkload implements Workload {
   private final ZipfSampler creditSampler;
   private final List<ZipfSampler> debitSamplers;
   private final RandomGenerator random;
+  private final double rampSeconds;
   private double smoothSeconds;
 
   GeneratedWorkload(ClusterShape shape, LoadProfile profile, int[] gateways) {
     this.shape = shape;
     this.profile = profile;
+    rampSeconds = RAMP_FRACTION * (double) profile.getWarmupMicros() / 1e6;
     hotGateways =
         Arrays.stream(gateways).filter(gateway -> shape.getBank(gateway) == HOT_BANK).toArray();
     otherGateways =
@@ -56,7 +63,9 @@ final class GeneratedWorkload implements Workload {
 
   @Override
   public @Nullable TransferRequest createNextRequest() {
-    smoothSeconds += random.nextExponential() / totalRate;
+    do {
+      smoothSeconds += random.nextExponential() / totalRate;
+    } while (smoothSeconds < rampSeconds && random.nextDouble() * rampSeconds > smoothSeconds);
     LoadProfile.Burst burst = profile.burst();
     double phaseSeconds = smoothSeconds % burst.periodSeconds();
     double micros =

@@ -119,7 +119,10 @@ public final class Batch {
     return isCanonical;
   }
 
-  /** Reads both cache lines of every entry in a short loop, so that the cache misses overlap. */
+  /**
+   * Reads the cache lines of every entry in a short loop, so that the cache misses overlap. An
+   * entry has three unless the collector aligns its slab.
+   */
   private void preloadEntries(TableStore tables, int count) {
     long checksum = 0;
     int end = count * tables.getBlockCount() * Comb.COLUMN_COUNT;
@@ -127,7 +130,10 @@ public final class Batch {
       long[] slab = tables.getSlab(references[first]);
       for (int column = 0; column < Comb.COLUMN_COUNT; column++) {
         int offset = TableStore.getWordOffset(references[first + column]);
-        checksum += slab[offset] + slab[offset + Point.ENTRY_WORD_COUNT - 1];
+        checksum +=
+            slab[offset]
+                + slab[offset + Point.ENTRY_WORD_COUNT / 2]
+                + slab[offset + Point.ENTRY_WORD_COUNT - 1];
       }
     }
     preloadChecksum = checksum;
