@@ -212,6 +212,7 @@ public final class Replica {
     parts.snapshotFetcher.runTimers();
     parts.fetcher.runTimers();
     parts.syncServer.runTimers();
+    parts.checkpointer.runTimers();
     parts.detector.runTimers();
     if (change == null) {
       parts.dissemination.runTimers();

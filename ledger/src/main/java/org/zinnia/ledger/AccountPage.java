@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
@@ -13,13 +14,23 @@ import org.zinnia.protocol.receipt.AccountProof.Run;
 
 /**
  * The accounts of {@link #SIZE} consecutive ids. A frozen page is immutable and may be shared with
- * snapshots and other ledgers; the writer replaces it with a copy.
+ * snapshots and other ledgers; the writer replaces it with a copy. The copy shares each row of
+ * balances until it changes it: between two checkpoints at full load nearly every page changes, but
+ * only a quarter of the rows.
  */
 final class AccountPage {
   static final int SIZE = AccountProof.Page.SIZE;
 
+  private static final int ROW_SIZE = 16;
+  private static final ThreadLocal<ByteWriter> CHUNK_WRITERS =
+      ThreadLocal.withInitial(ByteWriter::new);
+
   private final long firstAccountId;
-  private final long[] balances;
+  private final long[][] rows;
+
+  /** One bit for each row that no other page shares. */
+  private int ownedRows;
+
   private AccountTerms uniformTerms;
 
   /** Null while all slots have {@link #uniformTerms}. */
@@ -30,10 +41,17 @@ final class AccountPage {
   /** A race only repeats the computation: Digest is immutable. */
   private @Nullable Digest chunkHash;
 
-  /** Shares {@code balances}, so the caller freezes the page unless it owns the array. */
-  AccountPage(long firstAccountId, long[] balances, AccountTerms uniformTerms) {
+  /** Every slot starts with {@code balance}. */
+  AccountPage(long firstAccountId, long balance, AccountTerms uniformTerms) {
+    this(firstAccountId, new long[SIZE / ROW_SIZE][], uniformTerms);
+    long[] row = new long[ROW_SIZE];
+    Arrays.fill(row, balance);
+    Arrays.fill(rows, row);
+  }
+
+  private AccountPage(long firstAccountId, long[][] rows, AccountTerms uniformTerms) {
     this.firstAccountId = firstAccountId;
-    this.balances = balances;
+    this.rows = rows;
     this.uniformTerms = uniformTerms;
   }
 
@@ -47,8 +65,10 @@ final class AccountPage {
 
   /** Returns a frozen page, or throws if {@code chunk} is empty or exceeds a credit limit. */
   static AccountPage fromChunk(AccountProof.Page chunk) {
-    AccountPage page =
-        new AccountPage(chunk.firstAccountId(), chunk.balances(), AccountTerms.NOT_OPEN);
+    AccountPage page = new AccountPage(chunk.firstAccountId(), 0, AccountTerms.NOT_OPEN);
+    Arrays.setAll(
+        page.rows,
+        row -> Arrays.copyOfRange(chunk.balances(), row * ROW_SIZE, (row + 1) * ROW_SIZE));
     int start = 0;
     for (Run run : chunk.runs()) {
       page.setTerms(
@@ -57,7 +77,7 @@ final class AccountPage {
     }
     boolean isValid = !page.isEmpty() && page.toChunk().runs().equals(chunk.runs());
     for (int slot = 0; slot < SIZE; slot++) {
-      isValid &= page.balances[slot] >= -page.getTerms(slot).creditLimit();
+      isValid &= page.getBalance(slot) >= -page.getTerms(slot).creditLimit();
     }
     InvalidDataException.require(
         isValid,
@@ -72,7 +92,7 @@ final class AccountPage {
   }
 
   long getBalance(int slot) {
-    return balances[slot];
+    return rows[slot / ROW_SIZE][slot % ROW_SIZE];
   }
 
   AccountTerms getTerms(int slot) {
@@ -83,7 +103,7 @@ final class AccountPage {
     int slot = getSlot(accountId);
     AccountTerms terms = getTerms(slot);
     return terms.isOpen()
-        ? new Account(accountId, terms.currency(), balances[slot], terms.creditLimit())
+        ? new Account(accountId, terms.currency(), getBalance(slot), terms.creditLimit())
         : null;
   }
 
@@ -115,22 +135,27 @@ final class AccountPage {
   }
 
   AccountPage createWritableCopy() {
-    AccountPage copy = new AccountPage(firstAccountId, balances.clone(), uniformTerms);
+    AccountPage copy = new AccountPage(firstAccountId, rows.clone(), uniformTerms);
     copy.slotTerms = slotTerms == null ? null : slotTerms.clone();
     return copy;
   }
 
   void addToBalance(int slot, long amount) {
-    balances[slot] += amount;
+    getWritableRow(slot)[slot % ROW_SIZE] += amount;
   }
 
   void setAccounts(int startSlot, int endSlot, AccountTerms terms, long balance) {
     setTerms(startSlot, endSlot, terms);
-    Arrays.fill(balances, startSlot, endSlot, balance);
+    for (int slot = startSlot; slot < endSlot; slot++) {
+      getWritableRow(slot)[slot % ROW_SIZE] = balance;
+    }
   }
 
-  /** The result shares this page's balances, so the page must be frozen. */
   AccountProof.Page toChunk() {
+    long[] balances = new long[SIZE];
+    for (int row = 0; row < rows.length; row++) {
+      System.arraycopy(rows[row], 0, balances, row * ROW_SIZE, ROW_SIZE);
+    }
     List<Run> runs = new ArrayList<>();
     int start = 0;
     while (start < SIZE) {
@@ -146,10 +171,19 @@ final class AccountPage {
   Digest getChunkHash() {
     Digest result = chunkHash;
     if (result == null) {
-      result = Merkle.hashLeaf(toChunk().encode());
+      result = Merkle.hashLeaf(CHUNK_WRITERS.get().clear().write(toChunk()).toBuffer());
       chunkHash = result;
     }
     return result;
+  }
+
+  private long[] getWritableRow(int slot) {
+    int row = slot / ROW_SIZE;
+    if ((ownedRows >>> row & 1) == 0) {
+      rows[row] = rows[row].clone();
+      ownedRows |= 1 << row;
+    }
+    return rows[row];
   }
 
   private void setTerms(int startSlot, int endSlot, AccountTerms terms) {

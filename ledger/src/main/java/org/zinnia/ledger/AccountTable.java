@@ -57,10 +57,7 @@ final class AccountTable {
       page =
           page != null
               ? page.createWritableCopy()
-              : new AccountPage(
-                  AccountPage.getFirstAccountId(accountId),
-                  new long[AccountPage.SIZE],
-                  AccountTerms.NOT_OPEN);
+              : new AccountPage(AccountPage.getFirstAccountId(accountId), 0, AccountTerms.NOT_OPEN);
       putPage(page);
     }
     return page;

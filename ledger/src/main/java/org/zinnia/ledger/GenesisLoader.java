@@ -1,7 +1,6 @@
 package org.zinnia.ledger;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
@@ -53,8 +52,7 @@ final class GenesisLoader {
     requireRange(terms.isValid(), range, "has an invalid currency or a negative credit limit");
     requireRange(
         range.balance() >= -range.creditLimit(), range, "has a balance beyond its credit limit");
-    long[] sharedBalances = new long[range.count() < AccountPage.SIZE ? 0 : AccountPage.SIZE];
-    Arrays.fill(sharedBalances, range.balance());
+
     long accountId = range.firstAccountId();
     while (accountId < endAccountId) {
       int startSlot = AccountPage.getSlot(accountId);
@@ -67,7 +65,7 @@ final class GenesisLoader {
           range,
           "overlaps an earlier range");
       if (count == AccountPage.SIZE) {
-        page = new AccountPage(accountId, sharedBalances, terms);
+        page = new AccountPage(accountId, range.balance(), terms);
         page.freeze();
         accounts.putPage(page);
       } else {

@@ -47,6 +47,17 @@ public final class LedgerSnapshot {
     return getCommitment().tree.getRoot();
   }
 
+  /**
+   * Hashes up to {@code count} account pages ahead of {@link #getStateRoot}, so that a caller can
+   * spread the work over time. Returns whether pages remain.
+   */
+  public boolean hashPages(int firstIndex, int count) {
+    List<AccountPage> pages = content.pages();
+    int end = Math.min(pages.size(), firstIndex + count);
+    pages.subList(firstIndex, end).forEach(AccountPage::getChunkHash);
+    return end < pages.size();
+  }
+
   /** Returns the Merkle leaf hash of each chunk. */
   public List<Digest> getChunkHashes() {
     return getCommitment().chunkHashes;

@@ -44,7 +44,7 @@ final class BatchFetcher {
 
   /** The first request waits briefly, because the batch usually arrives from its origin. */
   void addSource(Digest digest, Peer source) {
-    long requestMillis = context.getTimeMillis() + context.getConfig().gossipIntervalMillis() / 4;
+    long requestMillis = context.getTimeMillis() + context.getConfig().gossipIntervalMillis() / 2;
     MissingBatch missing =
         missingBatches.computeIfAbsent(digest, _ -> new MissingBatch(requestMillis));
     if (missing.sources.add(source)) {

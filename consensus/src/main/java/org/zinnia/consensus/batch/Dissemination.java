@@ -18,7 +18,6 @@ import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
@@ -45,7 +44,7 @@ public final class Dissemination {
   private final IntervalTimer acknowledgementTimer;
   private final BatchFetcher fetcher;
   private final Map<Integer, Set<Digest>> acknowledgements = new TreeMap<>();
-  private final Map<Integer, BankSet> requestersByOrigin = new HashMap<>();
+  private final OriginPenalties penalties;
   private final Set<Digest> resentDigests = BoundedMap.createSet(ACKNOWLEDGED_DIGEST_COUNT);
   private Map<Digest, Long> quorumSinceMillis = Map.of();
   private long spareRoomMillis = Long.MIN_VALUE;
@@ -53,6 +52,7 @@ public final class Dissemination {
   public Dissemination(ReplicaContext context, BatchPool pool) {
     this.context = context;
     this.pool = pool;
+    penalties = new OriginPenalties(context);
     fetcher = new BatchFetcher(context);
     acknowledgementTimer = new IntervalTimer(context.getConfig().progressTimeoutMillis() / 4);
   }
@@ -90,7 +90,7 @@ public final class Dissemination {
             .toList()) {
       context.getPeers().send(peer, new Message.BatchMessage(batch));
       if (peer.getBank() >= 0) {
-        requestersByOrigin.merge(batch.getOrigin(), BankSet.of(peer.getBank()), BankSet::union);
+        penalties.recordFetch(batch, peer.getBank());
       }
     }
   }
@@ -124,7 +124,6 @@ public final class Dissemination {
    * Returns the oldest batches that fit a block, leaving out those that voters would have to fetch.
    */
   public List<Batch> selectBatches() {
-    int faultBound = Thresholds.getFaultBound(context.getCommittee().getSize());
     List<Batch> selected = new ArrayList<>();
     int entryCount = 0;
     for (PooledBatch pooled : pool.getBatches()) {
@@ -132,9 +131,8 @@ public final class Dissemination {
       if (!hasSpareRoom(selected.size(), entryCount)) {
         break;
       }
-      boolean causedFetches =
-          requestersByOrigin.getOrDefault(batch.getOrigin(), BankSet.EMPTY).size() > faultBound;
-      if (!(pooled.isRelayed() || causedFetches) || isHeldByQuorum(batch.getDigest())) {
+      boolean needsQuorum = pooled.isRelayed() || penalties.isPenalized(batch.getOrigin());
+      if (!needsQuorum || isHeldByQuorum(batch.getDigest())) {
         selected.add(batch);
         entryCount += batch.getEntryCount();
       }
@@ -144,7 +142,7 @@ public final class Dissemination {
 
   /** Forgets which origins caused fetches. */
   public void beginLeadership() {
-    requestersByOrigin.clear();
+    penalties.clear();
   }
 
   /** Notes a valid block that was free to carry batches. */

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.chain.ExecutedBlock;
@@ -22,6 +23,7 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.hash.Digest;
 
 /** Attests committed checkpoint blocks, confirms them, and keeps the highest certified state. */
 public final class Checkpointer {
@@ -29,6 +31,9 @@ public final class Checkpointer {
 
   /** Uncertified snapshots hold memory, so only the newest few and the attested one are kept. */
   private static final int CANDIDATE_COUNT = 3;
+
+  /** About 4 MB, or half a million accounts. */
+  private static final int PAGES_PER_TICK = 1_024;
 
   private record Candidate(Statement attestation, LedgerSnapshot snapshot) {}
 
@@ -41,6 +46,7 @@ public final class Checkpointer {
   private final Map<Integer, Statement> newestAttestations = new HashMap<>();
   private @Nullable ExecutedBlock nextBlock;
   private boolean isHashing;
+  private @Nullable Runnable nextSlice;
   private @Nullable Certificate highestCertificate;
   private @Nullable CertifiedSnapshot checkpoint;
   private long checkpointMillis;
@@ -105,6 +111,15 @@ public final class Checkpointer {
     return highestCertificate != null && highestCertificate.getBlockId().equals(id);
   }
 
+  /** Call this periodically. */
+  public void runTimers() {
+    Runnable slice = nextSlice;
+    nextSlice = null;
+    if (slice != null) {
+      slice.run();
+    }
+  }
+
   public void onBlockCommitted(ExecutedBlock block) {
     // While checkpoints are stalled, no later block can stand in for the certified one.
     if (block.snapshot() != null && (nextBlock == null || !isHighestCheckpoint(nextBlock.id()))) {
@@ -159,18 +174,29 @@ public final class Checkpointer {
     }
     nextBlock = null;
     isHashing = true;
+    hashSlice(block, 0);
+  }
+
+  /** Every replica reaches a checkpoint at once, so one slice for each tick avoids a burst. */
+  private void hashSlice(ExecutedBlock block, int firstPage) {
     LedgerSnapshot snapshot = Objects.requireNonNull(block.snapshot());
     context
         .getEnvironment()
-        .runInBackground(
-            snapshot::getStateRoot,
+        .<Optional<Digest>>runInBackground(
+            () ->
+                snapshot.hashPages(firstPage, PAGES_PER_TICK)
+                    ? Optional.empty()
+                    : Optional.of(snapshot.getStateRoot()),
             stateRoot -> {
+              if (stateRoot.isEmpty()) {
+                nextSlice = () -> hashSlice(block, firstPage + PAGES_PER_TICK);
+                return;
+              }
               isHashing = false;
+              int epoch = block.block().getHeader().epoch();
               addCandidate(
                   new Candidate(
-                      Statement.forAttestation(
-                          block.block().getHeader().epoch(), block.id(), stateRoot),
-                      snapshot));
+                      Statement.forAttestation(epoch, block.id(), stateRoot.get()), snapshot));
               hashNextSnapshot();
             });
   }

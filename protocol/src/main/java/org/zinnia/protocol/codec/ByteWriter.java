@@ -40,6 +40,14 @@ public final class ByteWriter {
     return this;
   }
 
+  public ByteWriter writeLongs(long[] values, int offset, int count) {
+    ByteBuffer target = reserveBytes(count * Long.BYTES);
+    for (int index = offset; index < offset + count; index++) {
+      target.putLong(values[index]);
+    }
+    return this;
+  }
+
   public ByteWriter writeBytes(byte[] bytes) {
     return writeBytes(bytes, 0, bytes.length);
   }

@@ -1,5 +1,6 @@
 package org.zinnia.protocol.hash;
 
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +23,14 @@ public final class Merkle {
   private Merkle() {}
 
   public static Digest hashLeaf(byte[] data) {
+    return hashLeaf(ByteBuffer.wrap(data));
+  }
+
+  public static Digest hashLeaf(ByteBuffer data) {
     MessageDigest hasher = Digest.getHasher();
     hasher.update(LEAF_PREFIX);
-    return Digest.fromBytes(hasher.digest(data), 0);
+    hasher.update(data);
+    return Digest.fromBytes(hasher.digest(), 0);
   }
 
   public static Digest hashNode(Digest left, Digest right) {

@@ -1,6 +1,5 @@
 package org.zinnia.protocol.receipt;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -85,9 +84,7 @@ public record AccountProof(
       int slot = 0;
       for (Run run : runs) {
         if (run.currency != 0) {
-          ByteBuffer bytes = ByteBuffer.allocate(run.count * Long.BYTES);
-          bytes.asLongBuffer().put(balances, slot, run.count);
-          writer.writeBytes(bytes.array());
+          writer.writeLongs(balances, slot, run.count);
         }
         slot += run.count;
       }
