@@ -9,7 +9,7 @@ import org.zinnia.protocol.crypto.SignatureVerifier;
 /** The node's signature verifier, and the precomputed tables of the keys that it will meet. */
 final class VerifierTables {
   /** The large tables of 4,000 gateways take 194 MiB. */
-  private static final long LARGE_TABLE_HEAP_BYTES = 768 << 20;
+  private static final long LARGE_TABLE_HEAP_BYTES = 640 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(VerifierTables.class);
 

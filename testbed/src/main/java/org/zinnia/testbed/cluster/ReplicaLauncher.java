@@ -18,6 +18,15 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
   private static final String VECTOR_MODULE_OPTION = "--add-modules=jdk.incubator.vector";
   private static final long MEBIBYTE = 1 << 20;
 
+  /** Less inlining halves the compilation time at the same speed; see journal/jvm-options.md. */
+  private static final List<String> OPTIMIZING_OPTIONS =
+      List.of(
+          VECTOR_MODULE_OPTION,
+          "-XX:+AlwaysPreTouch",
+          "-XX:MaxInlineLevel=6",
+          "-XX:InlineSmallCode=700",
+          "-XX:FreqInlineSize=100");
+
   public Process startProcess(int replica, ReplicaMain.Role role) throws IOException {
     InvalidDataException.require(
         specification.shape().historyBytes() == 0
@@ -57,16 +66,21 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
       return List.of(VECTOR_MODULE_OPTION, "-Xmx" + memoryShare + "m");
     }
     long heapMebibytes =
-        Math.min(memoryShare, 1024 + 64L * specification.shape().accountCount() / MEBIBYTE);
-    // The optimizing compiler costs each replica about 20 s of CPU, which a small machine lacks.
+        Math.min(memoryShare, 768 + 52L * specification.shape().accountCount() / MEBIBYTE);
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Xmx" + heapMebibytes + "m",
+                "-Xms" + heapMebibytes + "m",
+                "-Xmn" + Math.min(192, heapMebibytes / 4) + "m",
+                "-XX:+UseSerialGC",
+                "-XX:MaxTenuringThreshold=1",
+                "-XX:MetaspaceSize=128m",
+                "-XX:+UseTransparentHugePages",
+                "-XX:ActiveProcessorCount=2"));
+    // The optimizing compiler costs each replica about 10 s of CPU, which a small machine lacks.
     boolean isOversubscribed = colocatedCount >= 2 * Runtime.getRuntime().availableProcessors();
-    return List.of(
-        isOversubscribed ? "-XX:TieredStopAtLevel=1" : VECTOR_MODULE_OPTION,
-        "-Xmx" + heapMebibytes + "m",
-        "-Xms" + heapMebibytes + "m",
-        "-Xmn" + Math.min(192, heapMebibytes / 4) + "m",
-        "-XX:+UseSerialGC",
-        "-XX:+UseTransparentHugePages",
-        "-XX:ActiveProcessorCount=2");
+    options.addAll(isOversubscribed ? List.of("-XX:TieredStopAtLevel=1") : OPTIMIZING_OPTIONS);
+    return options;
   }
 }
