@@ -7,7 +7,6 @@ import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.ChainHead;
-import org.zinnia.consensus.ChainReader;
 import org.zinnia.node.ReplicaHost;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -32,7 +31,7 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
         request.getEntriesCount(),
         Limits.MAXIMUM_ADMIN_ENTRY_COUNT);
     ChainHead head = views.getReadableHead();
-    ChainReader reader = chain.createReader(head);
+
     Wire.SubmitGovernanceResponse.Builder response = Wire.SubmitGovernanceResponse.newBuilder();
     List<Entry> pending = new ArrayList<>();
     for (Entry entry :
@@ -41,7 +40,7 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
             .toList()) {
       EntryContent content = entry.content();
       authenticateEntry(entry, head.history().getVerifier());
-      Receipt receipt = reader.findReceipt(content.gatewayId(), content.sequence());
+      Receipt receipt = chain.findReceipt(head, content.gatewayId(), content.sequence());
       if (receipt != null && receipt.content().equals(content)) {
         response.addReceipts(WireCodec.encodeValue(receipt));
       } else {

@@ -11,15 +11,18 @@ import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.ChainReader;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.ledger.BlockSource;
 import org.zinnia.ledger.incident.BlockResults;
 import org.zinnia.ledger.incident.ResultReader;
 import org.zinnia.node.ReplicaHost;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /** Reads of the replica's current store, which the host replaces after a failure. Thread-safe. */
@@ -36,22 +39,19 @@ final class ChainAccess {
     return host.getStore();
   }
 
+  /** If a read finds a committed block corrupt, the replica fetches it again. */
   synchronized ResultReader getResults() {
     ChainStore current = host.getStore();
     if (results == null || store != current) {
       store = current;
-      results = new ResultReader(current, current::findEntryHeight);
+      results = new ResultReader(new RepairingSource(current), current::findEntryHeight);
     }
     return results;
   }
 
-  /** Returns null if the block is not stored. If it is corrupt, the replica fetches it again. */
+  /** Returns null if the block is not stored. */
   @Nullable BlockResults readCommittedBlock(long height) {
-    BlockResults block = getResults().readCommittedBlock(height);
-    if (block == null && height >= 0 && getStore().getCommittedId(height) != null) {
-      runOnCore(replica -> replica.repairBlock(height));
-    }
-    return block;
+    return getResults().readCommittedBlock(height);
   }
 
   CompletableFuture<Boolean> runOnCore(Consumer<Replica> task) {
@@ -60,6 +60,13 @@ final class ChainAccess {
           task.accept(replica);
           return true;
         });
+  }
+
+  /** Returns null without a provable result, and has a corrupt block fetched again. */
+  @Nullable Receipt findReceipt(ChainHead head, int gatewayId, long sequence) {
+    return getResults().findCommittedResult(gatewayId, sequence) == null
+        ? null
+        : createReader(head).findReceipt(gatewayId, sequence);
   }
 
   ChainReader createReader(ChainHead head) {
@@ -110,5 +117,32 @@ final class ChainAccess {
     return survivingId == null || path == null
         ? null
         : WireCodec.encodeDisplacement(new ReversalProof.Displacement(survivingId.hash(), path));
+  }
+
+  private final class RepairingSource implements BlockSource {
+    private final ChainStore source;
+
+    RepairingSource(ChainStore source) {
+      this.source = source;
+    }
+
+    @Override
+    public @Nullable FullBlock getBlock(BlockId id) {
+      FullBlock block = source.getBlock(id);
+      if (block == null && id.equals(source.getCommittedId(id.height()))) {
+        runOnCore(replica -> replica.repairBlock(id.height()));
+      }
+      return block;
+    }
+
+    @Override
+    public @Nullable BlockHeader getHeader(BlockId id) {
+      return source.getHeader(id);
+    }
+
+    @Override
+    public @Nullable BlockId getCommittedId(long height) {
+      return source.getCommittedId(height);
+    }
   }
 }

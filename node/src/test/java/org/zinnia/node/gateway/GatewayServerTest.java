@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.node.TestNetwork.OPENING_BALANCE;
@@ -8,8 +9,10 @@ import static org.zinnia.node.gateway.Gateways.createTransfer;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +29,7 @@ import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.Wire.Refusal.Reason;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.node.NodeHooks;
 import org.zinnia.node.TestCluster;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -37,6 +41,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.storage.FileChainStore;
 
 @Timeout(120)
 class GatewayServerTest {
@@ -133,6 +138,44 @@ class GatewayServerTest {
           .isEqualTo(original.toBuilder().setConflict(true).build());
     }
     cluster.waitForBalance(2, Ids.createAccountId(0, 0), OPENING_BALANCE + 1);
+  }
+
+  @Test
+  void fetchesACorruptBlockAgainWhenAReceiptIsRead() throws Exception {
+    var transfer = createTransfer(0, 1, 7);
+    try (var client = openClient(gateways.getGateway(0))) {
+      client.submit(transfer).getFinal().get();
+    }
+    int gatewayId = gateways.getGateway(0).gatewayId();
+    var queries = new QueryClient(runtime, gateways.getGateway(0)).atBank(0);
+    waitUntil(
+        "a final receipt",
+        () -> {
+          var reading = queries.getTransfer(gatewayId, 0);
+          return reading != null && reading.receipt().blockProof().isFinal();
+        });
+    var checkpoint = cluster.getHost(0).getHead().checkpoint();
+    cluster.stopNode(0);
+    Path dataDirectory = cluster.readConfig(0).dataDirectory();
+    // Below a snapshot and in a sealed segment, a start does not read the block.
+    try (var store = FileChainStore.open(dataDirectory, runtime.getHistory().getChainId())) {
+      store.saveSnapshot(checkpoint.checkpoint(), checkpoint.snapshot());
+      store.sealSegment();
+    }
+    Path segment = dataDirectory.resolve("log/0000000000.log");
+    byte[] bytes = Files.readAllBytes(segment);
+    byte[] content = new EntryContent(gatewayId, 0, transfer).encode();
+    bytes[new String(bytes, ISO_8859_1).indexOf(new String(content, ISO_8859_1))] ^= 1;
+    Files.write(segment, bytes);
+    cluster.startNode(0, Map.of(), NodeHooks.NONE);
+    cluster.waitUntilActive(0);
+
+    try (var newRuntime = new ClientRuntime(cluster.network.genesis())) {
+      var reader = new QueryClient(newRuntime, gateways.getGateway(0)).atBank(0);
+      assertThat(reader.getTransfer(gatewayId, 0)).isNull();
+      waitUntil("the repaired block", () -> reader.getTransfer(gatewayId, 0) != null);
+      assertThat(Gateways.getAmount(reader.getTransfer(gatewayId, 0).receipt())).isEqualTo(7);
+    }
   }
 
   @Test
