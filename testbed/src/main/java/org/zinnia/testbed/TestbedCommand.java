@@ -6,6 +6,7 @@ import org.zinnia.testbed.command.CheckCommand;
 import org.zinnia.testbed.command.ClusterCommand;
 import org.zinnia.testbed.command.DemoCommand;
 import org.zinnia.testbed.command.LoadCommand;
+import org.zinnia.testbed.command.LookupCommand;
 import org.zinnia.testbed.command.RunCommand;
 import org.zinnia.testbed.simulation.SimulateCommand;
 import picocli.CommandLine.Command;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
       RunCommand.class,
       ClusterCommand.class,
       LoadCommand.class,
+      LookupCommand.class,
       CheckCommand.class,
       SimulateCommand.class
     })

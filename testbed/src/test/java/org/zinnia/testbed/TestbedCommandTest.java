@@ -37,6 +37,7 @@ class TestbedCommandTest {
                   .path("replicas")
                   .findValuesAsString("state"))
           .containsExactly("ACTIVE", "ACTIVE", "ACTIVE", "ACTIVE");
+      runCommand(0, "lookup", cluster, "--count=50", "--warmup-count=0");
       long savedCount = 0;
       for (var shardCount : List.of("--shards=1", "--shards=2")) {
         savedCount +=

@@ -22,6 +22,7 @@ public record CheckResult(
     Verdicts verdicts,
     TrafficFigures traffic,
     RecoveryFigures recovery,
+    CatchUpFigures catchUp,
     List<Double> changePauseSeconds,
     Cost cost,
     Reconciliation reconciliation,

@@ -21,6 +21,7 @@ public final class PromiseChecker {
   private final List<StatusTimeline> timelines = new ArrayList<>();
   private final NavigableMap<Integer, Long> resumeMicrosByEpoch = new TreeMap<>();
   private final SameViewDetector sameViews = new SameViewDetector();
+  private final DivergenceCounter divergence = new DivergenceCounter();
   private final GatewayLog log;
   private final RunWindow window;
   private long evidenceBytes;
@@ -72,6 +73,7 @@ public final class PromiseChecker {
         verdicts,
         traffic,
         RecoveryFigures.compute(input, window, honestTimelines, traffic, resumeMicrosByEpoch),
+        CatchUpFigures.compute(input, window, timelines, divergence),
         seatChanges.listPauseSeconds(resumeMicrosByEpoch),
         computeCost(honestTimelines),
         new CheckResult.Reconciliation(
@@ -118,6 +120,7 @@ public final class PromiseChecker {
         block -> {
           replay.executeBlock(block);
           sameViews.addBlock(block);
+          divergence.addBlock(block);
           evidenceBytes +=
               window.isMeasured(block.header().timestampMillis() * 1000)
                   ? block.evidenceBytes()

@@ -1,8 +1,10 @@
 package org.zinnia.testbed.check;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.testbed.record.StatusSample;
 
@@ -38,6 +40,16 @@ public final class StatusTimeline {
 
   public List<StatusSample> getSamples() {
     return samples;
+  }
+
+  /** Returns the samples of each process, in order of time. */
+  List<List<StatusSample>> splitByProcess() {
+    return List.copyOf(
+        samples.stream()
+            .collect(
+                Collectors.groupingBy(
+                    StatusSample::processId, LinkedHashMap::new, Collectors.toList()))
+            .values());
   }
 
   List<StatusSample> listSamplesFrom(long timeMicros) {

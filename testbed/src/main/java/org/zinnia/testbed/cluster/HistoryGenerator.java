@@ -10,7 +10,9 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.FileTrees;
 import org.zinnia.consensus.chain.Committer;
@@ -34,7 +36,6 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.LibraryVerifier;
-import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
@@ -46,6 +47,7 @@ import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.storage.Backup;
 import org.zinnia.storage.FileChainStore;
 import org.zinnia.storage.FileSignerStore;
+import org.zinnia.storage.StoreOptions;
 import org.zinnia.testbed.scenario.ClusterShape;
 
 /**
@@ -56,12 +58,23 @@ public final class HistoryGenerator {
   private static final int BLOCKS_PER_VIEW = 200;
   private static final int BLOCK_INTERVAL_MILLIS = 25;
   private static final int PROGRESS_STEP_COUNT = 20;
+  private static final int CONCURRENT_BLOCK_COUNT = 128;
+
+  /**
+   * The saved snapshot is at least this many blocks below the tip, so that the first start executes
+   * as many as a restart just before the next snapshot.
+   */
+  private static final long SNAPSHOT_DISTANCE =
+      StoreOptions.DEFAULTS.snapshotIntervalBytes()
+          / Entry.LENGTH
+          / 2
+          / ClusterShape.HISTORY_PAIRS_PER_BLOCK;
 
   private final ClusterDirectory cluster;
   private final ClusterShape shape;
   private final Digest chainId;
-  private final List<SoftwareSigningKey> replicaKeys;
-  private final List<SoftwareSigningKey> gatewayKeys;
+  private final List<FixedNonceKey> replicaKeys;
+  private final List<FixedNonceKey> gatewayKeys;
   private final Ledger ledger;
   private BlockHeader tip;
   private MerkleFrontier history = MerkleFrontier.EMPTY;
@@ -102,21 +115,15 @@ public final class HistoryGenerator {
     long lastHeight = shape.getHistoryHeight();
     try (FileChainStore store = FileChainStore.open(directory, chainId)) {
       storeBlock(store, FullBlock.createGenesis(chainId));
-      while (tip.height() < lastHeight) {
-        long firstHeight = tip.height() + 1;
-        List<List<Batch>> view =
-            IntStream.range(0, (int) Math.min(BLOCKS_PER_VIEW, lastHeight - tip.height()))
-                .parallel()
-                .mapToObj(index -> signBatches(firstHeight + index))
-                .toList();
-        view.forEach(batches -> storeBlock(store, createBlock(batches)));
-        store.sync();
-        if (tip.height() * PROGRESS_STEP_COUNT / lastHeight
-            > (firstHeight - 1) * PROGRESS_STEP_COUNT / lastHeight) {
-          progress.accept("Generated " + 100 * tip.height() / lastHeight + "% of the history");
-        }
-      }
-      saveCheckpoint(store);
+      LongStream.rangeClosed(1, lastHeight)
+          .boxed()
+          .gather(Gatherers.mapConcurrent(CONCURRENT_BLOCK_COUNT, this::signBatches))
+          .forEachOrdered(batches -> appendBlock(store, batches, progress));
+      store.putDocument(
+          Committer.CERTIFICATE_DOCUMENT,
+          signCertificate(Statement.forBlock(StatementKind.COMMIT, tip)).encode());
+      store.putDocument(
+          Checkpointer.CERTIFICATE_DOCUMENT, signCheckpoint(ledger.takeSnapshot()).encode());
       store.sealSegment();
     }
     Certificate lock = Objects.requireNonNull(tipCertificate);
@@ -125,6 +132,18 @@ public final class HistoryGenerator {
     return new SignerState(
             0, false, 0, voting, SignerState.createInitial().change(), List.of(), null, null)
         .encode();
+  }
+
+  private void appendBlock(FileChainStore store, List<Batch> batches, Consumer<String> progress) {
+    storeBlock(store, createBlock(batches));
+    long lastHeight = shape.getHistoryHeight();
+    if (tip.height() == (lastHeight - SNAPSHOT_DISTANCE) / BLOCKS_PER_VIEW * BLOCKS_PER_VIEW) {
+      LedgerSnapshot snapshot = ledger.takeSnapshot();
+      store.saveSnapshot(signCheckpoint(snapshot), snapshot);
+    }
+    if (tip.height() % Math.ceilDiv(lastHeight, PROGRESS_STEP_COUNT) == 0) {
+      progress.accept("Generated " + 100 * tip.height() / lastHeight + "% of the history");
+    }
   }
 
   /** The last block is empty, so that the checker's replay can start from it. */
@@ -200,17 +219,10 @@ public final class HistoryGenerator {
     history = history.appendLeaf(id.hashHistoryLeaf());
   }
 
-  private void saveCheckpoint(FileChainStore store) {
-    LedgerSnapshot snapshot = ledger.takeSnapshot();
-    Certificate checkpoint =
-        signCertificate(
-            Statement.forAttestation(0, tip.computeId(), snapshot.getStateRoot())
-                .withKind(StatementKind.CONFIRM));
-    store.putDocument(
-        Committer.CERTIFICATE_DOCUMENT,
-        signCertificate(Statement.forBlock(StatementKind.COMMIT, tip)).encode());
-    store.putDocument(Checkpointer.CERTIFICATE_DOCUMENT, checkpoint.encode());
-    store.saveSnapshot(checkpoint, snapshot);
+  private Certificate signCheckpoint(LedgerSnapshot snapshot) {
+    return signCertificate(
+        Statement.forAttestation(0, tip.computeId(), snapshot.getStateRoot())
+            .withKind(StatementKind.CONFIRM));
   }
 
   private Certificate signCertificate(Statement statement) {
@@ -235,10 +247,10 @@ public final class HistoryGenerator {
     Files.createFile(cluster.getHistoryMarker(replica));
   }
 
-  private static List<SoftwareSigningKey> deriveKeys(TestKeys keys, TestKeys.Role role, int count) {
+  private static List<FixedNonceKey> deriveKeys(TestKeys keys, TestKeys.Role role, int count) {
     return IntStream.range(0, count)
         .parallel()
-        .mapToObj(number -> keys.deriveKey(role, number))
+        .mapToObj(number -> new FixedNonceKey(keys.deriveSeed(role, number)))
         .toList();
   }
 }

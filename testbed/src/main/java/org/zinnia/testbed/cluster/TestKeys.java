@@ -15,12 +15,16 @@ public record TestKeys(long seed) {
 
   /** {@code number} is a bank or a gateway number. */
   public SoftwareSigningKey deriveKey(Role role, int number) {
+    return SoftwareSigningKey.fromSeed(deriveSeed(role, number));
+  }
+
+  public byte[] deriveSeed(Role role, int number) {
     ByteWriter input =
         new ByteWriter()
             .writeString("zinnia test key")
             .writeLong(seed)
             .writeString(role.name())
             .writeInt(number);
-    return SoftwareSigningKey.fromSeed(Digest.compute(input).encode());
+    return Digest.compute(input).encode();
   }
 }

@@ -96,6 +96,10 @@ public final class JsonReport {
         .put("recovery_s", roundFigure(recovery.recoverySeconds()))
         .put("backlog_cleared_s", roundFigure(recovery.backlogClearedSeconds()))
         .put("resync_bytes", recovery.resyncBytes())
+        .put("divergent_bytes", result.catchUp().divergentBytes())
+        .put("displaced_block_count", result.catchUp().displacedBlockCount())
+        .put("restart_s", roundFigure(result.catchUp().restartSeconds()))
+        .put("backfill_s", roundFigure(result.catchUp().backfillSeconds()))
         .put("epoch", result.history().getEpoch())
         .put("height", result.tipHeight());
   }

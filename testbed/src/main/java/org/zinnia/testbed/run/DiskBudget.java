@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.Scenario;
 
 /** Refuses a run that would fill the disk. */
@@ -30,7 +32,7 @@ final class DiskBudget {
         seconds * BLOCKS_PER_SECOND * BLOCK_BYTES_PER_REPLICA * shape.replicaCount();
     double requiredBytes =
         RESERVE_BYTES
-            + 1.15 * (double) shape.historyBytes()
+            + 1.15 * (double) shape.historyBytes() * (1 + countHistoryCopies(scenario))
             + shape.replicaCount()
                 * (transferBytes + blockBytes + SNAPSHOT_BYTES_PER_ACCOUNT * shape.accountCount());
     long freeBytes = Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
@@ -43,5 +45,21 @@ final class DiskBudget {
               directory,
               (double) freeBytes / 1e9));
     }
+  }
+
+  /** A replica stops sharing the generated history when its disk is wiped, copied or restored. */
+  private static int countHistoryCopies(Scenario scenario) {
+    int copyCount = 0;
+    for (Scenario.TimedEvent timed : scenario.events()) {
+      if (timed.event() instanceof Event.ProcessFault fault) {
+        BankSet replicas = fault.replicas();
+        copyCount +=
+            switch (fault.action()) {
+              case WIPE, COPY_DISK, RESTORE_DISK -> replicas == null ? 1 : replicas.size();
+              case KILL, START, PAUSE, RESUME -> 0;
+            };
+      }
+    }
+    return copyCount;
   }
 }

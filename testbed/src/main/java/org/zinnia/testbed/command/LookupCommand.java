@@ -1,0 +1,125 @@
+package org.zinnia.testbed.command;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.QueryClient;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.cluster.ClusterSpecification;
+import org.zinnia.testbed.cluster.TestKeys;
+import org.zinnia.testbed.scenario.ClusterShape;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "lookup",
+    description = {
+      "Time lookups of random receipts of the generated history, one at a time.",
+      "Each goes to the gateway's own replica without emulated delay, and is verified."
+    },
+    footer = "  zinnia-testbed lookup --dir /tmp/cluster --count 5000")
+public final class LookupCommand extends BaseCommand {
+  private static final int MAXIMUM_GATEWAY_COUNT = 128;
+
+  @Mixin private ClusterOption clusterOption;
+
+  @Option(names = "--count", paramLabel = "COUNT", description = "The measured lookups.")
+  private int lookupCount = 2000;
+
+  @Option(
+      names = "--warmup-count",
+      paramLabel = "COUNT",
+      description = "The lookups before them, which open the connections.")
+  private int warmupCount = 1000;
+
+  private record Reader(int gatewayId, QueryClient client) {}
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory cluster = clusterOption.getCluster();
+    ClusterSpecification specification = cluster.readSpecification();
+    long sequenceCount = specification.shape().getHistorySequenceCount();
+    if (sequenceCount == 0) {
+      throw new CommandException(
+          ExitCodes.USAGE, cluster.directory() + " was created without --history-bytes");
+    }
+    if (lookupCount < 1 || warmupCount < 0) {
+      throw new CommandException(
+          ExitCodes.USAGE, "--count must be at least 1, and --warmup-count at least 0");
+    }
+    try (ClientRuntime runtime = new ClientRuntime(cluster.readGenesis())) {
+      List<Reader> readers = createReaders(specification, runtime);
+      measureLookups(readers, sequenceCount, warmupCount);
+      printLatencies(measureLookups(readers, sequenceCount, lookupCount));
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private static List<Reader> createReaders(
+      ClusterSpecification specification, ClientRuntime runtime) {
+    ClusterShape shape = specification.shape();
+    TestKeys keys = new TestKeys(specification.keySeed());
+    return IntStream.range(0, Math.min(shape.gatewayCount(), MAXIMUM_GATEWAY_COUNT))
+        .mapToObj(
+            gateway -> {
+              int id = shape.toGatewayId(gateway);
+              Credentials credentials =
+                  new Credentials(id, keys.deriveKey(TestKeys.Role.GATEWAY, gateway));
+              return new Reader(
+                  id, new QueryClient(runtime, credentials).atBank(shape.getBank(gateway)));
+            })
+        .toList();
+  }
+
+  /** Returns the latencies in microseconds. */
+  private static Histogram measureLookups(List<Reader> readers, long sequenceCount, int count) {
+    RandomGenerator random = ThreadLocalRandom.current();
+    Histogram latencies = new Histogram(3);
+    for (int index = 0; index < count; index++) {
+      Reader reader = readers.get(index % readers.size());
+      long sequence = random.nextLong(sequenceCount);
+      long startNanos = System.nanoTime();
+      if (reader.client.getTransfer(reader.gatewayId, sequence) == null) {
+        throw new CommandException(
+            ExitCodes.INVALID,
+            "transfer %d of gateway %s has no receipt at its bank's replica"
+                .formatted(sequence, Ids.formatGatewayId(reader.gatewayId)));
+      }
+      latencies.recordValue((System.nanoTime() - startNanos) / 1000);
+    }
+    return latencies;
+  }
+
+  private void printLatencies(Histogram latencies) {
+    double p50Millis = (double) latencies.getValueAtPercentile(50) / 1e3;
+    double p99Millis = (double) latencies.getValueAtPercentile(99) / 1e3;
+    double maximumMillis = (double) latencies.getMaxValue() / 1e3;
+    printResult(
+        createObject()
+            .put("lookup_count", lookupCount)
+            .set(
+                "latency_ms",
+                createObject()
+                    .put("p50", p50Millis)
+                    .put("p99", p99Millis)
+                    .put("max", maximumMillis)),
+        String.format(
+            Locale.ROOT,
+            "%,d verified receipts; p50 %.1f ms, p99 %.1f ms, max %.1f ms",
+            lookupCount,
+            p50Millis,
+            p99Millis,
+            maximumMillis));
+  }
+}
