@@ -45,3 +45,9 @@ machine. `timing_scale` 16 gives 2.5 blocks a second.
 Pinned to 2 cores of a busy machine, with the heaps that 24 GiB allows, the demo passed in 5 min 38 s,
 of which about 2 min 20 s went to starting 31 JVMs and their connections. The highest resident size was
 276 MB. A class-data archive might shorten the start; it was not measured.
+
+## The checker's cost
+
+For 11 million synthetic transfers and 10 million accounts, the gateway records took 268 MiB and the
+exported entries 167 MiB. `check` took 33 s at a load average of 115, and has not been timed on an idle
+machine. It reads the records three times, and most samples were in those passes and their table lookups.

@@ -91,8 +91,10 @@ public record NodeConfig(
             options.readAddress("operator_listen_address", DEFAULT_OPERATOR_ADDRESS),
             options.readString("congestion_control", "bbr"),
             (int) options.readInteger("worker_threads", getDefaultWorkerCount(), 0, 256),
-            options.readInteger("batch_interval_ms", DEFAULT_BATCH_INTERVAL_MILLIS, 1, MAXIMUM_MILLIS),
-            options.readInteger("peer_timeout_ms", DEFAULT_PEER_TIMEOUT_MILLIS, 500, MAXIMUM_MILLIS),
+            options.readInteger(
+                "batch_interval_ms", DEFAULT_BATCH_INTERVAL_MILLIS, 1, MAXIMUM_MILLIS),
+            options.readInteger(
+                "peer_timeout_ms", DEFAULT_PEER_TIMEOUT_MILLIS, 500, MAXIMUM_MILLIS),
             options.readInteger("minimum_free_bytes", 1L << 30, 0, Long.MAX_VALUE),
             options.readInteger("reserve_bytes", 0, 0, 1L << 40),
             options.readOptionalPath("archive_directory"),
