@@ -38,3 +38,30 @@ same happens with 7 to 10 of 31 down. The scripts had missed it because their ob
 checkpoints advanced or while nothing committed. The certified block now keeps its snapshot, and a
 simulator test fails on 3 of 3 seeds without that.
 
+The saved-file variants of the accounts and gateways tables (68 and 47) and of member, genesis,
+proposal and key files gave no misread and no crash. One changed the result without a message: a table
+with only its header made a genesis without accounts. It is now an error. Semicolons need `--delimiter`,
+and an unknown column stays an error, because it can be a misspelled credit limit.
+
+A genesis of 500,000 accounts with different balances is 82 MB of JSON, and one of 1,000,000 would be
+164 MB, above the 128 MiB limit of a document. The command refuses it and says so.
+
+## Pauses on real processes
+
+31 replicas and 14 new machines, the reference WAN, 1,000 gateways and 2,000 transfers a second, on one
+32-core virtual machine whose load average was 63 to 160 from other work. The pause runs from the first
+honest replica's freeze to the first receipt of the next epoch.
+
+| Run | Pause | Verdict |
+|---|---|---|
+| `replace-silent.json` | 4.2 s | Passed. Writes stopped for 22.2 s in all, including the start and catch-up of the new machines. |
+| `readmit.json` with a fork of 10 s | 1.9 s | Passed, with only 621 displaced transfers. |
+| The same again | 1.7 s | Failed `attacks_happened`; no promise was broken. The fork stalled for most of its 10 s, so no gateway held conflicting receipts. |
+| `readmit.json` with a fork of 30 s, as in `fork.json` | 1.6 s | Passed, with 21,070 kept, 9,258 replayed and 268 reverted. |
+
+Why the replacement takes longer than a readmission was not measured. It ran once, and resumed into a
+backlog of 42,000 transfers on replicas whose JVMs had started about 10 s earlier.
+
+In a 7-replica run at a load average of 142, `proposal submit` refused because two new machines did not
+pass its check, probably by missing the 5 s timeout. The message now tells a missing answer from a lagging
+replica, and the scenarios repeat a command after exit code 3, as an operator would.

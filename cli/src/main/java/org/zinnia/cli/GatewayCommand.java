@@ -82,16 +82,12 @@ final class GatewayCommand extends BaseCommand {
         for (Wire.Gateway gateway : response.getGatewaysList()) {
           String id = Ids.formatGatewayId(gateway.getGatewayId());
           String key = PublicKey.of(gateway.getPublicKey().toByteArray()).toHex();
-          boolean isAdmin = Ids.getGatewayIndex(gateway.getGatewayId()) == 0;
           gateways
               .addObject()
               .put("gateway", id)
               .put("public_key", key)
               .put("revoked", gateway.getRevoked());
-          lines.add(
-              "%-10s %-8s %s"
-                  .formatted(
-                      id, isAdmin ? "admin" : gateway.getRevoked() ? "revoked" : "valid", key));
+          lines.add("%-10s %-8s %s".formatted(id, gateway.getRevoked() ? "revoked" : "valid", key));
         }
         printResult(json, lines);
       }
