@@ -22,5 +22,5 @@ public record ReplicaConfig(
     long snapshotSyncDistance,
     long maximumPoolBytes) {
   public static final ReplicaConfig DEFAULT =
-      new ReplicaConfig(25, 400, 5_000, 2_000, 5_000, 250, 4_096, 16 << 20);
+      new ReplicaConfig(40, 400, 5_000, 2_000, 5_000, 250, 4_096, 16 << 20);
 }

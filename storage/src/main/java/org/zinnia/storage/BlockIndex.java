@@ -19,7 +19,7 @@ import org.zinnia.protocol.entry.Entry;
 /** Finds the blocks of all branches by id, and caches recent ones. */
 final class BlockIndex {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockIndex.class);
-  private static final int WRITTEN_CACHE_BYTES = 16 << 20;
+  private static final int WRITTEN_CACHE_BYTES = 8 << 20;
   private static final int READ_CACHE_BYTES = 8 << 20;
 
   /** An estimate of the heap for a block's header and certificate. */

@@ -63,10 +63,15 @@ final class BatchFetcher {
     missingBatches
         .values()
         .removeIf(missing -> missing.requestMillis <= nowMillis && missing.remainingAttempts == 0);
+    // Many missing batches mean that this replica is behind in reading its links. Asking then would
+    // make the leader send everything a second time, to every replica that is short of CPU.
+    boolean isBacklogged = missingBatches.size() > 2 * context.getCommittee().getSize();
+    long dueMillis =
+        nowMillis - (isBacklogged ? context.getConfig().progressTimeoutMillis() / 5 : 0);
     Map<Peer, List<Digest>> requests = new LinkedHashMap<>();
     missingBatches.forEach(
         (digest, missing) -> {
-          if (missing.requestMillis <= nowMillis) {
+          if (missing.requestMillis <= (missing.sources.size() > 1 ? nowMillis : dueMillis)) {
             for (Peer source : beginAttempt(missing)) {
               List<Digest> digests = requests.computeIfAbsent(source, _ -> new ArrayList<>());
               if (digests.size() < Message.MAXIMUM_DIGEST_COUNT) {

@@ -131,7 +131,11 @@ public final class Dissemination {
       if (!hasSpareRoom(selected.size(), entryCount)) {
         break;
       }
-      boolean needsQuorum = pooled.isRelayed() || penalties.isPenalized(batch.getOrigin());
+      // The last batches of an origin that has crashed may have reached only some replicas.
+      boolean needsQuorum =
+          pooled.isRelayed()
+              || penalties.isPenalized(batch.getOrigin())
+              || !context.getPeers().isReachable(batch.getOrigin());
       if (!needsQuorum || isHeldByQuorum(batch.getDigest())) {
         selected.add(batch);
         entryCount += batch.getEntryCount();

@@ -33,8 +33,8 @@ public final class BranchDownload {
     this.holders = holders;
     lowestId = tip;
     lastPollMillis = context.getTimeMillis();
-    // A certificate often overtakes its block's proposal or batches by a few milliseconds.
-    firstRequestMillis = lastPollMillis + context.getConfig().gossipIntervalMillis() / 2;
+    // A certificate often overtakes its block's proposal or batches by a retransmission or a pause.
+    firstRequestMillis = lastPollMillis + context.getConfig().gossipIntervalMillis();
   }
 
   /** Returns the branch once its headers meet the committed chain, and requests them until then. */

@@ -72,8 +72,9 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
             List.of(
                 "-Xmx" + heapMebibytes + "m",
                 "-Xms" + heapMebibytes + "m",
-                "-Xmn" + Math.min(192, heapMebibytes / 4) + "m",
-                "-XX:+UseSerialGC",
+                "-Xmn" + heapMebibytes / 4 + "m",
+                "-XX:+UseParallelGC",
+                "-XX:-UseAdaptiveSizePolicy",
                 "-XX:MaxTenuringThreshold=1",
                 "-XX:MetaspaceSize=128m",
                 "-XX:+UseTransparentHugePages",
