@@ -43,8 +43,8 @@ public sealed interface AdversaryCommand {
    * @param floodRate the messages a second to each peer in mode {@code FLOOD}
    */
   record Misbehave(MisbehaviorMode mode, int floodRate) implements AdversaryCommand {
-    /** One hundred times the default rate of status gossip. */
-    public static final int DEFAULT_FLOOD_RATE = 400;
+    /** One hundred times the 130 messages a second that a replica sends to each peer under load. */
+    public static final int DEFAULT_FLOOD_RATE = 13_000;
 
     public Misbehave(MisbehaviorMode mode) {
       this(mode, DEFAULT_FLOOD_RATE);

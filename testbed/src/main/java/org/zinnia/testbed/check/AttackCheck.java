@@ -1,10 +1,13 @@
 package org.zinnia.testbed.check;
 
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Offense;
 import org.zinnia.testbed.adversary.MisbehaviorMode;
 import org.zinnia.testbed.record.StatusSample;
@@ -20,13 +23,24 @@ record AttackCheck(
     List<StatusTimeline> timelines,
     ExclusionCheck exclusions,
     ReceiptCheck receipts,
-    boolean hasForkedView,
+    SameViewDetector sameViews,
     Verdicts verdicts) {
 
   void checkEvents(List<Scenario.TimedEvent> events) {
+    Iterator<Integer> forkedEpochs = receipts.listForkedEpochs().iterator();
     for (Scenario.TimedEvent timed : events) {
       if (timed.event() instanceof Event.Fork fork) {
-        checkFork(fork, events);
+        checkAttack(
+            fork,
+            hasFlag(fork.malicious(), StatusSample.getSideFlag(0))
+                && hasFlag(fork.malicious(), StatusSample.getSideFlag(1)),
+            "the malicious replicas did not sign both sides");
+        checkAttack(fork, forkedEpochs.hasNext(), "gateways hold no conflicting receipts");
+        if (forkedEpochs.hasNext()) {
+          int epoch = forkedEpochs.next();
+          checkResponse(epoch);
+          checkMode(fork, epoch, events);
+        }
       } else if (timed.event() instanceof Event.Misbehave misbehave
           && misbehave.mode() != MisbehaviorMode.NONE) {
         long flag = StatusSample.getModeFlag(misbehave.mode());
@@ -38,19 +52,30 @@ record AttackCheck(
     }
   }
 
-  private void checkFork(Event.Fork fork, List<Scenario.TimedEvent> events) {
-    checkAttack(
-        fork,
-        hasFlag(fork.malicious(), StatusSample.getSideFlag(0))
-            && hasFlag(fork.malicious(), StatusSample.getSideFlag(1)),
-        "the malicious replicas did not sign both sides");
-    checkAttack(fork, receipts.hasConflictingReceipts(), "gateways hold no conflicting receipts");
-    BankSet excluded = exclusions.getExcludedReplicas();
+  /** The other conflict checks cover only the time in which a replica reported a conflict. */
+  private void checkResponse(int epoch) {
+    verdicts.checkCase(
+        Promise.CONFLICT_REFUSES_WRITES,
+        streamSamples(input.getHonestReplicas())
+            .anyMatch(sample -> sample.epoch() == epoch && sample.isFrozen()),
+        () -> "no honest replica reported the conflict in epoch " + epoch);
+    EpochHistory history = exclusions.getHistory();
+    BankSet members = history.getCommittee(Math.min(epoch, history.getEpoch())).getBanks();
+    BankSet excluded =
+        members.subtract(history.getCommittee(Math.min(epoch + 1, history.getEpoch())).getBanks());
     verdicts.checkCase(
         Promise.HONEST_REPLICAS_RECOVER,
-        excluded.size() > input.getFaultBound(),
-        () -> "only replicas " + excluded + " were excluded after the fork");
-    Collection<Offense> offenses = exclusions.getOffenses().values();
+        excluded.size() > Thresholds.getFaultBound(members.size()),
+        () -> "only replicas " + excluded + " were excluded after the fork in epoch " + epoch);
+  }
+
+  private void checkMode(Event.Fork fork, int epoch, List<Scenario.TimedEvent> events) {
+    boolean hasForkedView = sameViews.hasForkedView(epoch);
+    List<Offense> offenses =
+        exclusions.getOffenses().entrySet().stream()
+            .filter(entry -> entry.getKey().first().epoch() == epoch)
+            .map(Map.Entry::getValue)
+            .toList();
     switch (fork.mode()) {
       case SAME_VIEW -> checkAttack(fork, hasForkedView, "no view has a block on both branches");
       case CROSS_VIEW ->

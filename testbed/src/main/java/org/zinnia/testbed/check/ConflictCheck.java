@@ -4,6 +4,7 @@ import java.util.List;
 import org.zinnia.consensus.ReplicaState;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.record.StatusSample;
 
@@ -53,10 +54,13 @@ final class ConflictCheck {
     if (freeze != null) {
       verdicts.checkCase(
           Promise.CONFLICT_READS_ARE_STALE,
-          read.isStale() && read.height() >= freeze.first().checkpointHeight(),
+          read.isStale()
+              && read.height() >= freeze.first().checkpointHeight()
+              && read.height() <= freeze.last().checkpointHeight(),
           () ->
-              "%s came during a conflict with the checkpoint at height %d"
-                  .formatted(read, freeze.first().checkpointHeight()));
+              "%s came during a conflict with certified checkpoints at heights %d to %d"
+                  .formatted(
+                      read, freeze.first().checkpointHeight(), freeze.last().checkpointHeight()));
     }
   }
 
@@ -65,6 +69,13 @@ final class ConflictCheck {
     for (StatusSample sample : timelines.get(replica).getSamples()) {
       if (sample.state() == ReplicaState.CONFLICT) {
         conflictEpoch = sample.epoch();
+      }
+      BankSet culprits = sample.provenFaulty().intersect(sample.members());
+      if (culprits.size() > Thresholds.getFaultBound(sample.members().size())) {
+        verdicts.checkCase(
+            Promise.CONFLICT_REFUSES_WRITES,
+            sample.state() != ReplicaState.ACTIVE,
+            () -> "replica " + replica + " is writable with proof against the members " + culprits);
       }
       if (sample.isFrozen()) {
         verdicts.checkCase(

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.zinnia.consensus.ReplicaState;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.record.GatewayRecordReader;
 
@@ -16,6 +18,8 @@ import org.zinnia.testbed.record.GatewayRecordReader;
 final class GatewayLog {
   private final List<Path> files;
   private final Verdicts verdicts;
+  private final BankSet honestReplicas;
+  private final Map<Integer, FeedCheck> feeds = new HashMap<>();
   private final TransferTable transfers;
   private final List<GatewayRecord.BalanceRead> reads = new ArrayList<>();
   private final List<GatewayRecord.Reversed> reversals = new ArrayList<>();
@@ -28,6 +32,7 @@ final class GatewayLog {
 
   GatewayLog(CheckInput input, Verdicts verdicts) throws IOException {
     this.verdicts = verdicts;
+    honestReplicas = input.getHonestReplicas();
     files = input.records().listGatewayFiles();
     InvalidDataException.require(
         !files.isEmpty(), "%s has no gateway records", input.records().directory());
@@ -51,6 +56,10 @@ final class GatewayLog {
 
   TransferTable getTransfers() {
     return transfers;
+  }
+
+  FeedCheck getFeed(int bank) {
+    return feeds.computeIfAbsent(bank, FeedCheck::new);
   }
 
   List<GatewayRecord.BalanceRead> getReads() {
@@ -87,13 +96,27 @@ final class GatewayLog {
         }
       }
       case GatewayRecord.Saved _ -> {}
-      case GatewayRecord.Refused refused ->
-          refusalCounts.merge(refused.state(), (long) refused.transferCount(), Long::sum);
+      case GatewayRecord.Refused refused -> {
+        refusalCounts.merge(refused.state(), (long) refused.transferCount(), Long::sum);
+        if (honestReplicas.contains(refused.replica())) {
+          verdicts.checkCase(
+              Promise.REFUSALS_ARE_RETRYABLE, refused.isRetryable(), refused::toString);
+        }
+      }
+      case GatewayRecord.FeedEvent event -> getFeed(event.bank()).addEvent(event);
+      case GatewayRecord.FeedCursor cursor ->
+          getFeed(cursor.bank()).setDeliveredHeight(cursor.height());
       case GatewayRecord.Reversed reversed -> reversals.add(reversed);
       case GatewayRecord.BalanceRead read -> reads.add(read);
       case GatewayRecord.Finished finished -> {
         finishMicros = Math.max(finishMicros, finished.timeMicros());
         cpuMicros += finished.cpuMicros();
+        if (finished.unaccountedCount() > 0) {
+          verdicts.addViolation(
+              Promise.REVERSAL_HAS_PROOF,
+              finished.unaccountedCount()
+                  + " receipts of a closed epoch are neither final nor proven displaced");
+        }
       }
     }
   }

@@ -70,6 +70,11 @@ final class LedgerReplay {
     }
   }
 
+  /** Other replicas can be ahead of the exported one, but only by empty blocks. */
+  void checkRemainingReads() {
+    reads.forEach(this::checkBalance);
+  }
+
   long getLastTransferHeight() {
     return lastTransferHeight;
   }
@@ -139,10 +144,15 @@ final class LedgerReplay {
           () ->
               read + " is not from a checkpoint of the history, where the balance is " + expected);
     } else {
-      verdicts.checkCase(
-          Promise.LEDGER_IS_CORRECT,
-          read.balance() == expected,
-          () -> read + " differs from the balance " + expected);
+      checkBalance(read);
     }
+  }
+
+  private void checkBalance(GatewayRecord.BalanceRead read) {
+    long expected = balances[read.account()];
+    verdicts.checkCase(
+        Promise.LEDGER_IS_CORRECT,
+        read.balance() == expected,
+        () -> read + " differs from the balance " + expected);
   }
 }

@@ -17,6 +17,10 @@ public enum Promise {
   HISTORY_IS_IDENTICAL("All running honest replicas expose one identical, gap-free history."),
   LEDGER_IS_CORRECT(
       "Each executed transfer was sent, executes once, and has the outcome of an independent replay. Reads return that replay's balances."),
+  FEED_MATCHES_HISTORY(
+      "A bank's event feed, less its reversals, is exactly the bank's applied transfers."),
+  REFUSALS_ARE_RETRYABLE("An honest replica refuses a valid transfer only as retryable."),
+  STALL_IS_VISIBLE("A replica that commits nothing for 15 s does not report ACTIVE."),
   EVERY_TRANSFER_IS_SAVED("After the drain, no transfer is pending."),
   HONEST_REPLICAS_RECOVER("After the drain, every running honest member accepts writes and signs."),
   ATTACKS_HAPPENED("Every attack of the scenario really happened.");

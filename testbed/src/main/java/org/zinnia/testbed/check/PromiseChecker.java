@@ -60,9 +60,11 @@ public final class PromiseChecker {
         new SeatChangeCheck(input, exclusions.getHistory(), timelines, verdicts);
     seatChanges.checkChanges();
     if (input.scenario() != null) {
-      new AttackCheck(
-              input, window, timelines, exclusions, receipts, sameViews.hasForkedView(), verdicts)
+      new AttackCheck(input, window, timelines, exclusions, receipts, sameViews, verdicts)
           .checkEvents(input.scenario().events());
+      for (int bank : input.scenario().getFeedBanks().intersect(running).toArray()) {
+        log.getFeed(bank).checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+      }
     }
     List<StatusTimeline> honestTimelines =
         Arrays.stream(input.getHonestReplicas().toArray()).mapToObj(timelines::get).toList();
@@ -77,7 +79,7 @@ public final class PromiseChecker {
         seatChanges.listPauseSeconds(resumeMicrosByEpoch),
         computeCost(honestTimelines),
         new CheckResult.Reconciliation(
-            receipts.hasConflictingReceipts(), receipts.getCount(Disposition.KEPT),
+            !receipts.listForkedEpochs().isEmpty(), receipts.getCount(Disposition.KEPT),
             receipts.getCount(Disposition.REPLAYED), receipts.getCount(Disposition.REVERTED)),
         exclusions.getExcludedReplicas(),
         input.getHonestReplicas().subtract(running),
@@ -126,6 +128,7 @@ public final class PromiseChecker {
                   ? block.evidenceBytes()
                   : 0;
         });
+    replay.checkRemainingReads();
     evidenceBytes += chain.getAllProofs().stream().mapToInt(proof -> proof.encode().length).sum();
     histories.checkTips(replay.getLastTransferHeight());
   }
@@ -156,6 +159,9 @@ public final class PromiseChecker {
                             transfer.getHeight() == 0
                                 ? "it is not in the history"
                                 : "it is at height " + transfer.getHeight())));
+    for (int replica : input.getHonestReplicas().toArray()) {
+      StallCheck.checkTimeline(input, replica, timelines.get(replica), verdicts);
+    }
     for (int replica : running.toArray()) {
       List<StatusSample> samples = timelines.get(replica).listSamplesFrom(window.finishMicros());
       StatusSample first = samples.getFirst();

@@ -2,6 +2,7 @@ package org.zinnia.testbed.check;
 
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.testbed.record.ChainExport;
@@ -51,12 +52,15 @@ final class ReceiptCheck {
     return dispositionCounts.getOrDefault(disposition, 0L);
   }
 
-  /** Returns whether gateways hold receipts of one epoch for blocks that are not on one chain. */
-  boolean hasConflictingReceipts() {
+  /** Returns the epochs of which gateways hold receipts for blocks that are not on one chain. */
+  List<Integer> listForkedEpochs() {
     return lowestDisplacedHeightByEpoch.entrySet().stream()
-        .anyMatch(
+        .filter(
             entry ->
-                highestSurvivingHeightByEpoch.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
+                highestSurvivingHeightByEpoch.getOrDefault(entry.getKey(), 0L) >= entry.getValue())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
   }
 
   private void checkDisplacedReceipt(TransferTable.Row transfer, GatewayRecord.Saved saved) {

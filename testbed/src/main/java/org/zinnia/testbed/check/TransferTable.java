@@ -111,6 +111,12 @@ final class TransferTable {
           && getField(AMOUNT) == result.amount();
     }
 
+    boolean involvesBank(ClusterShape shape, int bank) {
+      long accounts = getField(ACCOUNTS);
+      return shape.getBank((int) (accounts >>> 32)) == bank
+          || shape.getBank((int) accounts) == bank;
+    }
+
     /** Returns 0 if the history does not hold the transfer. */
     long getHeight() {
       return getField(EXECUTION) >>> 16;

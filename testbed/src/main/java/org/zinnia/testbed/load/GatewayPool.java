@@ -101,9 +101,20 @@ final class GatewayPool implements AutoCloseable {
         getRuntime(gateway), Objects.requireNonNull(identities.get(gateway)).credentials);
   }
 
+  /** {@code gatewayId} may belong to another shard. */
+  QueryClient createOwnerClient(int gatewayId) {
+    return new QueryClient(
+        getRuntime(gateways[0]), deriveCredentials(shape.toGatewayNumber(gatewayId)));
+  }
+
   @Override
   public void close() {
     runtimes.forEach(ClientRuntime::close);
+  }
+
+  private Credentials deriveCredentials(int gateway) {
+    return new Credentials(
+        shape.toGatewayId(gateway), keys.deriveKey(TestKeys.Role.GATEWAY, gateway));
   }
 
   private ClientRuntime getRuntime(int gateway) {
@@ -118,8 +129,7 @@ final class GatewayPool implements AutoCloseable {
 
   /** Retries, because the first connections to a cluster that has just started can time out. */
   private Identity loadIdentity(int gateway) throws InterruptedException {
-    Credentials credentials =
-        new Credentials(shape.toGatewayId(gateway), keys.deriveKey(TestKeys.Role.GATEWAY, gateway));
+    Credentials credentials = deriveCredentials(gateway);
     QueryClient client = new QueryClient(getRuntime(gateway), credentials);
     for (int attempt = 1; ; attempt++) {
       try {

@@ -13,6 +13,7 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramLogWriter;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.EventFeed;
 import org.zinnia.client.GatewayListener;
 import org.zinnia.client.Submission;
 import org.zinnia.client.grpc.Wire;
@@ -120,6 +121,13 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     }
   }
 
+  void recordFeedBatch(int bank, EventFeed.Batch batch) {
+    batch.reversals().forEach(proof -> recordFeedEvent(bank, proof.displacedReceipt(), true));
+    batch.transfers().forEach(receipt -> recordFeedEvent(bank, receipt, false));
+    writer.writeRecord(
+        new GatewayRecord.FeedCursor(WallClock.getMicros(), bank, batch.cursor().getHeight()));
+  }
+
   /** Counts the first receipt of a transfer. */
   void recordLatency(long scheduledMicros) {
     savedCount.increment();
@@ -171,7 +179,11 @@ final class GatewayRecorder implements GatewayListener, Closeable {
       if (stateName.equals("REPLICA_STATE_" + state.name())) {
         writer.writeRecord(
             new GatewayRecord.Refused(
-                WallClock.getMicros(), bank, state, refusal.getSequencesCount()));
+                WallClock.getMicros(),
+                bank,
+                state,
+                refusal.getSequencesCount(),
+                refusal.getRetryable()));
       }
     }
   }
@@ -179,6 +191,17 @@ final class GatewayRecorder implements GatewayListener, Closeable {
   @Override
   public void close() throws IOException {
     writer.close();
+  }
+
+  private void recordFeedEvent(int bank, Receipt receipt, boolean isReversal) {
+    writer.writeRecord(
+        new GatewayRecord.FeedEvent(
+            WallClock.getMicros(),
+            bank,
+            shape.toGatewayNumber(receipt.content().gatewayId()),
+            receipt.content().sequence(),
+            describeBlock(receipt.blockProof()),
+            isReversal));
   }
 
   private GatewayRecord.CertifiedBlock describeBlock(BlockProof proof) {

@@ -23,7 +23,8 @@ record HiddenReceiptHolder(Path file, GatewayPool pool, GatewayRecorder recorder
     Receipt receipt = Documents.read(file, ReceiptDocument.class).receipt();
     receipt.verify(pool.getHistory());
     recorder.recordReceipt(receipt);
-    QueryClient client = pool.createQueryClient(pool.getGateways()[0]);
+    // Only the transfer's own bank is told its current receipt.
+    QueryClient client = pool.createOwnerClient(receipt.content().gatewayId());
     while (!presentReceipt(client, receipt)) {
       Thread.sleep(RETRY_MILLIS);
     }

@@ -3,6 +3,7 @@ package org.zinnia.testbed.load;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,7 @@ public final class LoadGenerator implements Closeable {
   private static final long RECEIPT_TIMEOUT_MILLIS = 3000;
   private static final long PACING_MICROS = 1000;
 
-  /** Checkpoints stop while many replicas are down, so the drain waits only this long for them. */
+  /** Checkpoints and feeds stop while replicas are down, so the drain waits only this long. */
   private static final long FINALITY_TIMEOUT_MICROS = 20_000_000;
 
   private final ClusterDirectory cluster;
@@ -61,7 +62,9 @@ public final class LoadGenerator implements Closeable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("load-", 0).daemon().factory());
   private final List<Future<?>> tasks = new CopyOnWriteArrayList<>();
+  private final List<FeedProbe> feeds = new ArrayList<>();
   private @Nullable Session session;
+  private volatile @Nullable Future<?> revealTask;
   private volatile long cpuMicros;
   private long unsettledMicros;
 
@@ -143,6 +146,14 @@ public final class LoadGenerator implements Closeable {
     tasks.add(startTask(() -> measureCpu(started)));
     long readIntervalMillis = scenario.scaleTimeout(READ_INTERVAL_MILLIS * shard.count());
     startTask(() -> new ReadProbe(scenario.shape(), pool, recorder).runReads(readIntervalMillis));
+    // Gateway number b is the first gateway of bank b.
+    for (int bank : scenario.getFeedBanks().filter(clients::containsKey).toArray()) {
+      FeedProbe feed =
+          new FeedProbe(
+              bank, scenario.shape().getHistoryHeight(), pool.createQueryClient(bank), recorder);
+      feeds.add(feed);
+      startTask(feed::runFeed);
+    }
   }
 
   public Counts getCounts() {
@@ -186,7 +197,9 @@ public final class LoadGenerator implements Closeable {
     long nowMicros = WallClock.getMicros();
     unsettledMicros = isSettled ? unsettledMicros : nowMicros;
     return isSettled
-        && (statuses.stream().allMatch(status -> status.nonFinalCount() == 0)
+        && ((statuses.stream().allMatch(status -> status.nonFinalCount() == 0)
+                && feeds.stream()
+                    .allMatch(feed -> feed.getDeliveredHeight() >= getHighestReceiptHeight()))
             || nowMicros - unsettledMicros > FINALITY_TIMEOUT_MICROS);
   }
 
@@ -206,8 +219,12 @@ public final class LoadGenerator implements Closeable {
   /** Completes the records, and writes the latency histogram and the sample files. */
   public Summary finishLoad() throws IOException {
     Session current = getSession();
+    int unaccountedCount =
+        clients.values().stream().mapToInt(client -> client.getStatus().unaccountedCount()).sum()
+            + (revealTask == null || revealTask.isDone() ? 0 : 1);
     threads.shutdownNow();
-    current.recorder.writeRecord(new GatewayRecord.Finished(WallClock.getMicros(), cpuMicros));
+    current.recorder.writeRecord(
+        new GatewayRecord.Finished(WallClock.getMicros(), cpuMicros, unaccountedCount));
     current.recorder.close();
     samples.writeFiles(cluster.directory(), pool.getHistory());
     return new Summary(
@@ -231,10 +248,11 @@ public final class LoadGenerator implements Closeable {
   private void applyEvent(Event event, GatewayRecorder recorder) {
     links.applyEvent(event);
     if (event instanceof Event.Reveal) {
-      tasks.add(
+      revealTask =
           startTask(
               new HiddenReceiptHolder(cluster.getHiddenReceiptFile(), pool, recorder)
-                  ::revealReceipt));
+                  ::revealReceipt);
+      tasks.add(revealTask);
     }
   }
 

@@ -26,8 +26,22 @@ public sealed interface GatewayRecord {
       implements GatewayRecord {}
 
   /** One replica refused {@code transferCount} transfers of one gateway. */
-  record Refused(long timeMicros, int replica, ReplicaState state, int transferCount)
+  record Refused(
+      long timeMicros, int replica, ReplicaState state, int transferCount, boolean isRetryable)
       implements GatewayRecord {}
+
+  /** A verified event of {@code bank}'s feed. A reversal names the displaced block. */
+  record FeedEvent(
+      long timeMicros,
+      int bank,
+      int gateway,
+      long sequence,
+      CertifiedBlock block,
+      boolean isReversal)
+      implements GatewayRecord {}
+
+  /** The feed of {@code bank} has delivered its events up to {@code height}. */
+  record FeedCursor(long timeMicros, int bank, long height) implements GatewayRecord {}
 
   /** A reversal proof for a changed outcome, which verified against {@code culprits}. */
   record Reversed(long timeMicros, int gateway, long sequence, BankSet culprits)
@@ -45,6 +59,12 @@ public sealed interface GatewayRecord {
       boolean isStale)
       implements GatewayRecord {}
 
-  /** The drain is over. {@code cpuMicros} is the generator's CPU time after the warm-up. */
-  record Finished(long timeMicros, long cpuMicros) implements GatewayRecord {}
+  /**
+   * The drain is over.
+   *
+   * @param cpuMicros the generator's CPU time after the warm-up
+   * @param unaccountedCount the receipts of closed epochs that are neither final nor proven
+   *     displaced
+   */
+  record Finished(long timeMicros, long cpuMicros, int unaccountedCount) implements GatewayRecord {}
 }

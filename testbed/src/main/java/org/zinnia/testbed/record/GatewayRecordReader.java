@@ -39,6 +39,10 @@ public final class GatewayRecordReader {
     }
   }
 
+  private GatewayRecord.CertifiedBlock readBlock() throws IOException {
+    return blocks.get(blocks.size() - 1 - input.readIndex(blocks.size()));
+  }
+
   private GatewayRecord readRecord() throws IOException {
     GatewayRecordWriter.Tag tag = input.readEnum(TAGS);
     timeMicros += input.readNumber();
@@ -57,11 +61,25 @@ public final class GatewayRecordReader {
               timeMicros,
               input.readInt(),
               input.readNumber(),
-              blocks.get(blocks.size() - 1 - input.readIndex(blocks.size())),
+              readBlock(),
               input.readEnum(OUTCOMES));
       case REFUSED ->
           new GatewayRecord.Refused(
-              timeMicros, input.readInt(), input.readEnum(STATES), input.readInt());
+              timeMicros,
+              input.readInt(),
+              input.readEnum(STATES),
+              input.readInt(),
+              input.readBoolean());
+      case FEED_EVENT ->
+          new GatewayRecord.FeedEvent(
+              timeMicros,
+              input.readInt(),
+              input.readInt(),
+              input.readNumber(),
+              readBlock(),
+              input.readBoolean());
+      case FEED_CURSOR ->
+          new GatewayRecord.FeedCursor(timeMicros, input.readInt(), input.readNumber());
       case REVERSED ->
           new GatewayRecord.Reversed(
               timeMicros, input.readInt(), input.readNumber(), input.readValue(BankSet::read));
@@ -75,7 +93,7 @@ public final class GatewayRecordReader {
               input.readInt(),
               input.readNumber(),
               input.readBoolean());
-      case FINISHED -> new GatewayRecord.Finished(timeMicros, input.readNumber());
+      case FINISHED -> new GatewayRecord.Finished(timeMicros, input.readNumber(), input.readInt());
       case BLOCK -> {
         blocks.add(
             new GatewayRecord.CertifiedBlock(

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** Writes about 26 bytes for a transfer with its receipt. Thread-safe. */
 public final class GatewayRecordWriter implements Closeable {
-  static final String FORMAT = "zinnia-gateway-records-1";
+  static final String FORMAT = "zinnia-gateway-records-2";
 
   /** Ordinals are part of the format. {@code BLOCK} defines the next block index. */
   enum Tag {
@@ -19,7 +19,9 @@ public final class GatewayRecordWriter implements Closeable {
     REVERSED,
     BALANCE_READ,
     FINISHED,
-    BLOCK
+    BLOCK,
+    FEED_EVENT,
+    FEED_CURSOR
   }
 
   private final VarintOutput output;
@@ -49,7 +51,7 @@ public final class GatewayRecordWriter implements Closeable {
               .writeNumber(sent.creditAccount())
               .writeNumber(sent.amount());
       case GatewayRecord.Saved saved -> {
-        int blockIndex = defineBlock(saved);
+        int blockIndex = defineBlock(saved.block(), record);
         writeTag(Tag.SAVED, record)
             .writeNumber(saved.gateway())
             .writeNumber(saved.sequence())
@@ -60,7 +62,19 @@ public final class GatewayRecordWriter implements Closeable {
           writeTag(Tag.REFUSED, record)
               .writeNumber(refused.replica())
               .writeNumber(refused.state().ordinal())
-              .writeNumber(refused.transferCount());
+              .writeNumber(refused.transferCount())
+              .writeBoolean(refused.isRetryable());
+      case GatewayRecord.FeedEvent event -> {
+        int blockIndex = defineBlock(event.block(), record);
+        writeTag(Tag.FEED_EVENT, record)
+            .writeNumber(event.bank())
+            .writeNumber(event.gateway())
+            .writeNumber(event.sequence())
+            .writeNumber(blockIndexes.size() - 1 - blockIndex)
+            .writeBoolean(event.isReversal());
+      }
+      case GatewayRecord.FeedCursor cursor ->
+          writeTag(Tag.FEED_CURSOR, record).writeNumber(cursor.bank()).writeNumber(cursor.height());
       case GatewayRecord.Reversed reversed ->
           writeTag(Tag.REVERSED, record)
               .writeNumber(reversed.gateway())
@@ -76,7 +90,9 @@ public final class GatewayRecordWriter implements Closeable {
               .writeNumber(read.height())
               .writeBoolean(read.isStale());
       case GatewayRecord.Finished finished ->
-          writeTag(Tag.FINISHED, record).writeNumber(finished.cpuMicros());
+          writeTag(Tag.FINISHED, record)
+              .writeNumber(finished.cpuMicros())
+              .writeNumber(finished.unaccountedCount());
     }
   }
 
@@ -88,13 +104,12 @@ public final class GatewayRecordWriter implements Closeable {
     }
   }
 
-  private int defineBlock(GatewayRecord.Saved saved) {
-    GatewayRecord.CertifiedBlock block = saved.block();
+  private int defineBlock(GatewayRecord.CertifiedBlock block, GatewayRecord record) {
     Integer index = blockIndexes.get(block);
     if (index != null) {
       return index;
     }
-    writeTag(Tag.BLOCK, saved)
+    writeTag(Tag.BLOCK, record)
         .writeValue(block.id())
         .writeNumber(block.epoch())
         .writeBoolean(block.isReplay())

@@ -1,6 +1,8 @@
 package org.zinnia.testbed.scenario;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.zinnia.protocol.committee.BankSet;
 
 /**
@@ -42,6 +44,21 @@ public record Scenario(
         .filter(Event.Fork.class::isInstance)
         .map(Event.Fork.class::cast)
         .toList();
+  }
+
+  /**
+   * Returns the banks whose event feed is recorded: the first honest one, and the first of each
+   * side of a fork. A run without events records none.
+   */
+  public BankSet getFeedBanks() {
+    BankSet honest = shape.getAllBanks().subtract(getMaliciousReplicas());
+    return events.isEmpty()
+        ? BankSet.EMPTY
+        : Stream.concat(
+                Stream.of(honest), listForks().stream().flatMap(fork -> fork.sides().stream()))
+            .flatMap(banks -> Arrays.stream(banks.intersect(honest).toArray()).boxed().limit(1))
+            .map(BankSet::of)
+            .reduce(BankSet.EMPTY, BankSet::union);
   }
 
   /** Returns every replica that any event makes malicious. */

@@ -247,6 +247,62 @@ class PromiseCheckerTest {
     assertViolation(Promise.ATTACKS_HAPPENED, "misbehave (silent)");
   }
 
+  @Test
+  void findsAFeedThatOmitsAnEvent() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.FeedEvent event && event.sequence() == 0
+                ? null
+                : record);
+    assertViolation(Promise.FEED_MATCHES_HISTORY, "lacks transfer 0");
+  }
+
+  @Test
+  void findsAFeedThatOmitsItsReversals() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.FeedEvent event && event.isReversal() ? null : record);
+    assertViolation(Promise.FEED_MATCHES_HISTORY, "never withdrew");
+  }
+
+  @Test
+  void findsARefusalThatIsNotRetryable() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.BalanceRead
+                ? new GatewayRecord.Refused(record.timeMicros(), 0, ReplicaState.ACTIVE, 1, false)
+                : record);
+    assertViolation(Promise.REFUSALS_ARE_RETRYABLE, "isRetryable=false");
+  }
+
+  @Test
+  void findsAConflictThatNoStatusShowed() throws IOException {
+    for (int replica : List.of(0, 2)) {
+      editor.editSamples(
+          replica,
+          sample ->
+              RecordEditor.changeSample(sample, ReplicaState.ACTIVE, true, sample.members(), 0));
+    }
+    assertViolation(Promise.CONFLICT_REFUSES_WRITES, "no honest replica reported the conflict");
+    assertViolation(Promise.CONFLICT_REFUSES_WRITES, "is writable with proof against the members");
+  }
+
+  @Test
+  void findsAStallThatNoStatusShowed() throws IOException {
+    editor.editSamples(2, sample -> RecordEditor.changeHeight(sample, 1));
+    assertViolation(Promise.STALL_IS_VISIBLE, "replica 2 is ACTIVE after more than");
+  }
+
+  @Test
+  void findsAReceiptThatWasNeverAccountedFor() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.Finished
+                ? new GatewayRecord.Finished(record.timeMicros(), 0, 3)
+                : record);
+    assertViolation(Promise.REVERSAL_HAS_PROOF, "3 receipts of a closed epoch");
+  }
+
   private ExportedBlock.Result findFirstApplied() throws IOException {
     return editor.readBlocks().stream()
         .filter(block -> !block.isDisplaced())

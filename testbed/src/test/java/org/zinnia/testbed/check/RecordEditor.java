@@ -94,6 +94,21 @@ record RecordEditor(RecordDirectory records) {
       boolean isSigning,
       BankSet members,
       long attackFlags) {
+    return copySample(sample, state, isSigning, members, attackFlags, sample.height());
+  }
+
+  static StatusSample changeHeight(StatusSample sample, long height) {
+    return copySample(
+        sample, sample.state(), sample.isSigning(), sample.members(), sample.attackFlags(), height);
+  }
+
+  private static StatusSample copySample(
+      StatusSample sample,
+      ReplicaState state,
+      boolean isSigning,
+      BankSet members,
+      long attackFlags,
+      long height) {
     return new StatusSample(
         sample.timeMicros(),
         sample.processId(),
@@ -103,7 +118,7 @@ record RecordEditor(RecordDirectory records) {
         isSigning,
         sample.epoch(),
         sample.leader(),
-        sample.height(),
+        height,
         sample.lowestHeight(),
         sample.checkpointHeight(),
         members,
