@@ -28,6 +28,7 @@ final class ForkAttack {
   private @Nullable Split split;
   private boolean isEnded;
   private boolean hasSignedFirstSide;
+  private boolean hasCommitVotedInSharedView;
   private long timeoutView;
   private long timeoutMillis;
 
@@ -135,8 +136,10 @@ final class ForkAttack {
     if (!isSigning()) {
       return false;
     }
+    boolean isSharedView = current.views.isSharedView(statement.getView());
+    hasCommitVotedInSharedView |= isSharedView && statement.kind() == StatementKind.COMMIT;
     if (statement.kind() == StatementKind.TIMEOUT) {
-      return true;
+      return !isSharedView || hasCommitVotedInSharedView;
     }
     if (!current.views.isVotingOnFirstSide(statement.getView())) {
       return false;

@@ -223,6 +223,9 @@ final class SecondSideSigner {
     if (hiddenCollector != null) {
       return view < views.getStartView();
     }
+    if (views.isSharedView(view) && startViewCommitters.isEmpty()) {
+      return false;
+    }
     VoteSet votes = timeouts.get(view);
     boolean isLedByAdversary = !plan.secondSide().contains(context.getLeader(view));
     return !views.isVotingOnSecondSide(view)

@@ -34,6 +34,14 @@ final class ViewAssignment {
     return startView;
   }
 
+  /**
+   * Returns whether both sides get votes in {@code view}. On a slow machine honest replicas time
+   * out of it early, so the malicious ones add no timeout until it has a commit vote.
+   */
+  boolean isSharedView(long view) {
+    return plan.mode() == ForkMode.SAME_VIEW && view == startView;
+  }
+
   boolean isVotingOnFirstSide(long view) {
     return view >= startView && !plan.secondSide().contains(context.getLeader(view));
   }
