@@ -25,6 +25,9 @@ final class AccountPage {
   private static final ThreadLocal<ByteWriter> CHUNK_WRITERS =
       ThreadLocal.withInitial(ByteWriter::new);
 
+  private static final ThreadLocal<long[]> CHUNK_BALANCES =
+      ThreadLocal.withInitial(() -> new long[SIZE]);
+
   private final long firstAccountId;
   private final long[][] rows;
 
@@ -152,7 +155,11 @@ final class AccountPage {
   }
 
   AccountProof.Page toChunk() {
-    long[] balances = new long[SIZE];
+    return toChunk(new long[SIZE]);
+  }
+
+  /** The result holds {@code balances}, which this fills. */
+  private AccountProof.Page toChunk(long[] balances) {
     for (int row = 0; row < rows.length; row++) {
       System.arraycopy(rows[row], 0, balances, row * ROW_SIZE, ROW_SIZE);
     }
@@ -171,7 +178,9 @@ final class AccountPage {
   Digest getChunkHash() {
     Digest result = chunkHash;
     if (result == null) {
-      result = Merkle.hashLeaf(CHUNK_WRITERS.get().clear().write(toChunk()).toBuffer());
+      result =
+          Merkle.hashLeaf(
+              CHUNK_WRITERS.get().clear().write(toChunk(CHUNK_BALANCES.get())).toBuffer());
       chunkHash = result;
     }
     return result;

@@ -22,14 +22,14 @@ class NodeConfigTest {
     Path file =
         Files.writeString(
             directory.resolve("node.toml"),
-            "data_directory = 'a/../b'\nblock_interval_ms = 40\nworker_threads = 3\npeer_listen_address = '[::1]:80'");
+            "data_directory = 'a/../b'\nblock_interval_ms = 70\nworker_threads = 3\npeer_listen_address = '[::1]:80'");
 
     var config = NodeConfig.read(file, Map.of("worker_threads", 0));
 
     assertThat(config.dataDirectory()).isEqualTo(directory.resolve("b"));
-    assertThat(config.replica().blockIntervalMillis()).isEqualTo(40);
+    assertThat(config.replica().blockIntervalMillis()).isEqualTo(70);
     assertThat(config.workerThreads()).isZero();
-    assertThat(config.batchIntervalMillis()).isEqualTo(10);
+    assertThat(config.batchIntervalMillis()).isEqualTo(20);
     assertThat(
             SocketAddresses.resolveAddress(config.peerListenAddress())
                 .getAddress()
