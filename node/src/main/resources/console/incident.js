@@ -102,8 +102,8 @@ function createProgress(incident, status, members) {
       createElement(
         "p",
         {},
-        createElement("strong", {}, `${seatCount} of the ${recovery.required} required seats`),
-        " have reported or are proven faulty.",
+        createElement("strong", {}, `${seatCount} seats`),
+        ` have reported or are proven faulty; ${recovery.required} are required.`,
       ),
     recovery.blocks_remaining > 0 &&
       createElement("p", {}, `Blocks remaining: ${formatInteger(recovery.blocks_remaining)}.`),

@@ -1,6 +1,8 @@
 package org.zinnia.node.incident;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -9,6 +11,7 @@ import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.consensus.port.ReplicaListener;
 import org.zinnia.node.ReplicaHost;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
@@ -56,9 +59,8 @@ final class TimelineRecorder implements ReplicaListener {
     lastHead = head;
     EpochHistory history = head.history();
     if (!head.proofs().equals(previous.proofs())) {
-      head.proofs().stream()
-          .filter(proof -> !previous.proofs().contains(proof))
-          .forEach(proof -> recordProof(proof, history));
+      Set<PublicKey> knownKeys = Proof.collectKeys(previous.proofs());
+      head.proofs().forEach(proof -> recordProof(proof, history, knownKeys));
     }
     for (int epoch = previous.history().getEpoch(); epoch < history.getEpoch(); epoch++) {
       recordEvent(
@@ -118,13 +120,24 @@ final class TimelineRecorder implements ReplicaListener {
     }
   }
 
-  private void recordProof(Proof proof, EpochHistory history) {
-    recordEvent(
-        proof.first().epoch(),
-        Timeline.Kind.PROOF_OBTAINED,
-        "The keys of banks %s each signed two contradictory statements."
-            .formatted(
-                Culprit.listAll(List.of(proof), history).stream().map(Culprit::bank).toList()));
+  /** Names only the keys that are not in {@code knownKeys}, and adds them to it. */
+  private void recordProof(Proof proof, EpochHistory history, Set<PublicKey> knownKeys) {
+    List<Integer> banks = new ArrayList<>();
+    for (Culprit culprit : Culprit.listAll(List.of(proof), history)) {
+      if (knownKeys.add(culprit.key())) {
+        banks.add(culprit.bank());
+      }
+    }
+    if (!banks.isEmpty()) {
+      String subject =
+          banks.size() == 1
+              ? "The key of bank " + banks.getFirst()
+              : "The keys of banks " + banks + " each";
+      recordEvent(
+          proof.first().epoch(),
+          Timeline.Kind.PROOF_OBTAINED,
+          subject + " signed two contradictory statements.");
+    }
   }
 
   private void recordEvent(int epoch, Timeline.Kind kind, String detail) {

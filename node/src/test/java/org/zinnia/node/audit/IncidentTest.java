@@ -184,6 +184,7 @@ class IncidentTest {
   @ParameterizedTest
   @CsvSource({
     "/, 200",
+    "/verifier/, 200",
     "/console/console.js, 200",
     "/console/../logback.xml, 404",
     "/console/absent.js, 404",
