@@ -58,4 +58,17 @@
       <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- Committed, so that this build does not need npm. scripts/test checks that it is current. -->
+      <resource>
+        <directory>../verifier-ts/page</directory>
+        <targetPath>verifier</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -11,6 +11,8 @@ import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.entry.Currency;
@@ -95,7 +97,13 @@ record IncidentView(
     if (decision == null) {
       return status.state() == ReplicaState.RECONFIGURING ? "COMMITTEE_CHANGE" : "MISBEHAVIOR";
     }
-    if (decision.displaced().stream().anyMatch(DisplacedSegment::isCommitted)) {
+    // Above the fault bound, a displaced block may have a commit certificate that was withheld.
+    Committee committee = head.history().getCommittee(epoch);
+    boolean exceedsFaultBound =
+        committee.findBanks(Proof.collectKeys(proofs)).size()
+            > Thresholds.getFaultBound(committee.getSize());
+    if (decision.displaced().stream()
+        .anyMatch(segment -> segment.isCommitted() || exceedsFaultBound)) {
       return "FORK";
     }
     return proofs.isEmpty() && decision.change() != null ? "COMMITTEE_CHANGE" : "MISBEHAVIOR";

@@ -115,7 +115,7 @@ final class TimelineRecorder implements ReplicaListener {
           recordEvent(
               epoch,
               Timeline.Kind.REPLAY_STARTED,
-              "The replay of " + recovery.blocksRemaining() + " displaced blocks started.");
+              "Displaced blocks to replay: " + recovery.blocksRemaining() + ".");
       case REPORTING, RECONCILING -> {}
     }
   }
