@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -40,6 +41,7 @@ public final class BatchPool {
   private final Map<Digest, PooledBatch> batches = new LinkedHashMap<>();
   private final Set<Digest> orderedDigests = BoundedMap.createSet(ORDERED_DIGEST_COUNT);
   private final long[] bytesBySender = new long[Ids.MAXIMUM_BANK_COUNT];
+  private Consumer<Digest> onRestored = _ -> {};
 
   public BatchPool(ReplicaContext context) {
     this.context = context;
@@ -65,6 +67,7 @@ public final class BatchPool {
       if (batch.getEpoch() == context.getEpoch() && batch.getOrigin() != Batch.REPLAY_ORIGIN) {
         batches.putIfAbsent(
             batch.getDigest(), new PooledBatch(batch, NO_SENDER, context.getTimeMillis()));
+        onRestored.accept(batch.getDigest());
       }
     }
   }
@@ -72,6 +75,10 @@ public final class BatchPool {
   public void clear() {
     batches.clear();
     Arrays.fill(bytesBySender, 0);
+  }
+
+  void setRestoreListener(Consumer<Digest> listener) {
+    onRestored = listener;
   }
 
   /** Returns false if {@code sender} would exceed {@code limitBytes}. */

@@ -54,6 +54,8 @@ public final class Dissemination {
     this.pool = pool;
     penalties = new OriginPenalties(context);
     fetcher = new BatchFetcher(context);
+    // A view's first proposal names the batches of abandoned blocks before those are undone.
+    pool.setRestoreListener(fetcher::completeBatch);
     acknowledgementTimer = new IntervalTimer(context.getConfig().progressTimeoutMillis() / 4);
   }
 

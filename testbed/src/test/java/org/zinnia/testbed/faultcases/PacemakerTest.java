@@ -160,6 +160,25 @@ class PacemakerTest {
   }
 
   @Test
+  void fetchesNoBatchOfItsOwnAbandonedBlocksAfterAFailedView() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    script.runUnderLoad(5);
+    long failedView = script.getStatus(0).view() + 1;
+    var requestCount = new AtomicInteger();
+    script.dropMessages(
+        (_, _, message) -> {
+          requestCount.addAndGet(message instanceof Message.BatchRequest ? 1 : 0);
+          return message instanceof Message.VoteMessage
+              && ScriptedCluster.hasVote(
+                  message, vote -> vote.kind().isBlockVote() && vote.rank().view() == failedView);
+        });
+    script.runUntilAll(script.getBanks(), status -> status.view() > failedView + 1);
+
+    assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT)).isNotEmpty();
+    assertThat(requestCount).hasValue(0);
+  }
+
+  @Test
   void reportsNoQuorumWhileFourteenReplicasAreSilent() {
     var script = new ScriptedCluster(31, Clusters.FOURTEEN);
     BankSet honest = script.cluster.getHonestBanks();
