@@ -22,6 +22,7 @@ public final class Peer {
   private final Map<Integer, Vote> newestVotes = new TreeMap<>();
   private int bank = -1;
   private boolean isConnected;
+  private int connectionCount;
   private boolean isQuarantined;
   private long lastMessageMillis;
   private long rejectionDebtEndMillis = Long.MIN_VALUE / 2;
@@ -37,6 +38,11 @@ public final class Peer {
   /** Returns the seat that this peer speaks for, or -1 for an observer. */
   public int getBank() {
     return bank;
+  }
+
+  /** Changes with each new connection. Messages in flight on the previous one may be lost. */
+  public int getConnectionCount() {
+    return connectionCount;
   }
 
   /** Keeps the highest vote of each kind and instance, to hand back when the peer restarts. */
@@ -91,6 +97,7 @@ public final class Peer {
 
   void setConnected(boolean connected, long nowMillis) {
     isConnected = connected;
+    connectionCount += connected ? 1 : 0;
     lastMessageMillis = nowMillis;
   }
 

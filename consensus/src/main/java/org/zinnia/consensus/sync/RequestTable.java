@@ -14,7 +14,7 @@ import org.zinnia.protocol.committee.BankSet;
 final class RequestTable<K, V> {
   private static final int REQUESTS_PER_PEER = 2;
 
-  record Request<V>(Peer peer, long deadlineMillis, V value) {}
+  record Request<V>(Peer peer, int connectionCount, long deadlineMillis, V value) {}
 
   private final ReplicaContext context;
   private final SourceSelector selector;
@@ -42,7 +42,11 @@ final class RequestTable<K, V> {
     }
     requests.put(
         key,
-        new Request<>(peer, context.getTimeMillis() + selector.getRequestTimeoutMillis(), value));
+        new Request<>(
+            peer,
+            peer.getConnectionCount(),
+            context.getTimeMillis() + selector.getRequestTimeoutMillis(),
+            value));
     context.getPeers().send(peer, message);
     return true;
   }
@@ -63,7 +67,7 @@ final class RequestTable<K, V> {
     return request.value;
   }
 
-  /** Removes the requests that timed out or whose peer is gone. */
+  /** Removes the requests that timed out or whose connection is gone. */
   void expireRequests(Consumer<V> onExpired) {
     long nowMillis = context.getTimeMillis();
     for (Iterator<Request<V>> iterator = requests.values().iterator(); iterator.hasNext(); ) {
@@ -71,6 +75,11 @@ final class RequestTable<K, V> {
       if (request.deadlineMillis <= nowMillis || !context.getPeers().isReachable(request.peer)) {
         iterator.remove();
         selector.recordFailure(request.peer);
+        onExpired.accept(request.value);
+      } else if (request.connectionCount != request.peer.getConnectionCount()) {
+        // When a partition heals, both ends dial, and one connection soon replaces the other.
+        iterator.remove();
+        selector.recordMiss(request.peer);
         onExpired.accept(request.value);
       }
     }

@@ -66,6 +66,31 @@ class SyncTest {
   }
 
   @Test
+  void repeatsARequestAtOnceIfItsConnectionIsReplaced() {
+    var script = startCluster(Trace.Level.EVENTS);
+    List<Host> sources = new ArrayList<>();
+    script.dropMessages(
+        (sender, receiver, message) ->
+            sender.getBank() == 0
+                && message instanceof Message.HeaderRequest
+                && sources.add(receiver));
+    script.restartWithDisk(0, new MemoryDisk(null));
+    script.runUntil(() -> !sources.isEmpty());
+    long timeoutMillis = script.cluster.getOptions().config().progressTimeoutMillis();
+    script.simulation.runFor(timeoutMillis / 10);
+    int requestCount = sources.size();
+    for (Host source : List.copyOf(sources)) {
+      script
+          .getHost(0)
+          .callReplica(replica -> replica.onPeerDisconnected(source.getTransportKey()));
+      script.getHost(0).callReplica(replica -> replica.onPeerConnected(source.getTransportKey()));
+    }
+    script.simulation.runFor(timeoutMillis / 3);
+
+    assertThat(sources).hasSizeGreaterThan(requestCount);
+  }
+
+  @Test
   void syncsAlthoughPeersClaimAFalseHeightAndServeNothing() {
     var script = startCluster(Trace.Level.EVENTS);
     var requestCount = new AtomicInteger();
