@@ -41,7 +41,13 @@ final class EvidenceFlood extends Misbehavior {
   void runTasks() {
     long dueCount = (context.getTimeMillis() - startMillis) * floodRate / 1000;
     sequence = Math.max(sequence, dueCount - 1 - floodRate * MAXIMUM_BURST_MILLIS / 1000);
-    List<PublicKey> peers = context.getAllPeers();
+    // Flooding the other culprits would only take CPU from the replicas that share their machine.
+    Committee committee = context.getCommittee();
+    List<PublicKey> peers =
+        context.getPeers(
+            committee
+                .getBanks()
+                .subtract(committee.findBanks(Proof.collectKeys(context.getHead().proofs()))));
     for (; sequence < dueCount; sequence++) {
       Message message = createMessage();
       if (message != null) {

@@ -3,6 +3,7 @@ package org.zinnia.testbed.check;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
@@ -20,6 +21,10 @@ public final class PromiseChecker {
   private final Verdicts verdicts = new Verdicts();
   private final List<StatusTimeline> timelines = new ArrayList<>();
   private final NavigableMap<Integer, Long> resumeMicrosByEpoch = new TreeMap<>();
+  private final NavigableMap<GatewayRecord.CertifiedBlock, Long> firstReceiptMicros =
+      new TreeMap<>(
+          Comparator.comparingInt(GatewayRecord.CertifiedBlock::epoch)
+              .thenComparingLong(block -> block.id().height()));
   private final SameViewDetector sameViews = new SameViewDetector();
   private final DivergenceCounter divergence = new DivergenceCounter();
   private final GatewayLog log;
@@ -68,7 +73,8 @@ public final class PromiseChecker {
     }
     List<StatusTimeline> honestTimelines =
         Arrays.stream(input.getHonestReplicas().toArray()).mapToObj(timelines::get).toList();
-    TrafficFigures traffic = new TrafficFigures(window, input.shape(), log.getTransfers());
+    TrafficFigures traffic =
+        new TrafficFigures(window, input.shape(), log.getTransfers(), listProgressMicros());
     return new CheckResult(
         input,
         window,
@@ -91,6 +97,7 @@ public final class PromiseChecker {
   }
 
   private void noteReceiptTime(GatewayRecord.Saved saved) {
+    firstReceiptMicros.merge(saved.block(), saved.timeMicros(), Math::min);
     TransferTable.Row transfer = log.getTransfers().findTransfer(saved.gateway(), saved.sequence());
     if (transfer != null
         && (transfer.getSavedMicros() == 0 || saved.timeMicros() < transfer.getSavedMicros())) {
@@ -99,6 +106,17 @@ public final class PromiseChecker {
         resumeMicrosByEpoch.merge(saved.block().epoch(), saved.timeMicros(), Math::min);
       }
     }
+  }
+
+  /** Returns the time of each first receipt that came before those of all higher blocks. */
+  private List<Long> listProgressMicros() {
+    List<Long> times = new ArrayList<>();
+    for (long timeMicros : firstReceiptMicros.descendingMap().values()) {
+      if (times.isEmpty() || timeMicros < times.getLast()) {
+        times.add(timeMicros);
+      }
+    }
+    return times;
   }
 
   private void replayHistory(HistoryCheck histories) throws IOException {

@@ -1,6 +1,7 @@
 package org.zinnia.testbed.check;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ public final class TrafficFigures {
   private final int[] sentCountByMillis;
   private final int[] savedCountByMillis;
   private final int[] latestSaveBySentMillis;
+  private final BitSet progressMillis = new BitSet();
   private final int pointMillis;
   private final Histogram latencies = new Histogram(3);
   private final List<Histogram> latenciesByBank;
@@ -36,7 +38,9 @@ public final class TrafficFigures {
       double p50Millis,
       double p99Millis) {}
 
-  TrafficFigures(RunWindow window, ClusterShape shape, TransferTable transfers) {
+  /** {@code progressMicros} are the times of the receipts that named a new highest block. */
+  TrafficFigures(
+      RunWindow window, ClusterShape shape, TransferTable transfers, List<Long> progressMicros) {
     this.window = window;
     this.shape = shape;
     int lengthMillis = Math.toIntExact((window.finishMicros() - window.startMicros()) / 1000 + 1);
@@ -49,6 +53,7 @@ public final class TrafficFigures {
         Stream.generate(() -> new Histogram(2))
             .limit(Math.ceilDiv(lengthMillis, pointMillis))
             .toList();
+    progressMicros.forEach(timeMicros -> progressMillis.set(toMillis(timeMicros)));
     transfers.visitTransfers(this::addTransfer);
     latenciesByBank.forEach(latencies::add);
   }
@@ -78,7 +83,8 @@ public final class TrafficFigures {
   }
 
   /**
-   * Returns the longest time after the warm-up in which transfers were pending and none was saved.
+   * Returns the longest time after the warm-up in which transfers were pending and no receipt named
+   * a new highest block. Late receipts of old blocks do not end a stall.
    */
   public double getLongestStallSeconds() {
     int warmupMillis = toMillis(window.warmupEndMicros());
@@ -87,8 +93,7 @@ public final class TrafficFigures {
     int longestMillis = 0;
     for (int millis = 0; millis < sentCountByMillis.length; millis++) {
       pendingCount += sentCountByMillis[millis] - savedCountByMillis[millis];
-      boolean isStalled =
-          millis >= warmupMillis && pendingCount > 0 && savedCountByMillis[millis] == 0;
+      boolean isStalled = millis >= warmupMillis && pendingCount > 0 && !progressMillis.get(millis);
       stallMillis = isStalled ? stallMillis + 1 : 0;
       longestMillis = Math.max(longestMillis, stallMillis);
     }
