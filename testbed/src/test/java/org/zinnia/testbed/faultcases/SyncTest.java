@@ -67,27 +67,23 @@ class SyncTest {
 
   @Test
   void repeatsARequestAtOnceIfItsConnectionIsReplaced() {
-    var script = startCluster(Trace.Level.EVENTS);
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    script.runUnderLoad(10);
     List<Host> sources = new ArrayList<>();
+    List<BlockId> requestedIds = new ArrayList<>();
     script.dropMessages(
-        (sender, receiver, message) ->
-            sender.getBank() == 0
-                && message instanceof Message.HeaderRequest
-                && sources.add(receiver));
+        (_, receiver, message) ->
+            message instanceof Message.BlockRequest request
+                && sources.add(receiver)
+                && requestedIds.addAll(request.ids()));
     script.restartWithDisk(0, new MemoryDisk(null));
     script.runUntil(() -> !sources.isEmpty());
-    long timeoutMillis = script.cluster.getOptions().config().progressTimeoutMillis();
-    script.simulation.runFor(timeoutMillis / 10);
-    int requestCount = sources.size();
-    for (Host source : List.copyOf(sources)) {
-      script
-          .getHost(0)
-          .callReplica(replica -> replica.onPeerDisconnected(source.getTransportKey()));
-      script.getHost(0).callReplica(replica -> replica.onPeerConnected(source.getTransportKey()));
-    }
-    script.simulation.runFor(timeoutMillis / 3);
+    var source = sources.getFirst().getTransportKey();
+    script.getHost(0).callReplica(replica -> replica.onPeerDisconnected(source));
+    script.getHost(0).callReplica(replica -> replica.onPeerConnected(source));
+    script.simulation.runFor(script.cluster.getOptions().config().progressTimeoutMillis() / 2);
 
-    assertThat(sources).hasSizeGreaterThan(requestCount);
+    assertThat(Collections.frequency(requestedIds, requestedIds.getFirst())).isEqualTo(2);
   }
 
   @Test
