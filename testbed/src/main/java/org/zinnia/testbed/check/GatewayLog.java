@@ -29,6 +29,7 @@ final class GatewayLog {
   private long loadEndMicros;
   private long finishMicros;
   private long cpuMicros;
+  private long unaccountedCount;
 
   GatewayLog(CheckInput input, Verdicts verdicts) throws IOException {
     this.verdicts = verdicts;
@@ -78,6 +79,10 @@ final class GatewayLog {
     return new RunWindow(startMicros, warmupEndMicros, loadEndMicros, finishMicros);
   }
 
+  long getUnaccountedCount() {
+    return unaccountedCount;
+  }
+
   long getCpuMicros() {
     return cpuMicros;
   }
@@ -111,12 +116,7 @@ final class GatewayLog {
       case GatewayRecord.Finished finished -> {
         finishMicros = Math.max(finishMicros, finished.timeMicros());
         cpuMicros += finished.cpuMicros();
-        if (finished.unaccountedCount() > 0) {
-          verdicts.addViolation(
-              Promise.REVERSAL_HAS_PROOF,
-              finished.unaccountedCount()
-                  + " receipts of a closed epoch are neither final nor proven displaced");
-        }
+        unaccountedCount += finished.unaccountedCount();
       }
     }
   }

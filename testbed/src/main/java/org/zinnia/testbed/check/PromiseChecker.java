@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.GatewayRecord;
@@ -60,6 +61,11 @@ public final class PromiseChecker {
     replayHistory(histories);
     ReceiptCheck receipts = new ReceiptCheck(input, log, chain, verdicts);
     log.visitReceipts(receipts::checkReceipt);
+    EpochHistory history = exclusions.getHistory();
+    receipts.checkAccounting(
+        log.getUnaccountedCount(),
+        timelines.get(histories.getReferenceReplica()).getSamples().getLast().checkpointHeight()
+            > history.getStartHeader(history.getEpoch()).height());
     checkLiveness(running);
     SeatChangeCheck seatChanges =
         new SeatChangeCheck(input, exclusions.getHistory(), timelines, verdicts);

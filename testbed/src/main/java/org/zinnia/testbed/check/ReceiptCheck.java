@@ -37,6 +37,7 @@ final class ReceiptCheck {
     if (transfer == null) {
       verdicts.addViolation(Promise.LEDGER_IS_CORRECT, "no gateway sent the transfer of " + saved);
     } else if (chain.containsBlock(block.id())) {
+      transfer.setFlag(TransferTable.Flag.HAS_CURRENT_RECEIPT);
       highestSurvivingHeightByEpoch.merge(block.epoch(), block.id().height(), Math::max);
       verdicts.checkCase(
           Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
@@ -45,6 +46,26 @@ final class ReceiptCheck {
     } else {
       lowestDisplacedHeightByEpoch.merge(block.epoch(), block.id().height(), Math::min);
       checkDisplacedReceipt(transfer, saved);
+    }
+  }
+
+  /**
+   * Call this after all receipts. Without a checkpoint, a receipt in the history stays non-final.
+   */
+  void checkAccounting(long unaccountedCount, boolean hasCheckpointInLastEpoch) {
+    transfers.visitTransfers(
+        transfer -> {
+          if (transfer.hasFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT)) {
+            verdicts.checkCase(
+                Promise.REVERSAL_HAS_PROOF,
+                transfer.hasFlag(TransferTable.Flag.HAS_CURRENT_RECEIPT),
+                () -> "the gateway holds only a displaced receipt for " + transfer);
+          }
+        });
+    if (unaccountedCount > 0 && hasCheckpointInLastEpoch) {
+      verdicts.addViolation(
+          Promise.REVERSAL_HAS_PROOF,
+          unaccountedCount + " receipts of a closed epoch are neither final nor proven displaced");
     }
   }
 

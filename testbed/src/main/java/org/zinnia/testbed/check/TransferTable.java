@@ -26,6 +26,7 @@ final class TransferTable {
   enum Flag {
     HAS_REVERSAL_PROOF,
     HAS_DISPLACED_RECEIPT,
+    HAS_CURRENT_RECEIPT,
     /** A displaced block rejected the transfer, so a replay rejects it whatever the balance. */
     REJECTED_WHEN_DISPLACED
   }

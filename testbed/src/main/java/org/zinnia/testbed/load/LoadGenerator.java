@@ -67,6 +67,7 @@ public final class LoadGenerator implements Closeable {
   private volatile @Nullable Future<?> revealTask;
   private volatile long cpuMicros;
   private long unsettledMicros;
+  private int previousUnaccountedCount;
 
   public record Counts(long submittedCount, long savedCount, long revertedCount) {
     public long getPendingCount() {
@@ -190,12 +191,12 @@ public final class LoadGenerator implements Closeable {
             && getCounts().getPendingCount() == 0
             && (epoch > 0 || scenario.listForks().isEmpty())
             && statuses.stream()
-                .allMatch(
-                    status ->
-                        status.epoch() == epoch
-                            && status.pendingCount() + status.unaccountedCount() == 0);
+                .allMatch(status -> status.epoch() == epoch && status.pendingCount() == 0);
+    int unaccountedCount = statuses.stream().mapToInt(ClientStatus::unaccountedCount).sum();
     long nowMicros = WallClock.getMicros();
-    unsettledMicros = isSettled ? unsettledMicros : nowMicros;
+    unsettledMicros =
+        isSettled && unaccountedCount == previousUnaccountedCount ? unsettledMicros : nowMicros;
+    previousUnaccountedCount = unaccountedCount;
     return isSettled
         && ((statuses.stream().allMatch(status -> status.nonFinalCount() == 0)
                 && feeds.stream()

@@ -303,6 +303,16 @@ class PromiseCheckerTest {
     assertViolation(Promise.REVERSAL_HAS_PROOF, "3 receipts of a closed epoch");
   }
 
+  @Test
+  void findsAGatewayThatNeverLearnedOfADisplacement() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.Saved saved && saved.block().isReplay()
+                ? null
+                : record);
+    assertViolation(Promise.REVERSAL_HAS_PROOF, "holds only a displaced receipt");
+  }
+
   private ExportedBlock.Result findFirstApplied() throws IOException {
     return editor.readBlocks().stream()
         .filter(block -> !block.isDisplaced())
