@@ -33,8 +33,13 @@ public final class BranchDownload {
     this.holders = holders;
     lowestId = tip;
     lastPollMillis = context.getTimeMillis();
-    // A certificate often overtakes its block's proposal or batches by a retransmission or a pause.
-    firstRequestMillis = lastPollMillis + context.getConfig().gossipIntervalMillis();
+    // Near the tip, a certificate often overtakes its block's proposal or batches by a
+    // retransmission or a pause.
+    long distance =
+        tip.height() - Objects.requireNonNull(context.getStore().getCommittedTip()).height();
+    firstRequestMillis =
+        lastPollMillis
+            + (distance > MINIMUM_HEADER_COUNT ? 0 : context.getConfig().gossipIntervalMillis());
   }
 
   /** Returns the branch once its headers meet the committed chain, and requests them until then. */
