@@ -80,8 +80,7 @@ final class RecoveredCluster {
     }
   }
 
-  private static EntryContent createTransfer(
-      long sequence, String debit, String credit, long amount) {
+  static EntryContent createTransfer(long sequence, String debit, String credit, long amount) {
     long debitAccount = IdParser.parseAccountId(debit);
     return new EntryContent(
         Ids.createGatewayId(Ids.getAccountBank(debitAccount), 1),

@@ -1,0 +1,190 @@
+package org.zinnia.node.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.node.audit.FormatFixtureGenerator.GATEWAY_ID;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.client.journal.Retention;
+import org.zinnia.consensus.ChainReader;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.ReplicaSetup;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.port.Environment;
+import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.node.incident.Timeline;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.document.Culprit;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.storage.FileChainStore;
+import org.zinnia.storage.FileSignerStore;
+import org.zinnia.storage.RecoveryReport;
+
+/**
+ * Opens the files that released format versions wrote for bank 0 of a {@link RecoveredCluster}.
+ * Never change an archive; add one with {@link FormatFixtureGenerator} for each new version.
+ */
+@ParameterizedClass
+@ValueSource(strings = "/fixtures/format-1.zip")
+class FormatFixtureTest {
+  @Parameter String archiveName;
+  @TempDir Path directory;
+  private Genesis genesis;
+
+  @BeforeEach
+  void extractArchive() throws IOException {
+    try (var archive = new ZipInputStream(getClass().getResourceAsStream(archiveName))) {
+      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        Path file = directory.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(archive, file);
+      }
+    }
+    genesis = Documents.readGenesis(directory.resolve("genesis.json"));
+  }
+
+  @Test
+  void loadsAReplicaWithItsBalancesAndReceipts() throws IOException {
+    var genesisHistory = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
+    try (var store = FileChainStore.open(directory.resolve("data"), genesis.computeChainId())) {
+      assertThat(store.getRecoveryReport()).isEqualTo(new RecoveryReport(0, null));
+      assertThat(store.loadSnapshot()).isNotNull();
+
+      var replica =
+          new Replica(
+              new ReplicaSetup(
+                  ReplicaConfig.DEFAULT,
+                  genesisHistory,
+                  genesis.members().getFirst().replica().transportKey(),
+                  List.of(),
+                  loadSignerState(),
+                  store,
+                  new IsolatedEnvironment(),
+                  new ReplicaListener() {}));
+      replica.runTasks();
+
+      assertThat(replica.getStatus().epoch()).isOne();
+      assertThat(replica.getStatus().provenFaulty()).isEqualTo(BankSet.of(2, 3));
+      assertThat(replica.readAccount(Ids.createAccountId(0, 0)).account().balance())
+          .isEqualTo(199_987);
+      assertThat(new ChainReader(store, replica.getHead()).findReceipt(GATEWAY_ID, 3).outcome())
+          .isEqualTo(Outcome.REJECTED_INSUFFICIENT_FUNDS);
+      assertThat(store.getMetrics().getCorruptionCount()).isZero();
+    }
+  }
+
+  @Test
+  void verifiesTheLogAndBothBranchesOfTheFork() throws IOException {
+    var bundle = new ByteArrayOutputStream();
+    try (var chain = StoredChain.open(directory.resolve("data"), null, genesis)) {
+      assertThat(LogVerifier.verifyLog(chain, _ -> {}).epoch()).isOne();
+      assertThat(Timeline.load(chain.store(), 0).events())
+          .map(Timeline.Event::kind)
+          .contains(Timeline.Kind.FROZEN, Timeline.Kind.DECIDED);
+      new BundleExporter(chain, 0).writeBundle(bundle, _ -> {});
+    }
+
+    var result =
+        BundleVerifier.verifyBundle(
+            new ByteArrayInputStream(bundle.toByteArray()),
+            genesis,
+            Files.createDirectory(directory.resolve("scratch")),
+            _ -> {},
+            _ -> {});
+
+    var summary = result.manifest().summary();
+    assertThat(List.of(summary.keptCount(), summary.replayedCount(), summary.revertedCount()))
+        .containsExactly(1L, 2L, 4L);
+    assertThat(result.culprits()).map(Culprit::bank).containsExactly(2, 3);
+  }
+
+  @Test
+  void loadsTheSignerStateWithItsLock() throws IOException {
+    SignerState state = ByteReader.decode(loadSignerState(), SignerState::read);
+
+    assertThat(state.epoch()).isOne();
+    assertThat(state.isRejoining()).isFalse();
+    try (var chain = StoredChain.open(directory.resolve("data"), null, genesis)) {
+      ChainChecker.verifyCertificate(state.main().lock(), StatementKind.PREPARE, chain.history());
+      assertThat(chain.store().hasBlock(state.main().lock().getBlockId())).isTrue();
+    }
+  }
+
+  @Test
+  void opensTheClientJournal() {
+    try (var journal =
+        ClientJournal.open(
+            directory.resolve("journal"),
+            genesis.computeChainId(),
+            GATEWAY_ID,
+            Retention.DEFAULT)) {
+      assertThat(journal.getNextSequence()).isEqualTo(8);
+      assertThat(journal.findEntry("final").disposition()).isEqualTo(Disposition.REPLAYED);
+      assertThat(journal.findEntry("saved").receipt().content())
+          .isEqualTo(RecoveredCluster.createTransfer(2, "0:0", "1:1", 3));
+      assertThat(journal.listOpenEntries())
+          .map(JournalEntry::isCancelRequested)
+          .containsExactly(false, true);
+    }
+  }
+
+  private byte[] loadSignerState() throws IOException {
+    try (var store = FileSignerStore.open(directory.resolve("signer"))) {
+      return store.load();
+    }
+  }
+
+  /** Has no peers, a constant time and no background work. */
+  private static final class IsolatedEnvironment implements Environment {
+    @Override
+    public long getTimeMillis() {
+      return 0;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+      return 0;
+    }
+
+    @Override
+    public long createNonce() {
+      return 1;
+    }
+
+    @Override
+    public void send(List<PublicKey> peers, Message message) {}
+
+    @Override
+    public void syncStorage(byte[] signerState, Runnable onDurable) {}
+
+    @Override
+    public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {}
+  }
+}
