@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import org.zinnia.protocol.document.DurableFiles;
 
 /** A new file with mode 0600 that gets its name only when it is complete and durable. */
 final class PendingFile implements Closeable {
@@ -38,6 +39,7 @@ final class PendingFile implements Closeable {
       channel.force(true);
     }
     Files.move(temporaryFile, file);
+    DurableFiles.syncParentDirectory(file);
   }
 
   /** Deletes the content unless it is published. */

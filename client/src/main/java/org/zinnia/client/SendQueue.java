@@ -1,7 +1,6 @@
 package org.zinnia.client;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -76,9 +75,5 @@ final class SendQueue {
 
   boolean hasUnsent() {
     return !unsent.isEmpty();
-  }
-
-  Collection<Submission> getSubmissions() {
-    return waiting.values();
   }
 }

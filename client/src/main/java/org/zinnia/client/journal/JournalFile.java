@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.DurableFiles;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 
@@ -111,7 +112,7 @@ final class JournalFile implements Closeable {
       target.force(false);
     }
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(directory);
+    DurableFiles.syncParentDirectory(path);
     if (file != null) {
       file.close();
     }
@@ -139,7 +140,7 @@ final class JournalFile implements Closeable {
     if (Files.notExists(path)) {
       nextSequence = 0;
       replaceEntries(List.of());
-      syncDirectory(Objects.requireNonNull(directory.getParent()));
+      DurableFiles.syncParentDirectory(directory);
       return;
     }
     FileChannel existing =
@@ -179,11 +180,5 @@ final class JournalFile implements Closeable {
 
   private void advanceSequence(List<JournalEntry> entries) {
     entries.forEach(entry -> nextSequence = Math.max(nextSequence, entry.content().sequence() + 1));
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
   }
 }

@@ -42,7 +42,8 @@ public final class DurableFiles {
     syncParentDirectory(file);
   }
 
-  private static void syncParentDirectory(Path file) throws IOException {
+  /** Makes the directory entry of {@code file} durable. */
+  public static void syncParentDirectory(Path file) throws IOException {
     try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
       directory.force(true);
     }
