@@ -3,7 +3,6 @@ package org.zinnia.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -297,11 +296,6 @@ public final class FileChainStore implements ChainStore, Closeable {
   public synchronized int archiveSegments(int retainedSegmentCount) throws IOException {
     getWriter();
     return segments.archiveSegments(disk, retainedSegmentCount);
-  }
-
-  /** Deletes the reserve file and returns whether it existed. Works after a failure too. */
-  public boolean releaseReserve() throws IOException {
-    return writer != null && Files.deleteIfExists(directory.getReserveFile());
   }
 
   public long getDiskFreeBytes() {

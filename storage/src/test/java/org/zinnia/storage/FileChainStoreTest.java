@@ -233,9 +233,9 @@ class FileChainStoreTest {
         FileChainStore.open(directory, CHAIN_ID, SMALL_SEGMENTS.withReserveBytes(1_500_000))) {
       assertThat(directory.resolve("reserve")).hasSize(1_500_000);
       assertThat(store.getDiskFreeBytes()).isPositive();
-      assertThat(store.releaseReserve()).isTrue();
-      assertThat(directory.resolve("reserve")).doesNotExist();
     }
+    openStore().close();
+    assertThat(directory.resolve("reserve")).doesNotExist();
   }
 
   private FileChainStore openStore() throws IOException {

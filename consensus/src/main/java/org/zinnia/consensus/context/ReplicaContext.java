@@ -1,5 +1,7 @@
 package org.zinnia.consensus.context;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ReplicaConfig;
@@ -17,7 +19,7 @@ import org.zinnia.protocol.epoch.EpochRecord;
 
 /** The host's ports, the known epochs and the peer table. */
 public final class ReplicaContext {
-  public static final String EPOCH_DOCUMENT_PREFIX = "epoch-";
+  private static final String EPOCH_DOCUMENT_PREFIX = "epoch-";
 
   private final ReplicaSetup setup;
   private final PeerTable peers;
@@ -27,11 +29,23 @@ public final class ReplicaContext {
     this.setup = setup;
     peers = new PeerTable(setup.environment(), setup.config(), setup.transportKey());
     history = setup.genesisHistory();
-    EpochRecord record;
-    while ((record = loadDocument(EPOCH_DOCUMENT_PREFIX + history.getEpoch(), EpochRecord::read))
-        != null) {
+    for (EpochRecord record : loadEpochRecords(setup.store())) {
       history = history.appendRecord(record);
     }
+  }
+
+  /** Returns the stored records from epoch 0 on, without verifying them. */
+  public static List<EpochRecord> loadEpochRecords(ChainStore store) {
+    List<EpochRecord> records = new ArrayList<>();
+    EpochRecord record;
+    while ((record = loadEpochRecord(store, records.size())) != null) {
+      records.add(record);
+    }
+    return records;
+  }
+
+  private static @Nullable EpochRecord loadEpochRecord(ChainStore store, int closedEpoch) {
+    return store.decodeDocument(EPOCH_DOCUMENT_PREFIX + closedEpoch, EpochRecord::read);
   }
 
   /** Verifies and stores the record that closes the current epoch. */
@@ -51,8 +65,7 @@ public final class ReplicaContext {
   }
 
   public <T> @Nullable T loadDocument(String name, Function<ByteReader, T> decoder) {
-    byte[] bytes = getStore().getDocument(name);
-    return bytes == null ? null : ByteReader.decode(bytes, decoder);
+    return getStore().decodeDocument(name, decoder);
   }
 
   public ReplicaConfig getConfig() {

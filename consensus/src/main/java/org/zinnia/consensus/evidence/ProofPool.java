@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.SignerRule;
@@ -22,7 +23,7 @@ import org.zinnia.protocol.evidence.Proof;
  * before it did.
  */
 public final class ProofPool {
-  public static final String DOCUMENT = "proofs";
+  private static final String DOCUMENT = "proofs";
 
   private final ReplicaContext context;
   private final Predicate<PublicKey> isMemberKey;
@@ -35,10 +36,15 @@ public final class ProofPool {
     this.context = context;
     this.isMemberKey = isMemberKey;
     this.onProofAdded = onProofAdded;
+    loadProofs(context.getStore()).forEach(this::retainProof);
+  }
+
+  /** Returns the stored proofs, without verifying them. */
+  public static List<Proof> loadProofs(ChainStore store) {
     List<Proof> stored =
-        context.loadDocument(
+        store.decodeDocument(
             DOCUMENT, reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read));
-    Objects.requireNonNullElse(stored, List.<Proof>of()).forEach(this::retainProof);
+    return Objects.requireNonNullElse(stored, List.of());
   }
 
   public List<Proof> getProofs() {

@@ -1,11 +1,13 @@
 package org.zinnia.consensus.port;
 
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.BlockSource;
 import org.zinnia.ledger.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
 
@@ -64,6 +66,12 @@ public interface ChainStore extends BlockSource {
   void putDocument(String name, byte[] content);
 
   byte @Nullable [] getDocument(String name);
+
+  /** Returns null if the document does not exist. */
+  default <T> @Nullable T decodeDocument(String name, Function<ByteReader, T> decoder) {
+    byte[] bytes = getDocument(name);
+    return bytes == null ? null : ByteReader.decode(bytes, decoder);
+  }
 
   /**
    * Offers the state of a certified checkpoint as a starting point for restarts. The store saves it

@@ -1,8 +1,8 @@
 package org.zinnia.ledger.incident;
 
-import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.BlockSource;
+import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.FullBlock;
@@ -41,8 +41,8 @@ public final class ResultReader {
 
   private final BlockSource blocks;
   private final EntryLocator locator;
-  private final LinkedHashMap<BlockId, BlockResults> cache = new LinkedHashMap<>(16, 0.75f, true);
-  private int cacheWeight;
+  private final BoundedCache<BlockId, BlockResults> cache =
+      new BoundedCache<>(MAXIMUM_CACHE_WEIGHT, ResultReader::computeWeight);
 
   public ResultReader(BlockSource blocks, EntryLocator locator) {
     this.blocks = blocks;
@@ -51,14 +51,17 @@ public final class ResultReader {
 
   /** Returns null if the block is not stored. */
   public @Nullable BlockResults readBlock(BlockId id) {
-    synchronized (this) {
-      BlockResults cached = cache.get(id);
-      if (cached != null) {
-        return cached;
-      }
+    BlockResults cached = cache.getValue(id);
+    if (cached != null) {
+      return cached;
     }
     FullBlock block = blocks.getBlock(id);
-    return block == null ? null : cacheBlock(id, new BlockResults(block));
+    if (block == null) {
+      return null;
+    }
+    BlockResults results = new BlockResults(block);
+    cache.putValue(id, results);
+    return results;
   }
 
   public @Nullable BlockResults readCommittedBlock(long height) {
@@ -85,16 +88,6 @@ public final class ResultReader {
           "the committed block at height " + height + " is not readable");
     }
     return result;
-  }
-
-  private synchronized BlockResults cacheBlock(BlockId id, BlockResults block) {
-    if (cache.put(id, block) == null) {
-      cacheWeight += computeWeight(block);
-    }
-    while (cacheWeight > MAXIMUM_CACHE_WEIGHT) {
-      cacheWeight -= computeWeight(cache.pollFirstEntry().getValue());
-    }
-    return block;
   }
 
   private static int computeWeight(BlockResults block) {

@@ -7,6 +7,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.checkpoint.Checkpointer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.consensus.sync.Branch;
 import org.zinnia.ledger.GatewayKeys;
@@ -15,7 +19,6 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
@@ -40,8 +43,8 @@ public record StoredChain(FileChainStore store, EpochHistory history) implements
           dataDirectory,
           store.getChainId().toHex(),
           history.getChainId().toHex());
-      for (byte[] record; (record = store.getDocument("epoch-" + history.getEpoch())) != null; ) {
-        history = history.appendRecord(ByteReader.decode(record, EpochRecord::read));
+      for (EpochRecord record : ReplicaContext.loadEpochRecords(store)) {
+        history = history.appendRecord(record);
       }
       return new StoredChain(store, history);
     } catch (RuntimeException exception) {
@@ -75,19 +78,15 @@ public record StoredChain(FileChainStore store, EpochHistory history) implements
   }
 
   @Nullable Certificate findCommitCertificate() {
-    return findCertificate("commit-certificate");
+    return findCertificate(Committer.CERTIFICATE_DOCUMENT);
   }
 
   @Nullable Certificate findCheckpointCertificate() {
-    return findCertificate("checkpoint-certificate");
+    return findCertificate(Checkpointer.CERTIFICATE_DOCUMENT);
   }
 
   List<Proof> listProofs() {
-    byte[] document = store.getDocument("proofs");
-    return document == null
-        ? List.of()
-        : ByteReader.decode(
-            document, reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read));
+    return ProofPool.loadProofs(store);
   }
 
   /** Returns the newest checkpoint's state, by executing the blocks above the saved snapshot. */
@@ -132,9 +131,7 @@ public record StoredChain(FileChainStore store, EpochHistory history) implements
 
   /** Returns null unless the certificate's block is on the committed chain. */
   private @Nullable Certificate findCertificate(String documentName) {
-    byte[] document = store.getDocument(documentName);
-    Certificate certificate =
-        document == null ? null : ByteReader.decode(document, Certificate::read);
+    Certificate certificate = store.decodeDocument(documentName, Certificate::read);
     return certificate != null && Branch.isCommitted(store, certificate.getBlockId())
         ? certificate
         : null;

@@ -3,7 +3,6 @@ package org.zinnia.node.incident;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.node.ReplicaHost;
-import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.RecordMapper;
@@ -15,12 +14,8 @@ final class JsonDocuments {
   private JsonDocuments() {}
 
   static <T> @Nullable T load(ChainStore store, String name, Class<T> type) {
-    byte[] document = store.getDocument(name);
-    if (document == null) {
-      return null;
-    }
-    return ByteReader.decode(
-        document,
+    return store.decodeDocument(
+        name,
         reader -> {
           reader.readVersion(name, FORMAT_VERSION);
           byte[] json = reader.readSizedBytes(name, Documents.MAXIMUM_LENGTH);

@@ -22,7 +22,7 @@ final class FalseAccusation extends Misbehavior {
 
   private final NavigableMap<Integer, Deque<Vote>> recentVotes = new TreeMap<>();
   private @Nullable BlockHeader recentHeader;
-  private int victim = -1;
+  private int accusedBank = -1;
   private long accusationMillis;
 
   FalseAccusation(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
@@ -54,9 +54,9 @@ final class FalseAccusation extends Misbehavior {
     }
     accusationMillis = context.getTimeMillis();
     Map.Entry<Integer, Deque<Vote>> entry =
-        Objects.requireNonNullElse(recentVotes.higherEntry(victim), recentVotes.firstEntry());
-    victim = entry.getKey();
-    for (PublicKey key : context.getCommittee().getKeys(victim)) {
+        Objects.requireNonNullElse(recentVotes.higherEntry(accusedBank), recentVotes.firstEntry());
+    accusedBank = entry.getKey();
+    for (PublicKey key : context.getCommittee().getKeys(accusedBank)) {
       sendAccusations(key, entry.getValue().getFirst(), entry.getValue().getLast());
     }
   }

@@ -14,13 +14,11 @@ import org.zinnia.node.NodeConfig;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.FullBlock;
-import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.storage.FileChainStore;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
@@ -78,20 +76,8 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
         links.add(new ChainExport.Link(header.computeId(), header.parentHash()));
       }
     }
-    List<EpochRecord> records = new ArrayList<>();
-    for (byte[] bytes;
-        (bytes = store.getDocument(ReplicaContext.EPOCH_DOCUMENT_PREFIX + records.size()))
-            != null; ) {
-      records.add(ByteReader.decode(bytes, EpochRecord::read));
-    }
-    byte[] proofs = store.getDocument(ProofPool.DOCUMENT);
     return new ChainExport(
-        links,
-        records,
-        proofs == null
-            ? List.of()
-            : ByteReader.decode(
-                proofs, reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read)));
+        links, ReplicaContext.loadEpochRecords(store), ProofPool.loadProofs(store));
   }
 
   /** A block that cannot be read is left out, which the checker reports as a gap. */

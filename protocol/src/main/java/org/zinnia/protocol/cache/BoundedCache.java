@@ -1,4 +1,4 @@
-package org.zinnia.storage;
+package org.zinnia.protocol.cache;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -7,22 +7,22 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A thread-safe least-recently-used cache with a limit on the total weight of its values. */
-final class BoundedCache<K, V> {
+public final class BoundedCache<K, V> {
   private final Map<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
   private final long maximumWeight;
   private final ToIntFunction<V> weigher;
   private long totalWeight;
 
-  BoundedCache(long maximumWeight, ToIntFunction<V> weigher) {
+  public BoundedCache(long maximumWeight, ToIntFunction<V> weigher) {
     this.maximumWeight = maximumWeight;
     this.weigher = weigher;
   }
 
-  synchronized @Nullable V getValue(K key) {
+  public synchronized @Nullable V getValue(K key) {
     return values.get(key);
   }
 
-  synchronized void putValue(K key, V value) {
+  public synchronized void putValue(K key, V value) {
     if (values.putIfAbsent(key, value) == null) {
       totalWeight += weigher.applyAsInt(value);
     }
