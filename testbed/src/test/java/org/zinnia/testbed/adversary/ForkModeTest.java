@@ -15,7 +15,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
@@ -72,6 +74,34 @@ class ForkModeTest {
       views.retainAll(listCommittedViews(simulation.getHost(4)));
       assertThat(views).anyMatch(view -> view > commonView);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void commitsOneViewOnBothSidesEvenIfOneTimesOutBeforeTheProposal(int delayedBank) {
+    var malicious = BankSet.of(1, 3);
+    var simulation =
+        Clusters.startCluster(new ClusterOptions(1, 4, malicious, ReplicaConfig.DEFAULT, 1, true));
+    long commonView = simulation.getStatus(0).view();
+    simulation.startFork(
+        new AdversaryCommand.Fork(
+            ForkMode.SAME_VIEW, malicious, BankSet.of(0), BankSet.of(2), BankSet.EMPTY));
+    simulation.runFor(Adversary.PARTITION_DEADLINE_MILLIS);
+    var network = simulation.getNetwork();
+    network.addFilter(
+        (_, receiver, message) ->
+            message instanceof Message.Proposal && receiver.getBank() == delayedBank
+                ? MessageFilter.Verdict.HOLD
+                : MessageFilter.Verdict.DELIVER);
+    simulation.runFor(6_000);
+
+    network.removeFilters();
+    network.releaseHeldMessages();
+    simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
+
+    var views = listCommittedViews(simulation.getHost(0));
+    views.retainAll(listCommittedViews(simulation.getHost(2)));
+    assertThat(views).anyMatch(view -> view > commonView);
   }
 
   @Test
