@@ -55,7 +55,7 @@ run_maven() {
 is_build_current() {
   local timestamp_file=$ZINNIA_HOME/build/lib/.timestamp
   [[ -f $timestamp_file && -z $(find "$ZINNIA_HOME"/pom.xml "$ZINNIA_HOME"/*/pom.xml \
-    "$ZINNIA_HOME"/*/src/main -newer "$timestamp_file" -print -quit) ]]
+    "$ZINNIA_HOME"/*/src/main "$ZINNIA_HOME/verifier-ts/page" -newer "$timestamp_file" -print -quit) ]]
 }
 
 # Takes an exclusive lock on file descriptor $1. The kernel releases it when the descriptor closes,

@@ -1,6 +1,6 @@
 // The types of the "Encoding" section of docs/formats.md.
 
-import { encodeInteger, formatHex, type Hex } from "./bytes.js";
+import { ByteReader, encodeInteger, formatHex, type Hex, parseHex } from "./bytes.js";
 import { checkRule } from "./errors.js";
 
 export interface Codec<T> {
@@ -8,6 +8,18 @@ export interface Codec<T> {
   parse(json: unknown, path: string): T;
   /** Returns the binary encoding of a value that `parse` returned. */
   encode(value: T): Hex;
+  /** Converts the binary encoding to the JSON form, without validating it; see `decodeToJson`. */
+  read(reader: ByteReader): unknown;
+}
+
+/** Returns the JSON form of `bytes`, which must be the one encoding of a valid value. */
+export function decodeToJson<T>(codec: Codec<T>, bytes: Uint8Array): unknown {
+  const json = codec.read(new ByteReader(bytes));
+  checkRule(
+    codec.encode(codec.parse(json, "$")) === formatHex(bytes),
+    "the encoding is not canonical or has trailing bytes",
+  );
+  return json;
 }
 
 export type Value<C> = C extends Codec<infer T> ? T : never;
@@ -22,6 +34,8 @@ export function defineInteger(byteCount: number, minimum: number, maximum: numbe
       return json;
     },
     encode: (value) => encodeInteger(value, byteCount),
+    read: (reader) =>
+      Number(minimum < 0 ? reader.readSigned(byteCount) : reader.readUnsigned(byteCount)),
   };
 }
 
@@ -39,6 +53,7 @@ function defineDecimal(byteCount: number, minimum: bigint, maximum: bigint): Cod
       return value;
     },
     encode: (value) => encodeInteger(value, byteCount),
+    read: (reader) => reader.readSigned(byteCount).toString(),
   };
 }
 
@@ -48,11 +63,16 @@ export function defineFixedBytes(byteCount: number): Codec<Hex> {
   return {
     parse: (json, path) => matchString(json, path, pattern, expected),
     encode: (value) => value,
+    read: (reader) => reader.readHex(byteCount),
   };
 }
 
 function encodeUtf8(text: string): Hex {
   return formatHex(new TextEncoder().encode(text));
+}
+
+function decodeUtf8(hex: Hex): string {
+  return new TextDecoder("utf-8", { ignoreBOM: true }).decode(parseHex(hex));
 }
 
 export function defineString(maxByteCount: number): Codec<string> {
@@ -71,6 +91,7 @@ export function defineString(maxByteCount: number): Codec<string> {
       const hex = encodeUtf8(value);
       return encodeInteger(hex.length / 2, 4) + hex;
     },
+    read: (reader) => decodeUtf8(reader.readHex(Number(reader.readUnsigned(4)))),
   };
 }
 
@@ -83,6 +104,7 @@ export function defineEnumeration<const T>(values: readonly T[]): Codec<T> {
       return value;
     },
     encode: (value) => encodeInteger(values.indexOf(value), 1),
+    read: (reader) => values[Number(reader.readUnsigned(1))],
   };
 }
 
@@ -103,6 +125,10 @@ function defineId(byteCount: number, indexBitCount: bigint): Codec<string> {
       const [bank, index] = splitId(id);
       return encodeInteger(bank * indexLimit + index, byteCount);
     },
+    read(reader) {
+      const id = reader.readUnsigned(byteCount);
+      return `${id / indexLimit}:${id % indexLimit}`;
+    },
   };
 }
 
@@ -110,6 +136,7 @@ export function defineOptional<T>(codec: Codec<T>): Codec<T | null> {
   return {
     parse: (json, path) => (json === null ? null : codec.parse(json, path)),
     encode: (value) => (value === null ? "00" : `01${codec.encode(value)}`),
+    read: (reader) => (BOOL.read(reader) ? codec.read(reader) : null),
   };
 }
 
@@ -122,6 +149,14 @@ export function defineArray<T>(codec: Codec<T>, maxCount = Number.POSITIVE_INFIN
     },
     encode: (values) =>
       encodeInteger(values.length, 4) + values.map((value) => codec.encode(value)).join(""),
+    read(reader) {
+      const length = Number(reader.readUnsigned(4));
+      checkRule(
+        length <= Math.min(maxCount, reader.remainingCount),
+        `the array length ${length} is out of range`,
+      );
+      return Array.from({ length }, () => codec.read(reader));
+    },
   };
 }
 
@@ -151,6 +186,8 @@ export function defineStructure<Fields extends Record<string, Codec<unknown>>>(
       return Object.fromEntries(value);
     },
     encode: (value) => entries.map(([name, codec]) => codec.encode(value[name])).join(""),
+    read: (reader) =>
+      Object.fromEntries(entries.map(([name, codec]) => [name, codec.read(reader)])),
   };
 }
 
@@ -160,6 +197,7 @@ export function refineCodec<T>(
   constraint: string,
   isValid: (value: T) => boolean,
   encode: (value: T) => Hex,
+  read: (reader: ByteReader) => unknown,
 ): Codec<T> {
   return {
     parse(json, path) {
@@ -168,6 +206,7 @@ export function refineCodec<T>(
       return value;
     },
     encode,
+    read,
   };
 }
 
@@ -188,6 +227,7 @@ const UUID_PATTERN = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/;
 export const UUID: Codec<string> = {
   parse: (json, path) => matchString(json, path, UUID_PATTERN, "a lowercase UUID"),
   encode: (value) => value.replaceAll("-", ""),
+  read: (reader) => reader.readHex(16).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"),
 };
 
 const ALPHABETIC_CURRENCY = /^[A-Z]{3}$/;
@@ -209,6 +249,11 @@ export const CURRENCY: Codec<string> = {
     ALPHABETIC_CURRENCY.test(value)
       ? `00${encodeUtf8(value)}`
       : NUMERIC_CURRENCY.encode(BigInt(value)),
+  read(reader) {
+    const code = reader.readSigned(4);
+    const hex = NUMERIC_CURRENCY.encode(code);
+    return ENCODED_ALPHABETIC_CURRENCY.test(hex) ? decodeUtf8(hex.slice(2)) : code.toString();
+  },
 };
 
 export const BANKS = refineCodec(
@@ -220,4 +265,10 @@ export const BANKS = refineCodec(
       banks.reduce((bits, bank) => bits | (1n << BigInt(bank)), 0n),
       16,
     ),
+  readBanks,
 );
+
+export function readBanks(reader: ByteReader): number[] {
+  const bits = reader.readUnsigned(16);
+  return [...Array(128).keys()].filter((bank) => (bits >> BigInt(bank)) & 1n);
+}

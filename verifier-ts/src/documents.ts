@@ -1,12 +1,12 @@
 import type { Chain } from "./chain.js";
-import { defineEnumeration, parseObject } from "./codec.js";
+import { decodeToJson, defineEnumeration, parseObject } from "./codec.js";
 import { appendEpochRecords } from "./epochs.js";
 import { checkRule } from "./errors.js";
 import { parseJson } from "./json.js";
 import { listCulprits, type VerifiedProof, verifyProofs } from "./proofs.js";
 import { type VerifiedReceipt, verifyReceipt } from "./receipts.js";
 import { type VerifiedReversal, verifyReversal } from "./reversals.js";
-import { type Culprit, DOCUMENTS } from "./structures.js";
+import { type Culprit, DOCUMENTS, EPOCH_RECORD, RECEIPT } from "./structures.js";
 
 export type VerifiedDocument =
   | ({ type: "receipt" } & VerifiedReceipt)
@@ -27,6 +27,22 @@ function checkCulprits(
     `culprits does not list exactly the proven keys, which belong to banks ${expected.map(({ bank }) => bank).join(", ")}`,
   );
   return expected;
+}
+
+/** Converts the binary fields of a gateway API response to a document. Verifies nothing. */
+export function formatReceiptDocument(
+  chain: Chain,
+  receipt: Uint8Array,
+  epochRecords: readonly Uint8Array[],
+): Uint8Array {
+  const document = {
+    type: "receipt",
+    version: 1,
+    chain_id: chain.id,
+    receipt: decodeToJson(RECEIPT, receipt),
+    epoch_records: epochRecords.map((record) => decodeToJson(EPOCH_RECORD, record)),
+  };
+  return new TextEncoder().encode(`${JSON.stringify(document, null, 2)}\n`);
 }
 
 /**

@@ -1,4 +1,4 @@
-import type { Hex } from "./bytes.js";
+import { ByteReader, type Hex, parseHex } from "./bytes.js";
 import {
   ACCOUNT,
   type Codec,
@@ -10,7 +10,6 @@ import {
   I64,
   KEY,
   parseObject,
-  U8,
   UUID,
   type Value,
 } from "./codec.js";
@@ -73,7 +72,16 @@ export const OPERATION: Codec<Operation> = {
       return operation.hex;
     }
     const fields: Codec<unknown> = LAYOUTS[operation.kind].fields;
-    const code = U8.encode(KINDS.indexOf(operation.kind) + 1);
+    const code = KIND.encode(operation.kind);
     return (code + fields.encode(operation)).padEnd(2 * BYTE_COUNT, "0");
+  },
+  read(reader) {
+    const hex = reader.readHex(BYTE_COUNT);
+    if (!isWellFormed(hex)) {
+      return { kind: "malformed", hex };
+    }
+    const operationReader = new ByteReader(parseHex(hex));
+    const kind = KIND.read(operationReader) as Kind;
+    return { kind, ...(LAYOUTS[kind].fields.read(operationReader) as object) };
   },
 };

@@ -19,6 +19,7 @@ import {
   I32,
   I64,
   KEY,
+  readBanks,
   refineCodec,
   SIGNATURE,
   U8,
@@ -123,6 +124,11 @@ export const STATEMENT = refineCodec(
   (statement) =>
     SHORT_STATEMENT.encode(statement) +
     (KINDS_WITH_DATA_DIGEST.includes(statement.kind) ? statement.data_digest : ""),
+  (reader) => {
+    const fields = SHORT_STATEMENT.read(reader) as { kind: string };
+    const hasDigest = KINDS_WITH_DATA_DIGEST.includes(fields.kind);
+    return { ...fields, data_digest: hasDigest ? DIGEST.read(reader) : "0".repeat(64) };
+  },
 );
 const CERTIFICATE = refineCodec(
   defineStructure({ statement: STATEMENT, signers: BANKS, signatures: defineArray(SIGNATURE) }),
@@ -130,6 +136,11 @@ const CERTIFICATE = refineCodec(
   ({ signers, signatures }) => signers.length === signatures.length,
   ({ statement, signers, signatures }) =>
     STATEMENT.encode(statement) + BANKS.encode(signers) + signatures.join(""),
+  (reader) => {
+    const statement = STATEMENT.read(reader);
+    const signers = readBanks(reader);
+    return { statement, signers, signatures: signers.map(() => SIGNATURE.read(reader)) };
+  },
 );
 
 const BLOCK_PROOF = defineStructure({

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Codec } from "../src/codec.js";
+import { parseHex } from "../src/bytes.js";
+import { type Codec, decodeToJson } from "../src/codec.js";
+import { InvalidDocumentError } from "../src/errors.js";
 import { OPERATION } from "../src/operation.js";
 import * as structures from "../src/structures.js";
 import { createVerdict } from "../src/verdict.js";
@@ -43,9 +45,15 @@ const VECTOR_NAMES: [Codec<unknown>, string[]][] = [
 
 for (const [codec, names] of VECTOR_NAMES) {
   for (const name of names) {
-    test(`encodes ${name}`, () => {
+    test(`encodes and decodes ${name}`, () => {
       const { value, encoding } = ENCODINGS[name];
       assert.equal(codec.encode(codec.parse(value, name)), encoding);
+      assert.deepEqual(decodeToJson(codec, parseHex(encoding)), value);
+      assert.throws(() => decodeToJson(codec, parseHex(`${encoding}00`)), /trailing bytes/);
+      assert.throws(
+        () => decodeToJson(codec, parseHex(encoding.slice(0, -2))),
+        InvalidDocumentError,
+      );
     });
   }
 }

@@ -11,6 +11,7 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.receipt.AccountProof;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,9 +22,24 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "account",
     description = "Open and read a bank's accounts.",
-    subcommands = {AccountCreateCommand.class, AccountCommand.Get.class},
+    subcommands = {
+      AccountCreateCommand.class,
+      AccountCommand.Get.class,
+      AccountStatementCommand.class
+    },
     footer = "  zinnia account get 0:7 --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class AccountCommand extends BaseCommand {
+  static QueryClient.ProvenAccount fetchProvenAccount(QueryClient client, long accountId) {
+    QueryClient.ProvenAccount proven = client.getProvenAccount(accountId);
+    if (proven == null) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE,
+          "no replica has a certified checkpoint that contains account "
+              + Ids.formatAccountId(accountId));
+    }
+    return proven;
+  }
+
   @Command(
       name = "get",
       description = "Show an account of the caller's bank. Amounts are in minor units.",
@@ -34,7 +50,7 @@ final class AccountCommand extends BaseCommand {
     private String account;
 
     @Option(
-        names = "--proof",
+        names = {"--proof", "--verify"},
         description =
             "Read the last checkpoint and verify its proof, instead of trusting one replica.")
     private boolean verifiesProof;
@@ -69,12 +85,7 @@ final class AccountCommand extends BaseCommand {
     }
 
     private ObjectNode readProvenAccount(QueryClient client, long accountId) {
-      QueryClient.ProvenAccount proven = client.getProvenAccount(accountId);
-      if (proven == null) {
-        throw new CommandException(
-            ExitCodes.UNAVAILABLE,
-            "no replica has a certified checkpoint that contains account " + account);
-      }
+      QueryClient.ProvenAccount proven = fetchProvenAccount(client, accountId);
       Statement checkpoint = proven.checkpoint().statement();
       AccountProof proof = proven.proof();
       return describeAccount(

@@ -25,7 +25,7 @@ abstract class ResultCommand extends BaseCommand {
       names = "--receipt",
       paramLabel = "FILE",
       description = "Write the receipt, for 'zinnia verify'.")
-  private @Nullable Path receiptFile;
+  @Nullable Path receiptFile;
 
   /** The entry, and what a recovery did to an earlier receipt for it, if anything. */
   record EntryFields(

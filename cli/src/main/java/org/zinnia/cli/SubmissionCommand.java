@@ -23,14 +23,23 @@ abstract class SubmissionCommand extends ResultCommand {
   @Option(
       names = "--wait",
       paramLabel = "LEVEL",
-      description = "Wait until the receipt is SAVED or FINAL.")
-  private SubmissionResult.Finality finality = SubmissionResult.Finality.SAVED;
+      description =
+          "Wait until the receipt is SAVED or FINAL. Default: SAVED, and FINAL for a payment file.")
+  private SubmissionResult.@Nullable Finality requestedFinality;
 
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description = "How long to wait for the receipt.")
+      description = "How long to wait for the next receipt.")
   private int timeoutSeconds = 30;
+
+  final SubmissionResult.Finality getFinality(SubmissionResult.Finality defaultFinality) {
+    return Objects.requireNonNullElse(requestedFinality, defaultFinality);
+  }
+
+  final Duration getTimeout() {
+    return Duration.ofSeconds(timeoutSeconds);
+  }
 
   /** Returns the exit code, which is 3 unless a receipt of the requested finality arrives. */
   final int awaitResult(
@@ -39,7 +48,8 @@ abstract class SubmissionCommand extends ResultCommand {
       Submission submission,
       SubmissionResult.Kind successKind)
       throws InterruptedException {
-    Duration timeout = Duration.ofSeconds(timeoutSeconds);
+    Duration timeout = getTimeout();
+    SubmissionResult.Finality finality = getFinality(SubmissionResult.Finality.SAVED);
     SubmissionResult result =
         finality == SubmissionResult.Finality.FINAL
             ? submission.awaitFinal(timeout)

@@ -1,9 +1,6 @@
 package org.zinnia.cli;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
@@ -11,92 +8,19 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.document.IdParser;
-import org.zinnia.protocol.entry.Operation;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "transfer",
     description = "Submit, look up and cancel transfers.",
     subcommands = {
-      TransferCommand.Submit.class,
+      TransferSubmitCommand.class,
       TransferCommand.Get.class,
       TransferCommand.Cancel.class
     },
     footer = "  zinnia transfer get 0 --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class TransferCommand extends BaseCommand {
-  @Command(
-      name = "submit",
-      description = {
-        "Submit one transfer and wait for its verified receipt.",
-        "Exit code 0: applied. 1: rejected or cancelled. 3: the outcome is unknown."
-      },
-      footer = {
-        "  zinnia transfer submit --from 0:7 --to 2:4 --amount 1250 --idempotency-key invoice-17 \\",
-        "    --genesis genesis.json --gateway 0:1 --key gateway.key --receipt receipt.json"
-      })
-  static final class Submit extends SubmissionCommand {
-    @Option(
-        names = "--from",
-        required = true,
-        paramLabel = "BANK:INDEX",
-        description = "The account to debit.")
-    private String debitAccount;
-
-    @Option(
-        names = "--to",
-        required = true,
-        paramLabel = "BANK:INDEX",
-        description = "The account to credit.")
-    private String creditAccount;
-
-    @Option(
-        names = "--amount",
-        required = true,
-        paramLabel = "N",
-        description = "The amount in minor units, such as cents.")
-    private Long amount;
-
-    @Option(
-        names = "--idempotency-key",
-        paramLabel = "TEXT",
-        description = "Repeating a key never repeats the transfer. Default: a random one.")
-    private @Nullable String idempotencyKey;
-
-    @Option(
-        names = "--reference",
-        paramLabel = "UUID",
-        description = "Such as a UETR. Default: derived from the idempotency key.")
-    private @Nullable UUID reference;
-
-    @Override
-    public Integer call() throws IOException, InterruptedException {
-      InvalidDataException.require(amount > 0, "--amount %d is not positive", amount);
-      String key = idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey;
-      Operation transfer =
-          new Operation.Transfer(
-              IdParser.parseAccountId(debitAccount),
-              IdParser.parseAccountId(creditAccount),
-              amount,
-              reference == null
-                  ? UUID.nameUUIDFromBytes(
-                      (caller.getGatewayId() + ":" + key).getBytes(StandardCharsets.UTF_8))
-                  : reference);
-      if (idempotencyKey == null) {
-        printProgress("To retry safely, add --idempotency-key " + key);
-      }
-      try (ClientRuntime runtime = caller.createRuntime();
-          GatewayClient client =
-              caller.openGatewayClient(
-                  runtime, journalDirectory, caller.findNextSequence(runtime))) {
-        return awaitResult(
-            runtime, client, client.submit(key, transfer), SubmissionResult.Kind.APPLIED);
-      }
-    }
-  }
-
   @Command(
       name = "get",
       description = {

@@ -23,20 +23,20 @@ import tools.jackson.dataformat.csv.CsvSchema;
  * Reads a CSV file whose first row names its columns. An unknown column is an error, because it can
  * be a misspelled optional one.
  */
-record CsvTable(List<String> requiredColumns, List<String> optionalColumns, char delimiter) {
+public record CsvTable(List<String> requiredColumns, List<String> optionalColumns, char delimiter) {
   private static final CsvMapper MAPPER =
       CsvMapper.builder().enable(CsvReadFeature.WRAP_AS_ARRAY).build();
 
   /** The cells of one row, without surrounding white space. */
-  record Row(Map<String, String> cells) {
-    String getText(String column) {
+  public record Row(Map<String, String> cells) {
+    public String getText(String column) {
       String text = cells.getOrDefault(column, "");
       InvalidDataException.require(!text.isEmpty(), "%s is empty", column);
       return text;
     }
 
     /** Only digits are accepted, because "1.000" and "1,000" mean different amounts by country. */
-    long getInteger(String column, long minimum, long maximum) {
+    public long getInteger(String column, long minimum, long maximum) {
       String text = getText(column);
       InvalidDataException.require(
           text.matches("-?[0-9]{1,30}"),
@@ -64,7 +64,7 @@ record CsvTable(List<String> requiredColumns, List<String> optionalColumns, char
   }
 
   /** Skips rows without any value. Errors name the row as a spreadsheet numbers it. */
-  void visitRows(Path file, Consumer<Row> visitor) throws IOException {
+  public void visitRows(Path file, Consumer<Row> visitor) throws IOException {
     int rowNumber = 1;
     boolean hasDataRow = false;
     List<String> header = List.of();

@@ -128,6 +128,10 @@ public final class Documents {
         content.length <= MAXIMUM_LENGTH,
         "the document is larger than the limit of %d bytes",
         MAXIMUM_LENGTH);
+    // Jackson would detect UTF-16 and UTF-32 by these zero bytes, and accept them.
+    for (int index = 0; index < Math.min(4, content.length); index++) {
+      InvalidDataException.require(content[index] != 0, "invalid JSON: the encoding is not UTF-8");
+    }
     try {
       return MAPPER.readTree(content);
     } catch (JacksonException exception) {

@@ -1,0 +1,164 @@
+package org.zinnia.cli;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.payment.GenesisAccounts;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.EventFeed;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "statement",
+    description = {
+      "List an account's final debits and credits up to the last checkpoint, in minor units.",
+      "Each transfer and the closing balance are verified. One replica supplies the list."
+    },
+    footer =
+        "  zinnia account statement 0:7 --genesis genesis.json --gateway 0:1 --key gateway.key")
+final class AccountStatementCommand extends BaseCommand {
+  private static final int MAXIMUM_LINE_COUNT = 1_000_000;
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** {@code change} is negative for a debit. */
+  private record Line(
+      long height, long timeMillis, long counterparty, long change, UUID reference) {}
+
+  @Parameters(paramLabel = "BANK:INDEX", description = "The account.")
+  private String account;
+
+  @Option(
+      names = "--after-height",
+      paramLabel = "HEIGHT",
+      description = "Start after this block, such as the closing_height of the last statement.")
+  private long afterHeight;
+
+  @Mixin private CallerOptions caller;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long accountId = IdParser.parseAccountId(account);
+    try (ClientRuntime runtime = caller.createRuntime()) {
+      QueryClient client = caller.createQueryClient(runtime);
+      QueryClient.ProvenAccount closing = AccountCommand.fetchProvenAccount(client, accountId);
+      long closingHeight = closing.checkpoint().statement().getHeight();
+      InvalidDataException.require(
+          afterHeight >= 0 && afterHeight <= closingHeight,
+          "--after-height %d is not from 0 to the last checkpoint, %d",
+          afterHeight,
+          closingHeight);
+      List<Line> lines = readLines(client, accountId, closingHeight);
+      // The sum may wrap around, but the result is exact because a balance fits in a long.
+      long openingBalance =
+          closing.proof().getBalance() - lines.stream().mapToLong(Line::change).sum();
+      if (afterHeight == 0) {
+        checkOpeningBalance(runtime.getHistory().getGenesis(), accountId, openingBalance);
+      }
+      printStatement(
+          createObject()
+              .put("account", account)
+              .put("currency", Currency.formatCode(closing.proof().getCurrency()))
+              .put("opening_height", afterHeight)
+              .put("opening_balance", Long.toString(openingBalance))
+              .put("closing_height", closingHeight)
+              .put("closing_balance", Long.toString(closing.proof().getBalance()))
+              .put("stale", closing.isStale()),
+          openingBalance,
+          lines);
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private List<Line> readLines(QueryClient client, long accountId, long closingHeight)
+      throws InterruptedException {
+    List<Line> lines = new ArrayList<>();
+    Wire.EventCursor cursor = Wire.EventCursor.newBuilder().setStartHeight(afterHeight).build();
+    long progressNanos = System.nanoTime();
+    try (EventFeed feed = client.watchEvents(cursor, false)) {
+      for (long height = afterHeight; height < closingHeight; ) {
+        EventFeed.Batch batch = feed.readBatch();
+        batch.transfers().forEach(receipt -> addLines(lines, receipt, accountId, closingHeight));
+        InvalidDataException.require(
+            lines.size() <= MAXIMUM_LINE_COUNT,
+            "the statement has more than %d lines; raise --after-height",
+            MAXIMUM_LINE_COUNT);
+        height = batch.cursor().getHeight();
+        if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL_NANOS) {
+          printProgress("Read up to block " + height + " of " + closingHeight);
+          progressNanos = System.nanoTime();
+        }
+      }
+    }
+    return lines;
+  }
+
+  private void addLines(List<Line> lines, Receipt receipt, long accountId, long closingHeight) {
+    BlockHeader header = receipt.blockProof().header();
+    if (header.height() > afterHeight
+        && header.height() <= closingHeight
+        && receipt.content().operation()
+            instanceof Operation.Transfer(long debit, long credit, long amount, UUID reference)) {
+      if (debit == accountId) {
+        lines.add(new Line(header.height(), header.timestampMillis(), credit, -amount, reference));
+      }
+      if (credit == accountId) {
+        lines.add(new Line(header.height(), header.timestampMillis(), debit, amount, reference));
+      }
+    }
+  }
+
+  private static void checkOpeningBalance(Genesis genesis, long accountId, long openingBalance) {
+    Genesis.AccountRange range = new GenesisAccounts(genesis).findRange(accountId);
+    long expectedBalance = range == null ? 0 : range.balance();
+    if (openingBalance != expectedBalance) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE,
+          "the replica's list is incomplete: it implies an opening balance of %d instead of %d; try another --replica"
+              .formatted(openingBalance, expectedBalance));
+    }
+  }
+
+  private void printStatement(ObjectNode json, long openingBalance, List<Line> lines) {
+    String rowFormat = "%10s  %-24s  %-14s  %16s  %16s  %s";
+    List<String> text = new ArrayList<>(FieldTable.formatFields(json));
+    text.add(
+        rowFormat.formatted("height", "time", "counterparty", "amount", "balance", "reference"));
+    ArrayNode rows = json.putArray("transfers");
+    long balance = openingBalance;
+    for (Line line : lines) {
+      balance += line.change;
+      ObjectNode row =
+          rows.addObject()
+              .put("height", line.height)
+              .put("time", Instant.ofEpochMilli(line.timeMillis).toString())
+              .put("counterparty", Ids.formatAccountId(line.counterparty))
+              .put("amount", Long.toString(line.change))
+              .put("balance", Long.toString(balance))
+              .put("reference", line.reference.toString());
+      text.add(rowFormat.formatted(row.valueStream().map(JsonNode::asString).toArray()));
+    }
+    printResult(json, text);
+  }
+}

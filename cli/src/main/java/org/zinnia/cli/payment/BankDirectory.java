@@ -1,0 +1,78 @@
+package org.zinnia.cli.payment;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Currency;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.zinnia.cli.consortium.CsvTable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.entry.Ids;
+
+/** Resolves the BICs of a payment file to banks and to their default settlement accounts. */
+public final class BankDirectory {
+  static final long MAXIMUM_ACCOUNT_INDEX = (1L << Integer.SIZE) - 1;
+
+  private record AccountKey(int bank, Currency currency) {}
+
+  private final Map<String, List<Integer>> banksByBic;
+  private final Map<AccountKey, Long> settlementAccounts = new HashMap<>();
+
+  public BankDirectory(List<Member> members) {
+    banksByBic =
+        IntStream.range(0, members.size())
+            .boxed()
+            .collect(Collectors.groupingBy(bank -> normalizeBic(members.get(bank).bic())));
+  }
+
+  /** Reads a CSV file with at most one account for each bank and currency. */
+  public void readSettlementAccounts(Path file, char delimiter) throws IOException {
+    new CsvTable(List.of("bic", "currency", "index"), List.of(), delimiter)
+        .visitRows(
+            file,
+            row -> {
+              AccountKey key =
+                  new AccountKey(
+                      findBank(row.getText("bic")), Amounts.parseCurrency(row.getText("currency")));
+              InvalidDataException.require(
+                  settlementAccounts.put(key, parseAccount(row, key.bank, "index")) == null,
+                  "%s has a second account in %s",
+                  row.getText("bic"),
+                  key.currency);
+            });
+  }
+
+  static long parseAccount(CsvTable.Row row, int bank, String indexColumn) {
+    return Ids.createAccountId(bank, (int) row.getInteger(indexColumn, 0, MAXIMUM_ACCOUNT_INDEX));
+  }
+
+  int findBank(String bic) {
+    List<Integer> banks = banksByBic.getOrDefault(normalizeBic(bic), List.of());
+    InvalidDataException.require(
+        banks.size() == 1,
+        "%s member of the genesis has the BIC \"%s\"",
+        banks.isEmpty() ? "no" : "more than one",
+        bic);
+    return banks.getFirst();
+  }
+
+  long findSettlementAccount(String bic, Currency currency) {
+    Long account = settlementAccounts.get(new AccountKey(findBank(bic), currency));
+    if (account == null) {
+      throw new InvalidDataException(
+          "no account of %s in %s: list one in the --settlement-accounts file, or state it in the message as bank:index"
+              .formatted(bic, currency));
+    }
+    return account;
+  }
+
+  /** ISO 9362: the branch code XXX is the same as none. */
+  private static String normalizeBic(String bic) {
+    return (bic.length() == 8 ? bic + "XXX" : bic).toUpperCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,62 @@
+package org.zinnia.cli.payment;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Currency;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.zinnia.cli.consortium.CsvTable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+
+/**
+ * Reads one transfer from each row. An account is a BIC and an index, because a spreadsheet turns
+ * "0:75" into the time of day "1:15".
+ */
+public record CsvPaymentReader(
+    BankDirectory banks, int gatewayId, char delimiter, boolean hasDecimalComma) {
+  private static final Pattern SCIENTIFIC_NOTATION =
+      Pattern.compile("[0-9]([.,][0-9]+)?[Ee]\\+[0-9]+");
+
+  public List<Payment> readPayments(Path file) throws IOException {
+    PaymentList payments = new PaymentList();
+    new CsvTable(
+            List.of("id", "debit_index", "credit_bic", "credit_index", "amount", "currency"),
+            List.of("reference"),
+            delimiter)
+        .visitRows(file, row -> payments.addPayment(parsePayment(row)));
+    InvalidDataException.require(payments.getCount() > 0, "%s has no transfers", file);
+    return payments.listPayments();
+  }
+
+  private Payment parsePayment(CsvTable.Row row) {
+    String id = parseId(row.getText("id"));
+    Currency currency = Amounts.parseCurrency(row.getText("currency"));
+    String reference = row.cells().getOrDefault("reference", "");
+    Operation.Transfer transfer =
+        new Operation.Transfer(
+            BankDirectory.parseAccount(row, Ids.getGatewayBank(gatewayId), "debit_index"),
+            BankDirectory.parseAccount(
+                row, banks.findBank(row.getText("credit_bic")), "credit_index"),
+            Amounts.parseCell(row.getText("amount"), hasDecimalComma, currency),
+            reference.isEmpty()
+                ? Payment.deriveReference(gatewayId, id)
+                : Payment.parseReference("reference", reference));
+    return new Payment(id, id, transfer, currency, null);
+  }
+
+  /** An id that changes between two saves of a file is a second payment. */
+  private static String parseId(String text) {
+    InvalidDataException.require(
+        text.length() <= 256
+            && text.chars().allMatch(character -> character >= ' ' && character <= '~'),
+        "id \"%s\" is not 1 to 256 printable ASCII characters, so another encoding could change it",
+        text);
+    InvalidDataException.require(
+        !SCIENTIFIC_NOTATION.matcher(text).matches(),
+        "id \"%s\" is a number that a spreadsheet has rounded; format the column as text",
+        text);
+    return text;
+  }
+}

@@ -1,0 +1,152 @@
+package org.zinnia.cli.payment;
+
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.Currency;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
+
+/** Maps the transactions of one message to transfers, by the rules of docs/payment-files.md. */
+record PacsMapping(
+    BankDirectory banks, int gatewayId, boolean isCustomerTransfer, XmlFields header) {
+
+  Payment createPayment(XmlFields transaction) {
+    checkSettlementDate(transaction.hasElement("IntrBkSttlmDt") ? transaction : header);
+    BigDecimal amount =
+        Amounts.parseXmlDecimal("IntrBkSttlmAmt", transaction.getText("IntrBkSttlmAmt"));
+    Currency currency = Amounts.parseCurrency(transaction.getText("IntrBkSttlmAmt/@Ccy"));
+    Payment.Identification identification =
+        new Payment.Identification(
+            transaction.findIdentifier("PmtId/InstrId"),
+            transaction.getIdentifier("PmtId/EndToEndId"),
+            transaction.findIdentifier("PmtId/TxId"),
+            transaction.findText("PmtId/UETR"));
+    String key = deriveIdempotencyKey(identification);
+    String uetr = identification.uetr();
+    Operation.Transfer transfer =
+        new Operation.Transfer(
+            findAccount(transaction, "Dbtr", List.of("InstgAgt", "DbtrAgt"), currency),
+            findAccount(
+                transaction, "Cdtr", List.of("InstdAgt", "IntrmyAgt1", "CdtrAgt"), currency),
+            Amounts.convertToMinorUnits(amount, currency),
+            uetr == null
+                ? Payment.deriveReference(gatewayId, key)
+                : Payment.parseReference("UETR", uetr));
+    String id =
+        Objects.requireNonNullElse(
+            identification.transactionId(),
+            Objects.requireNonNullElse(
+                identification.instructionId(), identification.endToEndId()));
+    return new Payment(id, key, transfer, currency, identification);
+  }
+
+  /** The totals reveal a file that lost, gained or changed a transaction. */
+  void checkControlTotals(List<Payment> payments) {
+    InvalidDataException.require(!payments.isEmpty(), "the message has no CdtTrfTxInf");
+    checkTotal("NbOfTxs", BigDecimal.valueOf(payments.size()));
+    BigDecimal sum =
+        payments.stream()
+            .map(
+                payment ->
+                    Amounts.convertToDecimal(payment.transfer().amount(), payment.currency()))
+            .reduce(BigDecimal.ZERO, BigDecimal::add);
+    if (header.hasElement("CtrlSum")) {
+      checkTotal("CtrlSum", sum);
+    }
+    if (header.hasElement("TtlIntrBkSttlmAmt")) {
+      checkTotal("TtlIntrBkSttlmAmt", sum);
+      Currency currency = Amounts.parseCurrency(header.getText("TtlIntrBkSttlmAmt/@Ccy"));
+      InvalidDataException.require(
+          payments.stream().allMatch(payment -> payment.currency().equals(currency)),
+          "TtlIntrBkSttlmAmt is in %s, but a transaction is not",
+          currency);
+    }
+  }
+
+  private void checkTotal(String name, BigDecimal actual) {
+    String text = header.getText(name);
+    InvalidDataException.require(
+        Amounts.parseXmlDecimal(name, text).compareTo(actual) == 0,
+        "%s is %s, but the transactions give %s",
+        name,
+        text,
+        actual.toPlainString());
+  }
+
+  private static void checkSettlementDate(XmlFields fields) {
+    String text = fields.findText("IntrBkSttlmDt");
+    if (text == null) {
+      return;
+    }
+    try {
+      InvalidDataException.require(
+          !LocalDate.parse(text, DateTimeFormatter.ISO_DATE)
+              .isAfter(LocalDate.now(ZoneId.systemDefault())),
+          "IntrBkSttlmDt %s is in the future, and the log settles at once; submit the file on that day",
+          text);
+    } catch (DateTimeParseException exception) {
+      throw new InvalidDataException("IntrBkSttlmDt is \"" + text + "\"; expected YYYY-MM-DD");
+    }
+  }
+
+  /**
+   * TxId and UETR identify a transaction across messages. The other identifiers are often counters
+   * or "NOTPROVIDED", so without those two the key includes MsgId. Changing this derivation would
+   * pay resubmitted files again.
+   */
+  private String deriveIdempotencyKey(Payment.Identification identification) {
+    String uetr = identification.uetr();
+    boolean isUnique = identification.transactionId() != null || uetr != null;
+    String parts =
+        String.join(
+            "\0",
+            isUnique ? "" : header.getIdentifier("MsgId"),
+            Objects.toString(identification.instructionId(), ""),
+            identification.endToEndId(),
+            Objects.toString(identification.transactionId(), ""),
+            uetr == null ? "" : uetr.toLowerCase(Locale.ROOT));
+    return (isCustomerTransfer ? "pacs.008:" : "pacs.009:")
+        + Digest.compute(parts.getBytes(StandardCharsets.UTF_8)).toHex();
+  }
+
+  /** {@code party} is "Dbtr" or "Cdtr". The first of {@code agents} that is present settles. */
+  private long findAccount(
+      XmlFields transaction, String party, List<String> agents, Currency currency) {
+    String bic = findSettlingBic(transaction, party, agents);
+    for (String element : List.of(party + "AgtAcct", party + "Acct")) {
+      String text = transaction.findText(element + "/Id/Othr/Id");
+      if (text != null && text.contains(":")) {
+        long account = IdParser.parseAccountId(text);
+        InvalidDataException.require(
+            Ids.getAccountBank(account) == banks.findBank(bic),
+            "%s %s is not an account of the settling agent %s",
+            element,
+            text,
+            bic);
+        return account;
+      }
+    }
+    return banks.findSettlementAccount(bic, currency);
+  }
+
+  private String findSettlingBic(XmlFields transaction, String party, List<String> agents) {
+    for (String agent : agents) {
+      for (XmlFields fields : List.of(transaction, header)) {
+        if (fields.hasElement(agent)) {
+          return fields.getText(agent + "/FinInstnId/BICFI");
+        }
+      }
+    }
+    return transaction.getText((isCustomerTransfer ? party + "Agt" : party) + "/FinInstnId/BICFI");
+  }
+}

@@ -1,0 +1,45 @@
+package org.zinnia.cli.payment;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Currency;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Operation;
+
+/**
+ * One validated transfer of a payment file.
+ *
+ * @param id names the transfer in messages and results
+ * @param currency the currency that the file states; the log's transfer has that of its accounts
+ * @param identification null unless the file is an ISO 20022 message
+ */
+public record Payment(
+    String id,
+    String idempotencyKey,
+    Operation.Transfer transfer,
+    Currency currency,
+    @Nullable Identification identification) {
+  /** The children of the ISO 20022 element PmtId. */
+  public record Identification(
+      @Nullable String instructionId,
+      String endToEndId,
+      @Nullable String transactionId,
+      @Nullable String uetr) {}
+
+  /** Returns the reference of a transfer that states none. It must not vary between retries. */
+  public static UUID deriveReference(int gatewayId, String idempotencyKey) {
+    return UUID.nameUUIDFromBytes(
+        (gatewayId + ":" + idempotencyKey).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** {@link UUID#fromString} alone would accept and pad a truncated value. */
+  static UUID parseReference(String name, String text) {
+    InvalidDataException.require(
+        text.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"),
+        "%s \"%s\" is not a UUID of 8-4-4-4-12 hexadecimal digits",
+        name,
+        text);
+    return UUID.fromString(text);
+  }
+}

@@ -1,0 +1,33 @@
+package org.zinnia.cli.payment;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.protocol.codec.InvalidDataException;
+
+/** Collects the payments of one file, which have distinct idempotency keys. */
+final class PaymentList {
+  /** Below the client's limit of open submissions and the journal's retention. */
+  static final int MAXIMUM_PAYMENT_COUNT = 500_000;
+
+  private final Map<String, Payment> byKey = new LinkedHashMap<>();
+
+  void addPayment(Payment payment) {
+    InvalidDataException.require(
+        byKey.size() < MAXIMUM_PAYMENT_COUNT,
+        "a file can have at most %d transfers; split it",
+        MAXIMUM_PAYMENT_COUNT);
+    InvalidDataException.require(
+        byKey.putIfAbsent(payment.idempotencyKey(), payment) == null,
+        "an earlier transfer of this file also has the id \"%s\"",
+        payment.id());
+  }
+
+  int getCount() {
+    return byKey.size();
+  }
+
+  List<Payment> listPayments() {
+    return List.copyOf(byKey.values());
+  }
+}

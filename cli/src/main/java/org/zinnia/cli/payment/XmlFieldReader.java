@@ -1,0 +1,65 @@
+package org.zinnia.cli.payment;
+
+import jakarta.xml.bind.JAXBContext;
+import jakarta.xml.bind.JAXBException;
+import jakarta.xml.bind.Unmarshaller;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
+import javax.xml.stream.util.StreamReaderDelegate;
+
+/** Checks one element at a time against its Prowide class, and collects its {@link XmlFields}. */
+final class XmlFieldReader extends StreamReaderDelegate {
+  private record OpenElement(String path, StringBuilder text) {}
+
+  private final String namespace;
+  private final Unmarshaller unmarshaller;
+  private final Deque<OpenElement> openElements = new ArrayDeque<>();
+  private XmlFields fields = new XmlFields();
+
+  XmlFieldReader(XMLStreamReader reader, String namespace, Class<?> messageType)
+      throws JAXBException {
+    super(reader);
+    this.namespace = namespace;
+    unmarshaller = JAXBContext.newInstance(messageType).createUnmarshaller();
+    // By default an unknown element is skipped, and a misspelled account would select the default.
+    unmarshaller.setEventHandler(_ -> false);
+  }
+
+  /** Reads from a start tag to the event after its end tag. */
+  XmlFields readElement(Class<?> type) throws JAXBException {
+    fields = new XmlFields();
+    openElements.push(new OpenElement("", new StringBuilder()));
+    unmarshaller.unmarshal(this, type);
+    return fields;
+  }
+
+  /** The Prowide classes are shared by all messages, so their elements have no namespace. */
+  @Override
+  public String getNamespaceURI() {
+    return namespace.equals(super.getNamespaceURI()) ? "" : "other:" + super.getNamespaceURI();
+  }
+
+  @Override
+  public int next() throws XMLStreamException {
+    int event = super.next();
+    OpenElement element = openElements.peek();
+    if (element == null) {
+      return event;
+    }
+    if (event == START_ELEMENT) {
+      String path = element.path.isEmpty() ? getLocalName() : element.path + "/" + getLocalName();
+      openElements.push(new OpenElement(path, new StringBuilder()));
+      String currency = getAttributeValue(null, "Ccy");
+      if (currency != null) {
+        fields.putValue(path + "/@Ccy", currency);
+      }
+    } else if (event == CHARACTERS || event == CDATA) {
+      element.text.append(getTextCharacters(), getTextStart(), getTextLength());
+    } else if (event == END_ELEMENT) {
+      fields.putValue(openElements.pop().path, element.text.toString().strip());
+    }
+    return event;
+  }
+}

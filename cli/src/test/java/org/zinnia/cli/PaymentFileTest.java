@@ -1,0 +1,135 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.prowidesoftware.swift.model.mx.MxPacs00200110;
+import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Submits payment files to four banks, each with the accounts 0 and 1 of 10.00 EUR. */
+@Timeout(600)
+class PaymentFileTest {
+  private static final String CALLER =
+      TestConsortium.GENESIS + " --gateway 0:1 --key @bank0/gateway.key";
+  private static final String SUBMIT_CSV = "transfer submit @file.csv --timeout 120" + CALLER;
+  private static final String HEADER = "id,debit_index,credit_bic,credit_index,amount,currency\n";
+
+  @TempDir Path directory;
+  private TestConsortium consortium;
+
+  @BeforeEach
+  void startChain() throws IOException {
+    consortium = new TestConsortium(directory);
+    consortium.startChain();
+  }
+
+  @AfterEach
+  void stopChain() throws IOException {
+    consortium.close();
+  }
+
+  @Test
+  void paysEachRowOnceAndSendsNothingFromAnInvalidFile() throws IOException {
+    String rows = "=a,0,BANKDEF1,0,1.25,EUR\nb,0,BANKDEF2,0,99,EUR\n";
+    writeCsv(rows);
+    assertThat(consortium.runJson(0, SUBMIT_CSV + " --dry-run").at("/total/EUR").asString())
+        .isEqualTo("100.25");
+    assertThat(consortium.runJson(1, SUBMIT_CSV).get("repeated_count").asInt()).isZero();
+    assertThat(consortium.runJson(1, SUBMIT_CSV).get("repeated_count").asInt()).isEqualTo(2);
+    assertThat(directory.resolve("file.csv.results.csv"))
+        .content()
+        .contains("\"'=a\",ACSC,APPLIED,,FINAL,,1.25,EUR", "b,RJCT,REJECTED,INSUFFICIENT_FUNDS,FINAL");
+
+    String newRow = "c,0,BANKDEF0,1,0.50,EUR\n";
+    writeCsv(newRow + rows.replace("1.25", "1.26"));
+    consortium.assertError(1, SUBMIT_CSV, "was used for a different transfer");
+    writeCsv(newRow + "d,0,BANKDEF1,0,1,JPY");
+    consortium.assertError(1, SUBMIT_CSV, "in JPY, but the account is in EUR");
+    writeCsv(newRow + "d,2,BANKDEF1,0,1,EUR");
+    consortium.assertError(1, SUBMIT_CSV, "0:2, which is not in the last checkpoint");
+    writeCsv(newRow + rows);
+    consortium.assertError(2, SUBMIT_CSV + " --results @file.csv", "another file of this command");
+    consortium.assertError(2, SUBMIT_CSV + " --results @absent/results.csv", "no such file");
+    assertThat(consortium.runJson(1, SUBMIT_CSV).get("repeated_count").asInt()).isEqualTo(2);
+
+    JsonNode statement = consortium.runJson(0, "account statement 0:0" + CALLER);
+    assertThat(statement.get("transfers").findValuesAsString("amount"))
+        .containsExactly("-125", "-50");
+    assertThat(statement.get("transfers").findValuesAsString("balance"))
+        .containsExactly("875", "825");
+    JsonNode later =
+        consortium.runJson(
+            0,
+            "account statement 0:0 --after-height " + statement.at("/transfers/0/height") + CALLER);
+    assertThat(later.get("opening_balance").asString()).isEqualTo("875");
+    assertThat(later.get("transfers").findValuesAsString("counterparty")).containsExactly("0:1");
+    assertThat(
+            consortium
+                .runJson(0, "account statement 0:1" + CALLER)
+                .at("/transfers/0/amount")
+                .asString())
+        .isEqualTo("50");
+  }
+
+  @Test
+  void reportsSettledOrRejectedOnlyWithAFinalReceipt() throws IOException {
+    Files.writeString(
+        directory.resolve("accounts.csv"), "bic,currency,index\nBANKDEF0,EUR,0\nBANKDEF1,EUR,0\n");
+    Files.writeString(
+        directory.resolve("file.xml"),
+        Files.readString(Path.of("../examples/payment-files/pacs.008.xml"))
+            .replace("TESTZZZ000", "BANKDEF")
+            .replace("USD", "EUR")
+            .replace("1250.50", "2.50")
+            .replace("1270.49", "22.49")
+            .replace("2:7", "2:1")
+            .replace("INVOICE-17", "&lt;A&amp;B&gt;"));
+    String submit = "transfer submit @file.xml --settlement-accounts @accounts.csv" + CALLER;
+
+    consortium.stopNode("bank2");
+    consortium.stopNode("bank3");
+    assertThat(consortium.runJson(3, submit + " --timeout 1").get("unknown_count").asInt())
+        .isEqualTo(2);
+    assertThat(readStatuses())
+        .extracting(PaymentTransaction110::getTxSts)
+        .containsExactly("PDNG", "PDNG");
+
+    // Three of four replicas commit blocks, but a checkpoint needs all four.
+    consortium.startNode("bank2");
+    consortium.runJson(1, submit + " --wait saved --timeout 120");
+    consortium.runJson(3, submit + " --timeout 5");
+    assertThat(readStatuses())
+        .extracting(PaymentTransaction110::getTxSts)
+        .containsExactly("ACSP", "PDNG");
+
+    consortium.startNode("bank3");
+    consortium.runJson(1, submit + " --timeout 120");
+    List<PaymentTransaction110> statuses = readStatuses();
+    assertThat(statuses)
+        .extracting(PaymentTransaction110::getTxSts)
+        .containsExactly("ACSC", "RJCT");
+    assertThat(statuses.getFirst().getOrgnlEndToEndId()).isEqualTo("<A&B>");
+    assertThat(statuses.getLast().getStsRsnInf().getFirst().getRsn().getCd()).isEqualTo("AM04");
+    assertThat(consortium.runJson(0, "account get 0:0 --verify" + CALLER).get("balance").asString())
+        .isEqualTo("750");
+  }
+
+  private void writeCsv(String rows) throws IOException {
+    Files.writeString(directory.resolve("file.csv"), HEADER + rows);
+  }
+
+  private List<PaymentTransaction110> readStatuses() throws IOException {
+    return MxPacs00200110.parse(Files.readString(directory.resolve("file.xml.pacs002.xml")))
+        .getFIToFIPmtStsRpt()
+        .getTxInfAndSts();
+  }
+}

@@ -1,0 +1,219 @@
+package org.zinnia.cli.payment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+
+class PaymentReadersTest {
+  private static final Path EXAMPLES = Path.of("../examples/payment-files");
+  private static final String HEADER = "id,debit_index,credit_bic,credit_index,amount,currency\n";
+
+  @TempDir Path directory;
+  private BankDirectory banks;
+
+  @BeforeEach
+  void createDirectory() throws IOException {
+    var key = PublicKey.fromHex("00".repeat(32));
+    banks =
+        new BankDirectory(
+            Stream.of("TESTZZZ0000", "TESTZZZ0001", "TESTZZZ0002", "TESTZZZ0003", "BANKDEFF")
+                .map(bic -> new Member(bic, bic, key, new ReplicaIdentity(key, key, "", "")))
+                .toList());
+    banks.readSettlementAccounts(EXAMPLES.resolve("settlement-accounts.csv"), ',');
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.29, USD, 29",
+    "4.35, eur, 435",
+    "12.5, EUR, 1250",
+    "7, JPY, 7",
+    "1.005, KWD, 1005",
+    "92233720368547758.07, USD, 9223372036854775807"
+  })
+  void convertsAnAmountExactly(String amount, String currency, long expected) throws IOException {
+    assertThat(readCsv(HEADER + "a,1,BANKDEFFXXX,2," + amount + "," + currency, ',', false))
+        .extracting(PaymentReadersTest::describeTransfer)
+        .containsExactly("0:1 4:2 " + expected);
+  }
+
+  @Test
+  void readsASpreadsheetExportAsTheSamePayments() throws IOException {
+    String export =
+        "\ufeffAmount;ID;Debit Index;Credit BIC;Credit Index;Currency;\r\n;;;;;;\r\n\"12,50\"; a ;1;bankdeff;2;EUR;\r\n";
+
+    assertThat(readCsv(export, ';', true))
+        .isEqualTo(readCsv(HEADER + "a,1,BANKDEFF,2,12.5,EUR", ',', false));
+    assertThatThrownBy(() -> readCsv(export.replace("12,50", "1.25"), ';', true))
+        .hasMessageContaining("row 3: amount is \"1.25\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          b,1,BANKDEFF,2,1.000,EUR                | EUR has 2 decimals
+          b,1,BANKDEFF,2,1.5,JPY                  | JPY has 0 decimals
+          b,1,BANKDEFF,2,"1,50",EUR               | --decimal-comma
+          b,1,BANKDEFF,2,1,50,EUR                 | 7 cells
+          b,1,BANKDEFF,2,1.2E+11,EUR              | exponent
+          b,1,BANKDEFF,2,-1,EUR                   | positive
+          b,1,BANKDEFF,2,0.00,EUR                 | not positive
+          b,1,BANKDEFF,2,92233720368547758.08,EUR | exceeds 92233720368547758.07
+          b,1,BANKDEFF,2,1,XAU                    | no minor unit
+          b,1,BANKDEFF,2,1,EUO                    | ISO 4217
+          b,1,NONEDEFF,2,1,EUR                    | no member
+          b,1,BANKDEFF,4294967296,1,EUR           | credit_index
+          a,1,BANKDEFF,2,1,EUR                    | also has the id "a"
+          ,1,BANKDEFF,2,1,EUR                     | id is empty
+          1.23457E+11,1,BANKDEFF,2,1,EUR          | spreadsheet has rounded
+          Müller,1,BANKDEFF,2,1,EUR               | ASCII
+          """)
+  void refusesAnInvalidRow(String row, String expectedMessage) {
+    assertThatThrownBy(() -> readCsv(HEADER + "a,1,BANKDEFF,2,1,EUR\n" + row, ',', false))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContainingAll("row 3", expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"08", "09", "10", "11", "12"})
+  void mapsAgentsToAccounts(String version) throws IOException {
+    assertThat(readMessage(readExample("pacs.008.xml").replace("001.08", "001." + version)))
+        .extracting(PaymentReadersTest::describeTransfer)
+        .containsExactly("0:0 1:0 125050", "0:0 2:7 1999");
+    assertThat(readMessage(readExample("pacs.009.xml").replace("001.08", "001." + version)))
+        .extracting(PaymentReadersTest::describeTransfer)
+        .containsExactly("0:1 3:2 50000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"InstdAgt, </GrpHdr>", "InstdAgt, <Dbtr>", "IntrmyAgt1, <Dbtr>"})
+  void creditsTheNextAgentOfTheChain(String agent, String position) throws IOException {
+    String element =
+        "<%1$s><FinInstnId><BICFI>TESTZZZ0002</BICFI></FinInstnId></%1$s>".formatted(agent);
+
+    assertThat(readMessage(readExample("pacs.008.xml").replace(position, element + position)))
+        .extracting(PaymentReadersTest::describeTransfer)
+        .containsExactly("0:0 2:0 125050", "0:0 2:7 1999");
+  }
+
+  @Test
+  void readsAnotherSpellingOfAMessageAsTheSamePayments() throws IOException {
+    String original = readExample("pacs.008.xml");
+    String document =
+        original
+            .substring(original.indexOf("<Document"))
+            .replaceAll(">\\s+<", "><")
+            .replaceAll("<(/?)", "<$1p:")
+            .replace("xmlns", "xmlns:p")
+            .replace("19.99", " 1<!-- -->9<![CDATA[.]]>99000\n");
+
+    assertThat(readMessage("<Envelope><AppHdr/>" + document + "</Envelope>"))
+        .isEqualTo(readMessage(original));
+    assertThatThrownBy(() -> readMessage("<Envelope>" + document + document + "</Envelope>"))
+        .hasMessageContaining("only one Document");
+  }
+
+  @Test
+  void identifiesATransactionAcrossMessagesOnlyByTxIdOrUetr() throws IOException {
+    String customer = readExample("pacs.008.xml");
+    String treasury = readExample("pacs.009.xml");
+
+    assertThat(readMessage(customer.replace("CUSTOMER-0001", "OTHER")))
+        .isEqualTo(readMessage(customer));
+    assertThat(readMessage(treasury.replace("TREASURY-0001", "OTHER")).getFirst().idempotencyKey())
+        .isNotEqualTo(readMessage(treasury).getFirst().idempotencyKey());
+    // Existing journals hold keys of this derivation.
+    assertThat(readMessage(treasury).getFirst().idempotencyKey())
+        .isEqualTo("pacs.009:fb21f61eaba70b3f90e89f86d3c880fe4d3fcb6face13141c08b51283cccb49f");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          19.99                | 19.991                 | more than 2 decimals
+          19.99                | 1999E-2                | expected a decimal
+          19.99                | 19,99                  | line 30: expected a decimal
+          19.99                | 20                     | TtlIntrBkSttlmAmt is 1270.49, but
+          "USD">19             | "EUR">19               | no account of TESTZZZ0000 in EUR
+          <NbOfTxs>2           | <NbOfTxs>3             | NbOfTxs is 3, but
+          </NbOfTxs>           | </NbOfTxs><CtrlSum>1</CtrlSum> | CtrlSum is 1, but
+          <ChrgBr>             | <IntrBkSttlmAmt Ccy="USD">1</IntrBkSttlmAmt><ChrgBr> | occurs twice
+          <CdtrAgtAcct>        | <CdtrAgtAcct/><CdtrAgtAcct> | CdtrAgtAcct occurs twice
+          CdtrAgtAcct          | CdtrAgtAcc             | unexpected element ("CdtrAgtAcc")
+          <CdtrAgtAcct>        | <CdtrAgtAcct xmlns="x">| unexpected element
+          2:7                  | 3:7                    | not an account of the settling agent
+          2:7                  | 2: 7                   | not of the form bank:index
+          Dt>2025              | Dt>2999                | in the future
+          f458<                | f45<                   | not a UUID
+          pacs.008.001.08      | pacs.008.001.02        | too old
+          pacs.008.001.08      | pacs.008.001.99        | newer
+          pacs.008             | pacs.004               | expected that of pacs.008
+          </Document>          | <!--                   | invalid XML
+          """)
+  void refusesAnInvalidMessage(String original, String replacement, String expectedMessage) {
+    assertThatThrownBy(
+            () -> readMessage(readExample("pacs.008.xml").replace(original, replacement)))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[<!ENTITY id SYSTEM '%s'>]", "SYSTEM '%s'", "[<!ENTITY id 'text'>]"})
+  void refusesEntities(String declaration) throws IOException {
+    Path entity = Files.writeString(directory.resolve("entity"), "secret");
+    String message =
+        readExample("pacs.009.xml")
+            .replace(
+                "<Document",
+                "<!DOCTYPE Document " + declaration.formatted(entity.toUri()) + "><Document")
+            .replace("NOTPROVIDED", "&id;");
+
+    assertThatThrownBy(() -> readMessage(message)).hasMessageEndingWith("a DOCTYPE is not allowed");
+  }
+
+  private static String describeTransfer(Payment payment) {
+    Operation.Transfer transfer = payment.transfer();
+    return "%s %s %d"
+        .formatted(
+            Ids.formatAccountId(transfer.debitAccount()),
+            Ids.formatAccountId(transfer.creditAccount()),
+            transfer.amount());
+  }
+
+  private static String readExample(String name) throws IOException {
+    return Files.readString(EXAMPLES.resolve(name));
+  }
+
+  private List<Payment> readCsv(String text, char delimiter, boolean hasDecimalComma)
+      throws IOException {
+    return new CsvPaymentReader(banks, 1, delimiter, hasDecimalComma)
+        .readPayments(Files.writeString(directory.resolve("file.csv"), text));
+  }
+
+  private List<Payment> readMessage(String text) throws IOException {
+    return new PacsReader(banks, 1)
+        .readMessage(Files.writeString(directory.resolve("file.xml"), text))
+        .payments();
+  }
+}

@@ -1,0 +1,133 @@
+// Runs every example against a cluster of four replica processes.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { verifyGenesis } from "zinnia-verifier";
+import { connectToReplica } from "../src/connection.js";
+
+const REPOSITORY = fileURLToPath(new URL("../../../../", import.meta.url));
+const ZINNIA = `${REPOSITORY}bin/zinnia`;
+const OPENING_BALANCE = 1_000_000;
+const directory = mkdtempSync(join(tmpdir(), "zinnia-examples-"));
+
+function runProgram(program: string, ...programArguments: string[]): string {
+  return execFileSync(program, programArguments, { cwd: directory, encoding: "utf8" }).trim();
+}
+
+function runCluster(verb: string, ...options: string[]): void {
+  runProgram(`${REPOSITORY}bin/zinnia-testbed`, "cluster", verb, "--dir", directory, ...options);
+}
+
+function listCallerOptions(bank: number): string[] {
+  return `--genesis genesis.json --gateway ${bank}:1 --key keys/gateway-${bank}-1.key --json`.split(
+    " ",
+  );
+}
+
+function runAsGateway(bank: number, ...commandArguments: string[]) {
+  return JSON.parse(runProgram(ZINNIA, ...commandArguments, ...listCallerOptions(bank)));
+}
+
+function getDebitedAmount(bank: number, index: number): number {
+  return OPENING_BALANCE - Number(runAsGateway(bank, "account", "get", `${bank}:${index}`).balance);
+}
+
+before(() => {
+  runCluster(
+    "init",
+    "--accounts=100",
+    `--opening-balance=${OPENING_BALANCE}`,
+    "--node-option=checkpoint_interval_ms=1000",
+  );
+  runCluster("start");
+});
+
+after(() => {
+  runCluster("stop");
+  rmSync(directory, { recursive: true });
+});
+
+test("the Java example pays once if it runs twice", () => {
+  const script = 'source "$0/bin/launcher.sh" && exec_java "$0/examples/java/SubmitTransfer.java"';
+  for (let run = 0; run < 2; run++) {
+    assert.equal(runProgram("bash", "-c", script, REPOSITORY), "APPLIED FINAL");
+  }
+  assert.equal(getDebitedAmount(1, 0), 1250);
+});
+
+test("the TypeScript example pays once if it runs twice, and Java accepts its receipt", () => {
+  const script = `${REPOSITORY}examples/typescript/build/src/submit-transfer.js`;
+  for (let run = 0; run < 2; run++) {
+    assert.match(runProgram(process.execPath, script), /^APPLIED (SAVED|FINAL)$/);
+  }
+  assert.equal(getDebitedAmount(2, 0), 1250);
+  assert.match(runProgram(ZINNIA, "verify", "receipt.json", "--genesis=genesis.json"), /^VALID/);
+});
+
+test("the TypeScript example refuses a server with another replica's key", async () => {
+  const chain = await verifyGenesis(readFileSync(join(directory, "genesis.json")));
+  const [first, second] = chain.genesis.members.map((member) => member.replica);
+  assert(first && second);
+  await assert.rejects(
+    connectToReplica(chain, { ...first, gateway_address: second.gateway_address }),
+    /not signed by transport key/,
+  );
+});
+
+test("the example payment files settle", () => {
+  const files = `${REPOSITORY}examples/payment-files/`;
+  const messageOptions = [
+    `--settlement-accounts=${files}settlement-accounts.csv`,
+    "--status-report=report.xml",
+  ];
+  for (const file of ["payments.csv", "pacs.008.xml", "pacs.009.xml"]) {
+    const options = file.endsWith(".xml") ? messageOptions : [];
+    runAsGateway(
+      0,
+      "transfer",
+      "submit",
+      files + file,
+      "--results=results.csv",
+      "--timeout=120",
+      ...options,
+    );
+  }
+  assert.equal(getDebitedAmount(0, 0), 125050 + 7 + 125050 + 1999);
+  assert.equal(getDebitedAmount(0, 1), 300000 + 50000);
+});
+
+test("a payment file pays once if its first submission is killed half way", async () => {
+  const rowCount = 10_000;
+  const rows = Array.from({ length: rowCount }, (_, index) => `p${index},9,TESTZZZ0000,9,0.01,USD`);
+  const header = "id,debit_index,credit_bic,credit_index,amount,currency";
+  writeFileSync(join(directory, "large.csv"), [header, ...rows].join("\n"));
+  const command = ["transfer", "submit", "large.csv", "--timeout=120"];
+
+  const first = spawn(ZINNIA, [...command, ...listCallerOptions(3)], {
+    cwd: directory,
+    stdio: "ignore",
+  });
+  const exit = once(first, "exit");
+  // Receipts enter the journal too, so it passes this size only after some transfers are applied.
+  const journal = join(directory, "keys/gateway-3-1.key.journal/journal");
+  while (
+    first.exitCode === null &&
+    (statSync(journal, { throwIfNoEntry: false })?.size ?? 0) < 1_500_000
+  ) {
+    await setTimeout(5);
+  }
+  first.kill("SIGKILL");
+  assert.deepEqual(await exit, [null, "SIGKILL"]);
+
+  const summary = runAsGateway(3, ...command);
+  assert.ok(summary.repeated_count > 0);
+  assert.equal(summary.final_count, rowCount);
+  assert.equal(getDebitedAmount(3, 9), rowCount);
+});

@@ -1,0 +1,76 @@
+// The Java verifier and this one must give the same verdict for every input.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { readdirSync, readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { type TestContext, test } from "node:test";
+import { verifyDocument, verifyGenesis } from "../src/index.js";
+import { createInvalidVerdict } from "../src/verdict.js";
+import { resolveRepositoryPath, resolveVectorPath, VECTORS } from "./fixtures.js";
+import { listMutations } from "./mutations.js";
+
+/** Returns a function that gives the verdict of both verifiers, as [Java, TypeScript]. */
+async function startVerifiers(context: TestContext, genesisFile: string) {
+  const chain = await verifyGenesis(readFileSync(genesisFile));
+  const java = spawn(
+    "bash",
+    [
+      "-c",
+      'source bin/launcher.sh && exec_java verifier-ts/test/PrintVerdicts.java "$0"',
+      genesisFile,
+    ],
+    { cwd: resolveRepositoryPath(""), stdio: ["pipe", "pipe", "inherit"] },
+  );
+  context.after(() => java.stdin.end());
+  const javaVerdicts = createInterface(java.stdout)[Symbol.asyncIterator]();
+  return async (bytes: Uint8Array): Promise<[string, string]> => {
+    java.stdin.write(`${Buffer.from(bytes).toString("base64")}\n`);
+    const verdict = await verifyDocument(chain, bytes).then(
+      () => "valid",
+      (error) => createInvalidVerdict(error).verdict,
+    );
+    return [(await javaVerdicts.next()).value, verdict];
+  };
+}
+
+async function checkAgreement(
+  context: TestContext,
+  genesisFile: string,
+  expectedVerdicts: Map<string, string>,
+): Promise<void> {
+  const getVerdicts = await startVerifiers(context, genesisFile);
+  const disagreements = [];
+  const counts = { valid: 0, invalid: 0 };
+  for (const [file, expected] of expectedVerdicts) {
+    const document = readFileSync(file);
+    assert.deepEqual(await getVerdicts(document), [expected, expected], file);
+    for (const [description, bytes] of expected === "valid" ? listMutations(document) : []) {
+      const [javaVerdict, verdict] = await getVerdicts(bytes);
+      counts[verdict as keyof typeof counts]++;
+      if (javaVerdict !== verdict) {
+        disagreements.push(`${file}, ${description}: Java says ${javaVerdict}`);
+      }
+    }
+  }
+  context.diagnostic(`tampered copies: ${JSON.stringify(counts)}`);
+  assert.deepEqual(disagreements, []);
+  assert.ok(counts.valid > 0 && counts.invalid > 1000);
+}
+
+test("both verifiers agree on the test vectors and on tampered copies", (context) =>
+  checkAgreement(
+    context,
+    resolveVectorPath("genesis.json"),
+    new Map(VECTORS.map(({ file, verdict }) => [resolveVectorPath(file), verdict])),
+  ));
+
+test("both verifiers agree on files from a fork of a real cluster and on tampered copies", (context) => {
+  const directory = resolveRepositoryPath("verifier-ts/test/fork/");
+  const files = readdirSync(directory).filter((file) => file !== "genesis.json");
+  return checkAgreement(
+    context,
+    `${directory}genesis.json`,
+    new Map(files.map((file) => [directory + file, "valid"])),
+  );
+});

@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { test } from "node:test";
+import { resolveRepositoryPath, resolveVectorPath } from "./fixtures.js";
+
+const CASES: [string, number, RegExp][] = [
+  [
+    "valid/receipt-final.json --genesis genesis.json",
+    0,
+    /^Valid receipt: APPLIED, FINAL\n.*102 minor units from account 0:1 to account 1:2/,
+  ],
+  ["valid/reversal-reverted.json --genesis genesis.json --json", 0, /"disposition":"REVERTED"/],
+  ["invalid/receipt-below-quorum.json --genesis genesis.json", 1, /4 signers; a COMMIT needs 5/],
+  ["valid/receipt-final.json --genesis README.md", 1, /the genesis file: the file is not JSON/],
+  [
+    "valid/receipt-final.json --genesis ../verifier-ts/test/fork/genesis.json",
+    1,
+    /but the genesis is chain/,
+  ],
+  ["absent.json --genesis genesis.json", 2, /no such file.*absent.json/],
+  ["valid/receipt-final.json", 2, /Usage:/],
+];
+
+for (const [commandArguments, expectedExitCode, expectedOutput] of CASES) {
+  test(`zinnia-verify ${commandArguments}`, () => {
+    const { status, stdout, stderr } = spawnSync(
+      process.execPath,
+      [resolveRepositoryPath("verifier-ts/build/src/command.js"), ...commandArguments.split(" ")],
+      { cwd: resolveVectorPath(""), encoding: "utf8" },
+    );
+    assert.match(stdout + stderr, expectedOutput);
+    assert.equal(status, expectedExitCode);
+  });
+}
