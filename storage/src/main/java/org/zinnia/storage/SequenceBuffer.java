@@ -1,7 +1,7 @@
 package org.zinnia.storage;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +12,12 @@ import org.zinnia.protocol.chain.FullBlock;
 
 /**
  * The sequence numbers committed during one segment, in commit order. Each entry links to the
- * previous entry of its gateway, so an append writes memory sequentially and a search visits one
- * gateway only.
+ * previous entry of its group, which is 256 consecutive numbers of one gateway. So an append writes
+ * memory sequentially, and a search visits one group only.
  */
 final class SequenceBuffer {
   private static final int CHUNK_ENTRY_COUNT = 1 << 13;
+  private static final int GROUP_BITS = 8;
 
   /** The entries from {@code firstEntry} up to {@code endEntry} belong to this commit. */
   private record Commit(int firstEntry, int endEntry, long height, int generation) {}
@@ -25,11 +26,11 @@ final class SequenceBuffer {
   private final List<long[]> chunks = new ArrayList<>();
 
   private final NavigableMap<Integer, Commit> commitsByFirstEntry = new TreeMap<>();
-  private final Int2IntOpenHashMap lastEntryByGateway = new Int2IntOpenHashMap();
+  private final Long2IntOpenHashMap lastEntryByGroup = new Long2IntOpenHashMap();
   private int entryCount;
 
   SequenceBuffer() {
-    lastEntryByGateway.defaultReturnValue(-1);
+    lastEntryByGroup.defaultReturnValue(-1);
   }
 
   synchronized int getEntryCount() {
@@ -59,13 +60,11 @@ final class SequenceBuffer {
   /** Adds the sequence buckets to {@code output}. Call only after the last {@link #addBlock}. */
   void encodeBuckets(Map<byte[], byte[]> output) {
     Int2ObjectOpenHashMap<SequenceRun> runs = new Int2ObjectOpenHashMap<>();
-    lastEntryByGateway
-        .keySet()
-        .forEach((int gatewayId) -> runs.put(gatewayId, new SequenceRun(gatewayId, output)));
     for (Commit commit : commitsByFirstEntry.values()) {
       for (int entry = commit.firstEntry(); entry < commit.endEntry(); entry++) {
         int gatewayId = (int) (getWord(entry, 1) >> 32);
-        runs.get(gatewayId).addEntry(getWord(entry, 0), commit.height(), commit.generation());
+        runs.computeIfAbsent(gatewayId, (int id) -> new SequenceRun(id, output))
+            .addEntry(getWord(entry, 0), commit.height(), commit.generation());
       }
     }
     runs.values().forEach(SequenceRun::finishRun);
@@ -77,14 +76,14 @@ final class SequenceBuffer {
       chunks.add(new long[2 * CHUNK_ENTRY_COUNT]);
     }
     long[] chunk = chunks.getLast();
-    int previousEntry = lastEntryByGateway.put(gatewayId, entryCount++);
+    int previousEntry = lastEntryByGroup.put(getGroup(gatewayId, sequence), entryCount++);
     chunk[offset] = sequence;
     chunk[offset + 1] = (long) gatewayId << 32 | Integer.toUnsignedLong(previousEntry);
   }
 
   private synchronized List<Commit> findCommits(int gatewayId, long sequence) {
     List<Commit> commits = new ArrayList<>();
-    for (int entry = lastEntryByGateway.get(gatewayId);
+    for (int entry = lastEntryByGroup.get(getGroup(gatewayId, sequence));
         entry >= 0;
         entry = (int) getWord(entry, 1)) {
       if (getWord(entry, 0) == sequence) {
@@ -92,6 +91,10 @@ final class SequenceBuffer {
       }
     }
     return commits;
+  }
+
+  private static long getGroup(int gatewayId, long sequence) {
+    return (long) gatewayId << 32 | Integer.toUnsignedLong((int) (sequence >>> GROUP_BITS));
   }
 
   private long getWord(int entry, int wordIndex) {
