@@ -47,7 +47,8 @@ class PaymentFileTest {
     assertThat(consortium.runJson(1, SUBMIT_CSV).get("repeated_count").asInt()).isEqualTo(2);
     assertThat(directory.resolve("file.csv.results.csv"))
         .content()
-        .contains("\"'=a\",ACSC,APPLIED,,FINAL,,1.25,EUR", "b,RJCT,REJECTED,INSUFFICIENT_FUNDS,FINAL");
+        .contains(
+            "\"'=a\",ACSC,APPLIED,,FINAL,,1.25,EUR", "b,RJCT,REJECTED,INSUFFICIENT_FUNDS,FINAL");
 
     String newRow = "c,0,BANKDEF0,1,0.50,EUR\n";
     writeCsv(newRow + rows.replace("1.25", "1.26"));

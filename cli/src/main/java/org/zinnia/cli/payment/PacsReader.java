@@ -1,7 +1,7 @@
 package org.zinnia.cli.payment;
 
-import com.prowidesoftware.swift.model.mx.dic.SupplementaryData1;
 import com.google.common.base.Throwables;
+import com.prowidesoftware.swift.model.mx.dic.SupplementaryData1;
 import jakarta.xml.bind.JAXBException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
