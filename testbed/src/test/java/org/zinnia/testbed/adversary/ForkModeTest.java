@@ -9,8 +9,8 @@ import static org.zinnia.testbed.simulation.Clusters.NINE_HONEST;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,9 +70,7 @@ class ForkModeTest {
               ForkMode.SAME_VIEW, malicious, BankSet.of(0, 2), BankSet.of(4, 6), BankSet.EMPTY));
       simulation.runUntil(simulation.getMonitor()::hasForked, 15_000);
 
-      var views = listCommittedViews(simulation.getHost(0));
-      views.retainAll(listCommittedViews(simulation.getHost(4)));
-      assertThat(views).anyMatch(view -> view > commonView);
+      assertFirstNewViewsAreEqual(simulation, 0, 4, commonView);
     }
   }
 
@@ -99,9 +97,7 @@ class ForkModeTest {
     network.releaseHeldMessages();
     simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
 
-    var views = listCommittedViews(simulation.getHost(0));
-    views.retainAll(listCommittedViews(simulation.getHost(2)));
-    assertThat(views).anyMatch(view -> view > commonView);
+    assertFirstNewViewsAreEqual(simulation, 0, 2, commonView);
   }
 
   @Test
@@ -175,9 +171,24 @@ class ForkModeTest {
     return sidesByView;
   }
 
-  private static Set<Long> listCommittedViews(Host host) {
+  /** Waits for both banks, because a fork is reported once any two honest replicas conflict. */
+  private static void assertFirstNewViewsAreEqual(
+      Simulation simulation, int firstBank, int secondBank, long commonView) {
+    Host first = simulation.getHost(firstBank);
+    Host second = simulation.getHost(secondBank);
+    simulation.runUntil(
+        () ->
+            findFirstViewAbove(first, commonView).isPresent()
+                && findFirstViewAbove(second, commonView).isPresent(),
+        1_000);
+    assertThat(findFirstViewAbove(first, commonView))
+        .isEqualTo(findFirstViewAbove(second, commonView));
+  }
+
+  private static OptionalLong findFirstViewAbove(Host host, long commonView) {
     return LongStream.rangeClosed(1, host.getDisk().getCommittedTip().height())
-        .mapToObj(height -> host.getDisk().getCommittedBlock(height).getHeader().view())
-        .collect(Collectors.toCollection(HashSet::new));
+        .map(height -> host.getDisk().getCommittedBlock(height).getHeader().view())
+        .filter(view -> view > commonView)
+        .findFirst();
   }
 }

@@ -1,0 +1,52 @@
+# Changes made after a fault test failed
+
+A test that is changed after it fails can hide a defect. Each change below was checked for two things:
+whether the test is as strict as before, and whether the stated cause is real.
+
+## The adversary holds the shared view of a same-view fork (`4ae38ff`)
+
+`PromiseCheckerTest` failed `attacks_happened` once on an overloaded machine: the run forked, but in no
+single view. The guess was that the malicious replicas had joined an honest timeout before the conflicting
+proposal arrived. The change makes them wait for a commit vote in that view.
+
+**Strictness.** The commit touches only the adversary. The scenario, the assertions and `AttackCheck` are
+unchanged, and the honest replicas face a more reliable attack.
+
+**Cause.** Confirmed in the simulator, with the test's 4 replicas and 20 seeds for each cell. Proposals to
+one honest replica were held back. The cells count the runs in which both sides committed in one view; all
+others forked in later views only, which is the observed failure.
+
+| Held for | Before, first side | Before, second side | After, either side |
+|---|---|---|---|
+| 0 s | 20 | 20 | 20 |
+| 3 s | 10 | 7 | 20 |
+| 6 s | 0 | 0 | 20 |
+| 10 s | 0 | 0 | 20 |
+
+`ForkModeTest` now has the 6 s case.
+
+**Cost.** The wait has no bound. With 31 replicas and 1 s of jitter, 6 of 10 seeds had not forked after
+60 s; before the change all 10 forked, in 10 to 17 s and in views that were not checked. With 300 ms of
+jitter all 10 still fork. Such a run fails `attacks_happened`, so it cannot pass unnoticed. The likely
+reason, not confirmed, is that the malicious replicas then derive different start views.
+
+## The fork of `readmit.json` lasts 30 s, not 10 s (`eb656a3`)
+
+One of two runs, at a load average of 63 to 160, gave the gateways no conflicting receipts.
+
+**Strictness.** No check changed, and no promise had been broken: the run failed because the attack did not
+happen. The longer fork is a harder input, with about 30,000 displaced transfers against 621, and equals that of
+`fork.json`. The readmission now follows the heal after 15 s, not 20 s, and 65 s of load follow it, not 75 s.
+
+**Cause.** Plausible, but the run was not reproduced. In the simulator the same 14 replicas need 1.6 to 2.3 s
+from the command to the first conflicting commits with 5 ms of jitter, 3.2 to 6.1 s with 300 ms, and 10 to
+17 s with 1 s (10 seeds each; the last two with the adversary of that time). So 10 s is too short once
+scheduling delays approach a second.
+
+## `ForkModeTest` waits for the two replicas that it compares
+
+`commitsOneViewOnBothSidesEvenIfTheFirstCommitsAtOnce` failed deterministically at seed 5, with and without
+`4ae38ff`. It compared replicas 0 and 4 at the instant when any two honest replicas first conflicted. In 11 of
+60 seeds one of the two had not yet committed; in all 11, both had committed in the same view 500 ms later. The
+test was wrong. It keeps its seeds, waits up to 1 s for both, and now requires that their first new views are
+equal, where it accepted any shared new view.
