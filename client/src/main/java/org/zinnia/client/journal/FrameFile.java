@@ -3,6 +3,7 @@ package org.zinnia.client.journal;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.function.Consumer;
@@ -35,14 +36,19 @@ final class FrameFile {
   /**
    * Passes each payload to {@code consumer} and returns the length of the intact frames. Throws
    * {@link InvalidDataException} if an intact frame follows a damaged one, which no crash causes.
+   *
+   * <p>It writes the last frame again, for the caller to sync. After a failed fsync, Linux keeps
+   * the pages readable but marks them clean, so no later fsync would write them.
    */
-  static long readFrames(FileChannel file, Consumer<ByteBuffer> consumer) throws IOException {
+  static long recoverFrames(FileChannel file, Consumer<ByteBuffer> consumer) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
       long offset = 0;
+      long lastOffset = 0;
       for (ByteBuffer payload = findPayload(bytes, 0);
           payload != null;
           payload = findPayload(bytes, offset)) {
+        lastOffset = offset;
         offset += HEADER_LENGTH + payload.remaining();
         consumer.accept(payload);
       }
@@ -50,6 +56,12 @@ final class FrameFile {
         if (findPayload(bytes, later) != null) {
           throw new InvalidDataException("the frame at offset " + offset + " is corrupt");
         }
+      }
+      ByteBuffer lastFrame =
+          ByteBuffer.wrap(
+              bytes.asSlice(lastOffset, offset - lastOffset).toArray(ValueLayout.JAVA_BYTE));
+      while (lastFrame.hasRemaining()) {
+        file.write(lastFrame, lastOffset + lastFrame.position());
       }
       return offset;
     }

@@ -146,11 +146,12 @@ final class JournalFile implements Closeable {
     FileChannel existing =
         FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
     file = existing;
-    long intactLength = FrameFile.readFrames(existing, payload -> readFrame(payload, consumer));
+    long intactLength = FrameFile.recoverFrames(existing, payload -> readFrame(payload, consumer));
     InvalidDataException.require(nextSequence >= 0, "the header is corrupt");
     existing.truncate(intactLength).position(intactLength);
-    // The previous process may have ended between its last write and the sync.
+    // The previous process may have ended between a write or a rename and its sync.
     existing.force(false);
+    syncDirectory(directory);
   }
 
   private void readFrame(ByteBuffer payload, Consumer<JournalEntry> consumer) {
