@@ -1,10 +1,10 @@
 package org.zinnia.consensus;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
@@ -27,8 +27,8 @@ final class Gossip {
   private final ReplicaContext context;
   private final EpochManager epochs;
   private final IntervalTimer statusTimer;
-  private final Map<Peer, IntervalTimer> catchUpTimers = new HashMap<>();
-  private final Map<Peer, IntervalTimer> answerTimers = new HashMap<>();
+  private final Map<Peer, IntervalTimer> catchUpTimers = new WeakHashMap<>();
+  private final Map<Peer, IntervalTimer> answerTimers = new WeakHashMap<>();
 
   Gossip(ReplicaParts parts, EpochManager epochs) {
     this.parts = parts;
@@ -113,6 +113,7 @@ final class Gossip {
     certificates.add(parts.checkpointer.getHighestCertificate());
     certificates.add(parts.committer.getCertificate());
     certificates.add(epochs.getConflict());
+    certificates.add(parts.displacedCommits.selectCertificate());
     EpochChange change = epochs.getChange();
     if (nonce != 0) {
       ConsensusInstance consensus = change == null ? epochs.getMain() : change.getConsensus();

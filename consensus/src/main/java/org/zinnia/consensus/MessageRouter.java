@@ -1,6 +1,7 @@
 package org.zinnia.consensus;
 
 import java.util.List;
+import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
@@ -39,6 +40,9 @@ final class MessageRouter {
   }
 
   void routeMessage(Peer peer, Message message) {
+    if (!admitMessage(peer, message)) {
+      return;
+    }
     switch (message) {
       case Message.VoteMessage(Vote vote) -> routeVote(peer, vote);
       case Message.BatchMessage(Batch batch) -> parts.dissemination.onBatch(peer, batch);
@@ -70,8 +74,7 @@ final class MessageRouter {
               digests,
               parts.executor.streamSpeculativeBlocks().flatMap(block -> block.batches().stream()));
       case Message.BatchAcknowledgement(List<Digest> digests) ->
-          parts.dissemination.onAcknowledgement(
-              peer, digests, epochs.getMain().getLeader() == context.getPeers().getOwnBank());
+          parts.dissemination.onAcknowledgement(peer, digests);
       case Message.HeaderRequest request -> parts.syncServer.onHeaderRequest(peer, request);
       case Message.HeaderResponse response -> parts.fetcher.onHeaderResponse(peer, response);
       case Message.BlockRequest request -> routeBlockRequest(peer, request);
@@ -81,6 +84,8 @@ final class MessageRouter {
           parts.fetcher.onBlockResponse(peer, response);
         }
       }
+      case Message.AncestorRequest request -> parts.syncServer.onAncestorRequest(peer, request);
+      case Message.AncestorResponse response -> parts.fetcher.onAncestorResponse(peer, response);
       case Message.ManifestRequest _ ->
           parts.syncServer.onManifestRequest(peer, parts.checkpointer.getCheckpoint());
       case Message.ManifestResponse response ->
@@ -102,7 +107,7 @@ final class MessageRouter {
             && (statement.kind().isBlockVote() || statement.kind() == StatementKind.CONFIRM),
         "a %s certificate is not part of a receipt",
         statement.kind());
-    if (parts.detector.isKnown(presented)) {
+    if (isKnown(presented)) {
       return;
     }
     SignerRule rule =
@@ -117,6 +122,29 @@ final class MessageRouter {
     if (statement.kind().isBlockVote()) {
       parts.detector.examineCertificate(certificate);
     }
+  }
+
+  /** Gossip and the request timeouts repeat whatever a correct peer loses to a budget. */
+  private boolean admitMessage(Peer peer, Message message) {
+    if (!message.isBulk() && !context.admitWork(peer, message, Budget.MESSAGES, 1)) {
+      return false;
+    }
+    return switch (message) {
+      case Message.ReportMessage(Report report) ->
+          context.admitWork(
+              peer, message, Budget.CERTIFICATES, 1 + report.body().getCertificates().size());
+      case Message.CommitteeChangeMessage _ ->
+          context.admitWork(peer, message, Budget.CERTIFICATES, 1);
+      case Message.Status status
+          when status.certificates().stream().anyMatch(parts.displacedCommits::isNew) ->
+          context.admitWork(peer, message, Budget.CERTIFICATES, status.certificates().size());
+      case Message.BatchAcknowledgement _ -> context.admitWork(peer, message, Budget.LISTS, 1);
+      case Message.BlockRequest request when request.instance() == Instance.EPOCH_CHANGE ->
+          context.admitWork(peer, message, Budget.LISTS, 1);
+      case Message.BatchRequest _ ->
+          context.admitWork(peer, message, Budget.BATCH_BYTES, Budget.REQUEST_BYTES);
+      default -> true;
+    };
   }
 
   private void routeCertificate(Certificate certificate) {
@@ -140,14 +168,19 @@ final class MessageRouter {
           consensus != null
               && statement.getHeight() > tip.height()
               && tip.getRank(statement.epoch()).isBelow(statement.rank());
-      if (!isAhead && !parts.detector.isKnown(certificate)) {
+      if (!isAhead && !isKnown(certificate)) {
         context
             .getVerifier()
             .verifyCertificate(certificate, context.getHistory().getCommittee(statement.epoch()));
         parts.detector.examineCertificate(certificate);
+        parts.displacedCommits.addCertificate(certificate);
         runInEpoch(statement.epoch(), () -> epochs.observeCertificate(certificate));
       }
     }
+  }
+
+  private boolean isKnown(Certificate certificate) {
+    return parts.detector.isKnown(certificate) && !parts.displacedCommits.isNew(certificate);
   }
 
   private void routeVote(Peer peer, Vote vote) {

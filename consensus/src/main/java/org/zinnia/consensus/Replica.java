@@ -214,6 +214,7 @@ public final class Replica {
     parts.syncServer.runTimers();
     parts.checkpointer.runTimers();
     parts.detector.runTimers();
+    parts.displacedCommits.runTimers();
     if (change == null) {
       parts.dissemination.runTimers();
       parts.pruner.runTimers();

@@ -13,6 +13,7 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.evidence.ForkDetector;
 import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.recovery.DisplacedCommits;
 import org.zinnia.consensus.recovery.Governance;
 import org.zinnia.consensus.signer.Rejoin;
 import org.zinnia.consensus.signer.Signer;
@@ -45,6 +46,7 @@ public final class ReplicaParts {
   final Dissemination dissemination;
   final Checkpointer checkpointer;
   final ForkDetector detector;
+  final DisplacedCommits displacedCommits;
   final Backfill backfill;
   final SyncServer syncServer;
   final AbandonedBlockPruner pruner;
@@ -78,6 +80,7 @@ public final class ReplicaParts {
     detector =
         new ForkDetector(
             context, committer, fetcher, proofs, certificate -> conflictingCommit = certificate);
+    displacedCommits = new DisplacedCommits(context, committer, fetcher);
     backfill = new Backfill(context, fetcher);
     syncServer = new SyncServer(context, backfill);
     pruner = new AbandonedBlockPruner(context, signer);

@@ -40,8 +40,10 @@ public final class BatchPool {
   private final ReplicaContext context;
   private final Map<Digest, PooledBatch> batches = new LinkedHashMap<>();
   private final Set<Digest> orderedDigests = BoundedMap.createSet(ORDERED_DIGEST_COUNT);
-  private final long[] bytesBySender = new long[Ids.MAXIMUM_BANK_COUNT];
   private Consumer<Digest> onRestored = _ -> {};
+
+  /** Relayed batches have their own quota, so that they cannot displace their sender's own. */
+  private final long[] quotaBytes = new long[2 * Ids.MAXIMUM_BANK_COUNT];
 
   public BatchPool(ReplicaContext context) {
     this.context = context;
@@ -74,7 +76,7 @@ public final class BatchPool {
 
   public void clear() {
     batches.clear();
-    Arrays.fill(bytesBySender, 0);
+    Arrays.fill(quotaBytes, 0);
   }
 
   void setRestoreListener(Consumer<Digest> listener) {
@@ -83,13 +85,13 @@ public final class BatchPool {
 
   /** Returns false if {@code sender} would exceed {@code limitBytes}. */
   boolean addBatch(Batch batch, int sender, long limitBytes) {
-    if (bytesBySender[sender] + getSize(batch) > limitBytes) {
+    if (quotaBytes[getQuotaIndex(batch, sender)] + getSize(batch) > limitBytes) {
       return false;
     }
     if (batches.putIfAbsent(
             batch.getDigest(), new PooledBatch(batch, sender, context.getTimeMillis()))
         == null) {
-      bytesBySender[sender] += getSize(batch);
+      quotaBytes[getQuotaIndex(batch, sender)] += getSize(batch);
     }
     return true;
   }
@@ -97,7 +99,7 @@ public final class BatchPool {
   void removeBatch(Digest digest) {
     PooledBatch pooled = batches.remove(digest);
     if (pooled != null && pooled.sender != NO_SENDER) {
-      bytesBySender[pooled.sender] -= getSize(pooled.batch);
+      quotaBytes[getQuotaIndex(pooled.batch, pooled.sender)] -= getSize(pooled.batch);
     }
   }
 
@@ -107,6 +109,10 @@ public final class BatchPool {
 
   Collection<PooledBatch> getBatches() {
     return batches.values();
+  }
+
+  private static int getQuotaIndex(Batch batch, int sender) {
+    return 2 * sender + (sender == batch.getOrigin() ? 0 : 1);
   }
 
   private static int getSize(Batch batch) {

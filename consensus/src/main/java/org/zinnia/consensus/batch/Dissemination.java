@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.zinnia.consensus.batch.BatchPool.PooledBatch;
 import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -24,8 +25,9 @@ import org.zinnia.protocol.hash.Digest;
 
 /**
  * Moves batches between replicas. A batch is acknowledged only once it has stayed unordered for a
- * while, so the normal case costs one message for each batch and peer. An acknowledgement also
- * offers the batch to the leader.
+ * while, so the normal case costs one message for each batch and peer. A batch that more than the
+ * fault bound have acknowledged is fetched and acknowledged by all, so a quorum that one correct
+ * replica sees soon becomes a quorum that the leader sees.
  */
 public final class Dissemination {
   private static final int ACKNOWLEDGED_DIGEST_COUNT = 1_024;
@@ -90,27 +92,32 @@ public final class Dissemination {
                 pooledBatches,
                 proposedBatches.filter(batch -> requested.contains(batch.getDigest())))
             .toList()) {
-      context.getPeers().send(peer, new Message.BatchMessage(batch));
+      Message answer = new Message.BatchMessage(batch);
+      if (!context.admitWork(peer, answer, Budget.BATCH_BYTES, batch.getEntryBytes().length)) {
+        return;
+      }
+      context.getPeers().send(peer, answer);
       if (peer.getBank() >= 0) {
         penalties.recordFetch(batch, peer.getBank());
       }
     }
   }
 
-  public void onAcknowledgement(Peer peer, List<Digest> digests, boolean isLeader) {
+  public void onAcknowledgement(Peer peer, List<Digest> digests) {
     if (peer.getBank() < 0) {
       return;
     }
     acknowledgements.put(peer.getBank(), new HashSet<>(digests));
-    if (isLeader) {
-      // Among f + 1 holders is an honest one, and each of them is tried in turn.
-      int faultBound = Thresholds.getFaultBound(context.getCommittee().getSize());
-      fetchBatches(
-          digests.stream()
-              .filter(digest -> !pool.isOrdered(digest) && countHolders(digest) > faultBound)
-              .toList(),
-          peer);
-    }
+    // Among f + 1 holders is an honest one, and each of them is tried in turn.
+    fetchBatches(
+        digests.stream()
+            .filter(
+                digest ->
+                    pool.getBatch(digest) == null
+                        && !pool.isOrdered(digest)
+                        && hasCorrectHolder(digest))
+            .toList(),
+        peer);
   }
 
   /** Asks {@code source} for those of {@code digests} that do not arrive from their origin soon. */
@@ -160,10 +167,12 @@ public final class Dissemination {
 
   /**
    * Returns whether blocks with spare room have omitted, for a while in this view, a batch that a
-   * quorum holds.
+   * quorum holds. Unless every seat has acknowledged the batch, the leader may not have seen a
+   * quorum yet, and the others get the time to fetch and acknowledge it.
    */
   public boolean isLeaderCensoring(long viewStartMillis) {
-    long deadlineMillis = spareRoomMillis - context.getConfig().progressTimeoutMillis() / 2;
+    long graceMillis = context.getConfig().progressTimeoutMillis() / 2;
+    long deadlineMillis = spareRoomMillis - graceMillis;
     if (quorumSinceMillis.isEmpty()
         || spareRoomMillis < viewStartMillis
         || deadlineMillis < viewStartMillis) {
@@ -171,7 +180,11 @@ public final class Dissemination {
     }
     return quorumSinceMillis.entrySet().stream()
         .anyMatch(
-            entry -> entry.getValue() < deadlineMillis && pool.getBatch(entry.getKey()) != null);
+            entry ->
+                entry.getValue() < deadlineMillis
+                    && pool.getBatch(entry.getKey()) != null
+                    && (entry.getValue() < deadlineMillis - graceMillis
+                        || countHolders(entry.getKey()) + 1 >= context.getCommittee().getSize()));
   }
 
   /** Call this periodically. */
@@ -195,9 +208,15 @@ public final class Dissemination {
             pooled -> nowMillis - pooled.arrivalMillis() > EXPIRY_TIMEOUT_COUNT * timeoutMillis)
         .toList()
         .forEach(pooled -> pool.removeBatch(pooled.batch().getDigest()));
-    List<PooledBatch> unordered =
+    Map<Boolean, List<PooledBatch>> byHolders =
         pool.getBatches().stream()
-            .takeWhile(pooled -> nowMillis - pooled.arrivalMillis() > timeoutMillis / 2)
+            .collect(
+                Collectors.partitioningBy(pooled -> hasCorrectHolder(pooled.batch().getDigest())));
+    List<PooledBatch> unordered =
+        Stream.concat(
+                Objects.requireNonNull(byHolders.get(true)).stream(),
+                Objects.requireNonNull(byHolders.get(false)).stream()
+                    .takeWhile(pooled -> nowMillis - pooled.arrivalMillis() > timeoutMillis / 2))
             .toList();
     List<PooledBatch> acknowledged = selectEvenly(unordered);
     List<Digest> digests = acknowledged.stream().map(pooled -> pooled.batch().getDigest()).toList();
@@ -216,7 +235,7 @@ public final class Dissemination {
     }
   }
 
-  /** Takes the oldest batches of each origin, so that one origin cannot crowd out the others. */
+  /** Takes the first batches of each origin, so that one origin cannot crowd out the others. */
   private List<PooledBatch> selectEvenly(List<PooledBatch> unordered) {
     int limit = ACKNOWLEDGED_DIGEST_COUNT / context.getCommittee().getSize();
     Map<Integer, Integer> counts = new HashMap<>();
@@ -254,6 +273,10 @@ public final class Dissemination {
   private int countHolders(Digest digest) {
     return (int)
         acknowledgements.values().stream().filter(digests -> digests.contains(digest)).count();
+  }
+
+  private boolean hasCorrectHolder(Digest digest) {
+    return countHolders(digest) > Thresholds.getFaultBound(context.getCommittee().getSize());
   }
 
   private boolean isHeldByQuorum(Digest digest) {

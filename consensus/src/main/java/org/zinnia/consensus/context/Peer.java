@@ -1,5 +1,6 @@
 package org.zinnia.consensus.context;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,10 @@ public final class Peer {
 
   private final PublicKey key;
   private final Map<Integer, Vote> newestVotes = new TreeMap<>();
+
+  /** For each budget, when its rate will have paid for all charges. */
+  private final long[] debtEndMicros = new long[Budget.values().length];
+
   private int bank = -1;
   private boolean isConnected;
   private int connectionCount;
@@ -29,6 +34,7 @@ public final class Peer {
 
   Peer(PublicKey key) {
     this.key = key;
+    Arrays.fill(debtEndMicros, Long.MIN_VALUE / 2);
   }
 
   public PublicKey getKey() {
@@ -81,6 +87,16 @@ public final class Peer {
     }
     lastMessageMillis = nowMillis;
     return true;
+  }
+
+  public boolean hasBudget(Budget budget, long nowMillis) {
+    return debtEndMicros[budget.ordinal()] - 1_000 * nowMillis < budget.burstMicros;
+  }
+
+  public void chargeBudget(Budget budget, long unitCount, long nowMillis) {
+    debtEndMicros[budget.ordinal()] =
+        Math.max(debtEndMicros[budget.ordinal()], 1_000 * nowMillis)
+            + unitCount * 1_000_000 / budget.unitsPerSecond;
   }
 
   boolean isConnected() {

@@ -12,6 +12,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.port.Environment;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
 
@@ -19,6 +20,9 @@ import org.zinnia.protocol.epoch.EpochHistory;
 public final class PeerTable {
   /** A peer is unreachable after this many gossip intervals without a message. */
   private static final int SILENT_INTERVAL_COUNT = 6;
+
+  /** A bank can sign any number of observer keys, so not all disconnected ones are remembered. */
+  private static final int MAXIMUM_PEER_COUNT = 8 * Ids.MAXIMUM_BANK_COUNT;
 
   private final Environment environment;
   private final long silenceMillis;
@@ -72,6 +76,9 @@ public final class PeerTable {
   public void setConnected(PublicKey key, boolean isConnected) {
     if (!key.equals(ownKey)) {
       peers.computeIfAbsent(key, Peer::new).setConnected(isConnected, environment.getTimeMillis());
+      if (peers.size() > MAXIMUM_PEER_COUNT) {
+        peers.values().removeIf(peer -> !peer.isConnected() && peer.getBank() < 0);
+      }
       rebuildIndexes();
     }
   }

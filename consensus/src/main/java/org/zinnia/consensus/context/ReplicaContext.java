@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ReplicaConfig;
 import org.zinnia.consensus.ReplicaSetup;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.consensus.port.Environment;
 import org.zinnia.consensus.port.ReplicaListener;
@@ -58,6 +59,21 @@ public final class ReplicaContext {
   public void rejectPeerData(Peer peer, String messageType, InvalidDataException cause) {
     peer.recordRejection(getTimeMillis());
     getListener().onMessageRejected(peer.getKey(), messageType, String.valueOf(cause.getMessage()));
+  }
+
+  /** Charges {@code message} to a budget of its sender. Returns false if it must be dropped. */
+  public boolean admitWork(Peer peer, Message message, Budget budget, long unitCount) {
+    long nowMillis = getTimeMillis();
+    if (!peer.hasBudget(budget, nowMillis)) {
+      getListener()
+          .onMessageRejected(
+              peer.getKey(),
+              message.getClass().getSimpleName(),
+              "the peer has exceeded budget " + budget);
+      return false;
+    }
+    peer.chargeBudget(budget, unitCount, nowMillis);
+    return true;
   }
 
   public void saveDocument(String name, Encodable value) {

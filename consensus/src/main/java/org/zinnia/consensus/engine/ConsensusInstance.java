@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
@@ -119,6 +120,10 @@ public final class ConsensusInstance {
             && vote.statement().equals(Statement.forBlock(StatementKind.PREPARE, header)),
         "proposal for view %d lacks its leader's vote",
         header.view());
+    if (isObsolete(block.justify())
+        && !context.admitWork(sender, proposal, Budget.CERTIFICATES, 1)) {
+      return;
+    }
     block.verifyStructure();
     Certificate justify = block.justify() == null ? null : verifyAndApply(block.justify());
     voter.addProposal(
@@ -199,6 +204,13 @@ public final class ConsensusInstance {
       case COMMIT -> highestCommitRank.isBelow(statement.rank());
       case TIMEOUT, ATTEST, CONFIRM, REPORT -> false;
     };
+  }
+
+  /** Returns whether {@code justify} needs verification although it tells nothing new. */
+  private boolean isObsolete(@Nullable Certificate justify) {
+    return justify != null
+        && !certificates.containsKey(justify.statement())
+        && !isUseful(justify.statement());
   }
 
   /** Returns a verified certificate of the same statement. */

@@ -13,6 +13,7 @@ import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.CommitteeChange;
@@ -21,6 +22,7 @@ import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
 
 /** A message between replicas. The transport authenticates the sender; nothing else is trusted. */
@@ -337,6 +339,41 @@ public sealed interface Message extends Encodable {
     @Override
     public boolean isBulk() {
       return true;
+    }
+  }
+
+  /** Asks which block has {@code height} in the history of the block at {@code treeSize}. */
+  record AncestorRequest(long height, long treeSize) implements Message {
+    static AncestorRequest read(ByteReader reader) {
+      AncestorRequest request =
+          new AncestorRequest(reader.readCounter("height"), reader.readCounter("treeSize"));
+      InvalidDataException.require(
+          request.height < request.treeSize,
+          "height=%d is not below treeSize=%d",
+          request.height,
+          request.treeSize);
+      return request;
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(height).writeLong(treeSize);
+    }
+  }
+
+  /** The block's hash and history path; a zero hash if the sender lacks the block. */
+  record AncestorResponse(AncestorRequest request, Digest hash, List<Digest> path)
+      implements Message {
+    static AncestorResponse read(ByteReader reader) {
+      return new AncestorResponse(
+          AncestorRequest.read(reader),
+          Digest.read(reader),
+          reader.readList("path", Merkle.MAXIMUM_PATH_LENGTH, Digest::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(request).write(hash).writeList(path);
     }
   }
 }

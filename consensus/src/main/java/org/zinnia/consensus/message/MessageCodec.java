@@ -3,6 +3,8 @@ package org.zinnia.consensus.message;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
+import org.zinnia.consensus.message.Message.AncestorRequest;
+import org.zinnia.consensus.message.Message.AncestorResponse;
 import org.zinnia.consensus.message.Message.BatchAcknowledgement;
 import org.zinnia.consensus.message.Message.BatchMessage;
 import org.zinnia.consensus.message.Message.BatchRequest;
@@ -74,6 +76,8 @@ public final class MessageCodec {
     new Type(ManifestResponse.class, ManifestResponse::read),
     new Type(ChunkRequest.class, ChunkRequest::read),
     new Type(ChunkResponse.class, ChunkResponse::read),
+    new Type(AncestorRequest.class, AncestorRequest::read),
+    new Type(AncestorResponse.class, AncestorResponse::read),
   };
 
   private MessageCodec() {}

@@ -3,6 +3,7 @@ package org.zinnia.consensus.port;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -19,12 +20,18 @@ public interface ReplicaListener {
   /** A recovery removed the committed blocks above {@code height}. */
   default void onRolledBack(long height) {}
 
+  /**
+   * {@code certificate} commits blocks of a closed epoch that are displaced and are now stored.
+   * Those that the host adds to the late certificates' document are gossiped.
+   */
+  default void onDisplacedCommit(Certificate certificate) {}
+
   /** The epochs, certificates, proofs or state that reads are served from have changed. */
   default void onHeadChanged(ChainHead head) {}
 
   /** The state, epoch, recovery phase or signing flag has changed. */
   default void onStatusChanged(ReplicaStatus status) {}
 
-  /** A peer's message failed verification. This is never evidence. */
+  /** A peer's message failed verification or exceeded a budget. This is never evidence. */
   default void onMessageRejected(PublicKey peer, String messageType, String reason) {}
 }

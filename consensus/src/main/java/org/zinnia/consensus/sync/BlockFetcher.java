@@ -42,6 +42,7 @@ public final class BlockFetcher implements BlockSource {
   private final ReplicaContext context;
   private final ChainStore store;
   private final SourceSelector selector;
+  final AncestorFetcher ancestors;
   private final RequestTable<BlockId, BlockId> headerRequests;
   private final RequestTable<BlockId, List<BlockId>> blockRequests;
   private final Map<BlockId, BlockHeader> headers = new BoundedMap<>(MAXIMUM_HEADER_COUNT);
@@ -55,6 +56,7 @@ public final class BlockFetcher implements BlockSource {
     this.context = context;
     store = context.getStore();
     selector = new SourceSelector(context);
+    ancestors = new AncestorFetcher(context, selector);
     headerRequests = new RequestTable<>(context, selector, MAXIMUM_HEADER_REQUESTS);
     blockRequests = new RequestTable<>(context, selector, MAXIMUM_BLOCK_REQUESTS);
   }
@@ -72,7 +74,7 @@ public final class BlockFetcher implements BlockSource {
 
   @Override
   public @Nullable BlockId getCommittedId(long height) {
-    return store.getCommittedId(height);
+    return ancestors.getCommittedId(height);
   }
 
   /**
@@ -100,6 +102,7 @@ public final class BlockFetcher implements BlockSource {
 
   /** Expires requests and downloads. Call this periodically. */
   public void runTimers() {
+    ancestors.runTimers();
     headerRequests.expireRequests(_ -> {});
     blockRequests.expireRequests(ids -> ids.forEach(requestedBlocks::remove));
     downloads.values().removeIf(BranchDownload::isIdle);
@@ -164,6 +167,11 @@ public final class BlockFetcher implements BlockSource {
       }
       id = header.getParentId();
     }
+  }
+
+  public void onAncestorResponse(Peer peer, Message.AncestorResponse response) {
+    changeCount++;
+    ancestors.onResponse(peer, response);
   }
 
   public void onBlockResponse(Peer peer, Message.BlockResponse response) {

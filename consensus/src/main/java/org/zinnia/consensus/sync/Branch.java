@@ -3,6 +3,7 @@ package org.zinnia.consensus.sync;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.ledger.BlockSource;
@@ -22,20 +23,24 @@ public record Branch(BlockSource source, long forkHeight, List<BlockId> suffix) 
    */
   public static @Nullable Branch find(BlockSource source, BlockId tip) {
     List<BlockId> descending = new ArrayList<>();
-    BlockId end = walkAncestors(source, tip, descending);
+    BlockId end = walkAncestors(source, tip, descending, _ -> true);
     return isCommitted(source, end)
         ? new Branch(source, end.height(), List.copyOf(descending.reversed()))
         : null;
   }
 
   /**
-   * Appends {@code start} and its ancestors to {@code descending}; returns the first committed or
-   * unknown one.
+   * Appends {@code start} and its ancestors to {@code descending}; returns the first one that is
+   * committed, has no header, or has a height for which {@code isComparable} is false.
    */
-  static BlockId walkAncestors(BlockSource source, BlockId start, List<BlockId> descending) {
+  static BlockId walkAncestors(
+      BlockSource source, BlockId start, List<BlockId> descending, LongPredicate isComparable) {
     BlockId id = start;
     BlockHeader header;
-    while (id.height() > 0 && !isCommitted(source, id) && (header = source.getHeader(id)) != null) {
+    while (id.height() > 0
+        && isComparable.test(id.height())
+        && !isCommitted(source, id)
+        && (header = source.getHeader(id)) != null) {
       descending.add(id);
       id = header.getParentId();
     }

@@ -48,14 +48,18 @@ public final class BranchDownload {
     if (branch != null) {
       return branch;
     }
-    lowestId = Branch.walkAncestors(fetcher, lowestId, descending);
+    lowestId = Branch.walkAncestors(fetcher, lowestId, descending, fetcher.ancestors::isKnown);
     if (Branch.isCommitted(fetcher, lowestId)) {
       // The committed chain may have grown into the part that was already walked.
       while (!descending.isEmpty() && Branch.isCommitted(fetcher, descending.getLast())) {
         lowestId = descending.removeLast();
       }
       branch = new Branch(fetcher, lowestId.height(), descending.reversed());
-    } else if (lowestId.height() > context.getStore().getLowestHeight() && isRequestDue()) {
+    } else if (!fetcher.ancestors.isKnown(lowestId.height())) {
+      if (isRequestDue()) {
+        fetcher.ancestors.requestId(lowestId.height());
+      }
+    } else if (lowestId.height() > 0 && isRequestDue()) {
       long distance =
           lowestId.height() - Objects.requireNonNull(context.getStore().getCommittedTip()).height();
       long count = Math.max(distance, 4L * descending.size()) + MINIMUM_HEADER_COUNT;

@@ -1,6 +1,5 @@
 package org.zinnia.consensus.sync;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
@@ -20,6 +20,7 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -58,7 +59,7 @@ public final class SnapshotFetcher {
   private long bytesSinceProgress;
 
   /** The peers that may send one manifest, even after the request's timeout. */
-  private final Set<Peer> askedPeers = new HashSet<>();
+  private final Set<Peer> askedPeers = BoundedMap.createSet(Ids.MAXIMUM_BANK_COUNT);
 
   public SnapshotFetcher(
       ReplicaContext context, BlockFetcher blockFetcher, Consumer<Result> onComplete) {

@@ -1,8 +1,8 @@
 package org.zinnia.consensus.sync;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Peer;
@@ -12,7 +12,7 @@ import org.zinnia.protocol.committee.BankSet;
 /** Spreads requests over the peers, and avoids for a while those that failed to answer. */
 final class SourceSelector {
   private final ReplicaContext context;
-  private final Map<Peer, Long> avoidedUntilMillis = new HashMap<>();
+  private final Map<Peer, Long> avoidedUntilMillis = new WeakHashMap<>();
   private int rotation;
 
   SourceSelector(ReplicaContext context) {

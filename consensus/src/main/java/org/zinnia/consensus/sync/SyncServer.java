@@ -1,11 +1,9 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
@@ -18,11 +16,12 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
 
 /** Answers header, block and state requests from the store, off the consensus thread. */
 public final class SyncServer {
-  private static final int JOBS_PER_PEER = 8;
+
   private static final int RESPONSE_BYTES = 4 << 20;
   private static final int RETAINED_SNAPSHOT_COUNT = 2;
   private static final long SNAPSHOT_RETENTION_MILLIS = 15_000;
@@ -32,7 +31,7 @@ public final class SyncServer {
   private final ReplicaContext context;
   private final ChainStore store;
   private final Backfill backfill;
-  private final Map<Peer, Integer> jobCounts = new HashMap<>();
+  private final ResponseQueue responses;
   private final Map<Digest, RetainedSnapshot> retainedSnapshots =
       new BoundedMap<>(RETAINED_SNAPSHOT_COUNT);
 
@@ -40,17 +39,19 @@ public final class SyncServer {
     this.context = context;
     this.backfill = backfill;
     store = context.getStore();
+    responses = new ResponseQueue(context);
   }
 
   /** Call this periodically. */
   public void runTimers() {
+    responses.runTimers();
     retainedSnapshots
         .values()
         .removeIf(retained -> retained.expiryMillis < context.getTimeMillis());
   }
 
   public void onHeaderRequest(Peer peer, Message.HeaderRequest request) {
-    respond(
+    responses.addJob(
         peer,
         () -> {
           List<BlockHeader> headers = new ArrayList<>();
@@ -65,7 +66,7 @@ public final class SyncServer {
 
   public void onBlockRequest(Peer peer, List<BlockId> ids) {
     ids.stream().filter(id -> !store.hasBlock(id)).forEach(id -> backfill.repairBlock(id.height()));
-    respond(
+    responses.addJob(
         peer,
         () -> {
           List<FullBlock> blocks = new ArrayList<>();
@@ -81,13 +82,29 @@ public final class SyncServer {
         });
   }
 
+  public void onAncestorRequest(Peer peer, Message.AncestorRequest request) {
+    responses.addJob(
+        peer,
+        () -> {
+          BlockId id = store.getCommittedId(request.height());
+          return Optional.of(
+              id == null || store.getCommittedId(request.treeSize()) == null
+                  ? new Message.AncestorResponse(request, Digest.ZERO, List.of())
+                  : new Message.AncestorResponse(
+                      request,
+                      id.hash(),
+                      Merkle.computePath(
+                          store::getHistoryNodeOrZero, id.height(), request.treeSize())));
+        });
+  }
+
   public void onManifestRequest(Peer peer, @Nullable CertifiedSnapshot checkpoint) {
     if (checkpoint == null) {
       return;
     }
     retainSnapshot(checkpoint.checkpoint().statement().dataDigest(), checkpoint.snapshot());
     BlockId id = checkpoint.checkpoint().getBlockId();
-    respond(
+    responses.addJob(
         peer,
         () ->
             Optional.ofNullable(store.getBlock(id))
@@ -103,7 +120,7 @@ public final class SyncServer {
   public void onChunkRequest(
       Peer peer, Message.ChunkRequest request, @Nullable CertifiedSnapshot checkpoint) {
     LedgerSnapshot snapshot = findSnapshot(request.stateRoot(), checkpoint);
-    respond(
+    responses.addJob(
         peer,
         () -> {
           List<byte[]> chunks = new ArrayList<>();
@@ -136,19 +153,5 @@ public final class SyncServer {
         stateRoot,
         new RetainedSnapshot(snapshot, context.getTimeMillis() + SNAPSHOT_RETENTION_MILLIS));
     return snapshot;
-  }
-
-  private void respond(Peer peer, Supplier<Optional<Message>> createResponse) {
-    if (jobCounts.getOrDefault(peer, 0) < JOBS_PER_PEER) {
-      jobCounts.merge(peer, 1, Integer::sum);
-      context
-          .getEnvironment()
-          .runInBackground(
-              createResponse,
-              response -> {
-                jobCounts.merge(peer, -1, Integer::sum);
-                response.ifPresent(message -> context.getPeers().send(peer, message));
-              });
-    }
   }
 }

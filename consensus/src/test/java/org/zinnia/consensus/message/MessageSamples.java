@@ -67,6 +67,8 @@ final class MessageSamples {
         new Message.ManifestRequest(),
         new Message.ManifestResponse(certificate, block, new MerkleFrontier(3, digests), digests),
         new Message.ChunkRequest(id.hash(), 4, 2),
-        new Message.ChunkResponse(id.hash(), 4, List.of(new byte[] {1, 2}, new byte[0])));
+        new Message.ChunkResponse(id.hash(), 4, List.of(new byte[] {1, 2}, new byte[0])),
+        new Message.AncestorRequest(2, 4),
+        new Message.AncestorResponse(new Message.AncestorRequest(2, 4), id.hash(), digests));
   }
 }

@@ -189,6 +189,7 @@ final class ForkAttack {
     return message instanceof Message.BatchRequest
         || message instanceof Message.HeaderRequest
         || message instanceof Message.BlockRequest
+        || message instanceof Message.AncestorRequest
         || message instanceof Message.ChunkRequest;
   }
 
@@ -196,6 +197,7 @@ final class ForkAttack {
     return message instanceof Message.BatchMessage
         || message instanceof Message.HeaderResponse
         || message instanceof Message.BlockResponse
+        || message instanceof Message.AncestorResponse
         || message instanceof Message.ChunkResponse;
   }
 }

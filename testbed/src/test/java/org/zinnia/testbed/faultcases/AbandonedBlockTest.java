@@ -14,6 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.sync.Branch;
+import org.zinnia.ledger.incident.DisplacedBranch;
+import org.zinnia.ledger.incident.LateCertificates;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
@@ -169,11 +171,40 @@ class AbandonedBlockTest {
     script.assertProvenBanks(BankSet.EMPTY);
 
     script.cluster.presentReceipt(script.getHost(LEADERS[4]), receipt);
-    script.runUntilWritable(script.cluster.getHonestBanks(), 2);
+    // A proof that is extracted after the decision causes one more epoch change.
+    script.runUntilAll(
+        script.cluster.getHonestBanks(), status -> status.epoch() >= 2 && status.isWritable());
 
     assertThat(Entries.awaitReversalProof(script, LEADERS[5], receipt).current()).isNull();
     assertThat(Entries.saveEntry(script, LEADERS[5], HiddenLock.TRANSFER).outcome())
         .isEqualTo(Outcome.APPLIED);
+  }
+
+  /** Only one replica is shown the receipt, while another, which lacks its blocks, is stopped. */
+  @Test
+  void spreadsALateCommitCertificateAndItsBlocksToAReplicaThatMissedIt() {
+    var script = new ScriptedCluster(7, BankSet.of(Arrays.copyOfRange(LEADERS, 0, 4)));
+    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
+    Receipt receipt = lock.createReceipt();
+    lock.commitOtherBranch();
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks().subtract(lock.voters()), 1);
+    script.healNetwork();
+    script.runUntilWritable(script.getBanks(), 1);
+    script.getHost(LEADERS[5]).crashReplica();
+    script.cluster.presentReceipt(script.getHost(LEADERS[4]), receipt);
+    script.simulation.runFor(5_000);
+
+    var disk = new MemoryDisk(script.getHost(LEADERS[5]).getDisk().getSignerState());
+    script.restartWithDisk(LEADERS[5], disk);
+    script.runUntil(() -> disk.getDocument(LateCertificates.DOCUMENT_NAME) != null);
+
+    assertThat(
+            DisplacedBranch.listBranches(
+                script.getHead(LEADERS[5]).history(),
+                LateCertificates.decodeDocument(disk.getDocument(LateCertificates.DOCUMENT_NAME)),
+                disk))
+        .anyMatch(branch -> branch.containsBlock(receipt.blockProof().header().computeId()));
   }
 
   /** The winner is an ancestor of the replica's committed tip, because it did not report. */

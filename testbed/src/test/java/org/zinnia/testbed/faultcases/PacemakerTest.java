@@ -23,6 +23,7 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -157,6 +158,46 @@ class PacemakerTest {
     assertThat(withheldCount).hasValueGreaterThanOrEqualTo(entryCount);
     assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT)).isEmpty();
     assertThat(script.getStatus(origin).entryCount()).isGreaterThan(entryCount / 2);
+  }
+
+  /**
+   * The origin sends its batches to f + 1 honest replicas, and the malicious replicas acknowledge
+   * them to all but the leader. With {@code hasBacklog}, the other honest replicas have older
+   * batches of that origin, which fill their acknowledgements.
+   */
+  @ParameterizedTest
+  @CsvSource({"7,2,false", "7,2,true", "31,10,false"})
+  void keepsHonestViewsWhenAcknowledgementsAreWithheldFromTheLeader(
+      int replicaCount, int maliciousCount, boolean hasBacklog) {
+    int[] leaders = ScriptedCluster.listLeaders(replicaCount, 0);
+    int honestCount = replicaCount - maliciousCount;
+    BankSet malicious = BankSet.of(Arrays.copyOfRange(leaders, honestCount, replicaCount));
+    BankSet holders = BankSet.of(Arrays.copyOfRange(leaders, maliciousCount, honestCount));
+    int origin = leaders[replicaCount - 1];
+    var options = ScriptedCluster.createOptions(replicaCount, malicious);
+    var script =
+        new ScriptedCluster(
+            options.withConfig(
+                Records.replaceComponent(options.config(), "viewDurationMillis", 8_000L)));
+    script.simulation.runUntilCommitted(1);
+    Host host = script.getHost(origin);
+    for (int index = 0; hasBacklog && index < 200; index++) {
+      var content = new EntryContent(Ids.createGatewayId(1, 1), index, new Operation.Cancel());
+      Batch batch = Batch.of(0, origin, List.of(Entries.signEntry(host, 0, content)));
+      script.injectMessage(origin, BankSet.of(leaders[1]), new Message.BatchMessage(batch));
+    }
+    script.dropMessages(
+        (sender, receiver, message) ->
+            sender.isMalicious()
+                && message.isBulk()
+                && !holders.union(malicious).contains(receiver.getBank()));
+
+    var content = new EntryContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
+    Entries.submitEntries(host, List.of(Entries.signEntry(host, 0, content)));
+    script.runUntilAll(holders, status -> status.view() > 1);
+
+    assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT)).isEmpty();
+    assertThat(script.getStatus(origin).entryCount()).isEqualTo(1);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.Replica;
@@ -15,7 +16,9 @@ import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.port.Environment;
 import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.ledger.incident.LateCertificates;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
@@ -206,6 +209,19 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   @Override
   public void onRolledBack(long height) {
     trace.recordEvent(host, "rolled back to height " + height);
+  }
+
+  @Override
+  public void onDisplacedCommit(Certificate certificate) {
+    List<Certificate> stored =
+        LateCertificates.decodeDocument(host.getDisk().getDocument(LateCertificates.DOCUMENT_NAME));
+    if (stored.size() < LateCertificates.MAXIMUM_COUNT && !stored.contains(certificate)) {
+      host.getDisk()
+          .putDocument(
+              LateCertificates.DOCUMENT_NAME,
+              LateCertificates.encodeDocument(
+                  Stream.concat(stored.stream(), Stream.of(certificate)).toList()));
+    }
   }
 
   @Override

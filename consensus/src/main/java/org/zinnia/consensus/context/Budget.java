@@ -1,0 +1,27 @@
+package org.zinnia.consensus.context;
+
+/**
+ * The rates at which one peer may cause work. docs/limits.md compares them with a correct peer's.
+ */
+public enum Budget {
+  /** Messages of the consensus lane. */
+  MESSAGES(10_000, 100_000),
+  /** Certificates that are verified although they may tell nothing new. */
+  CERTIFICATES(50, 1_024),
+  /** Batch acknowledgements, and block requests of an epoch change. */
+  LISTS(50, 256),
+  BATCH_BYTES(64 << 20, 128 << 20),
+  /** The answers to requests for headers, blocks and state. */
+  SYNC_BYTES(32 << 20, 64 << 20);
+
+  /** The least charge for a request, for its lookups. */
+  public static final int REQUEST_BYTES = 128 << 10;
+
+  final long unitsPerSecond;
+  final long burstMicros;
+
+  Budget(long unitsPerSecond, long burstUnits) {
+    this.unitsPerSecond = unitsPerSecond;
+    burstMicros = burstUnits * 1_000_000 / unitsPerSecond;
+  }
+}

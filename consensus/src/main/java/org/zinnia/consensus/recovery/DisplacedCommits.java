@@ -1,0 +1,94 @@
+package org.zinnia.consensus.recovery;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.Branch;
+import org.zinnia.ledger.incident.LateCertificates;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+
+/**
+ * Spreads the commit certificates of displaced blocks that an epoch record lacks, and fetches their
+ * blocks, so that every replica can publish the reversals. The host stores the certificates.
+ */
+public final class DisplacedCommits {
+  private static final int PENDING_COUNT = 64;
+  private static final int FINISHED_COUNT = 4 * LateCertificates.MAXIMUM_COUNT;
+
+  private final ReplicaContext context;
+  private final Committer committer;
+  private final BlockFetcher fetcher;
+  private final Map<Statement, Certificate> pending = new BoundedMap<>(PENDING_COUNT);
+  private final Set<Statement> finished = BoundedMap.createSet(FINISHED_COUNT);
+  private int rotation;
+
+  public DisplacedCommits(ReplicaContext context, Committer committer, BlockFetcher fetcher) {
+    this.context = context;
+    this.committer = committer;
+    this.fetcher = fetcher;
+  }
+
+  /** Returns whether {@link #addCertificate} needs this certificate, which may be unverified. */
+  public boolean isNew(Certificate certificate) {
+    Statement statement = certificate.statement();
+    return statement.epoch() < context.getEpoch()
+        && statement.kind() == StatementKind.COMMIT
+        && statement.instance() == Instance.MAIN
+        && !pending.containsKey(statement)
+        && !finished.contains(statement)
+        && !Branch.isCommitted(fetcher, certificate.getBlockId());
+  }
+
+  /** Takes any verified certificate. */
+  public void addCertificate(Certificate certificate) {
+    if (isNew(certificate)) {
+      pending.put(certificate.statement(), certificate);
+    }
+  }
+
+  /** Returns the stored certificates of closed epochs in turn, or null if there is none. */
+  public @Nullable Certificate selectCertificate() {
+    List<Certificate> stored =
+        context.getEpoch() == 0
+            ? List.of()
+            : LateCertificates.decodeDocument(
+                    context.getStore().getDocument(LateCertificates.DOCUMENT_NAME))
+                .stream()
+                .filter(certificate -> certificate.statement().epoch() < context.getEpoch())
+                .toList();
+    if (stored.isEmpty()) {
+      return null;
+    }
+    Certificate selected = stored.get(Math.floorMod(rotation++, stored.size()));
+    // A restart can have interrupted the download of its blocks.
+    addCertificate(selected);
+    return selected;
+  }
+
+  /** Call this periodically. */
+  public void runTimers() {
+    if (committer.isReconciled()) {
+      pending.values().removeIf(this::pollBlocks);
+    }
+  }
+
+  private boolean pollBlocks(Certificate certificate) {
+    Branch branch = fetcher.getDownload(certificate).pollBlocks();
+    if (branch == null) {
+      return false;
+    }
+    finished.add(certificate.statement());
+    if (!Branch.isCommitted(fetcher, certificate.getBlockId())) {
+      context.getListener().onDisplacedCommit(certificate);
+    }
+    return true;
+  }
+}
