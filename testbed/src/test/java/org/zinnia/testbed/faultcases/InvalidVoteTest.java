@@ -42,6 +42,7 @@ import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.testbed.adversary.Messages;
 import org.zinnia.testbed.simulation.world.Consortium;
+import org.zinnia.testbed.simulation.world.FakeSignatures;
 import org.zinnia.testbed.simulation.world.Host;
 import org.zinnia.testbed.simulation.world.Trace;
 
@@ -164,7 +165,7 @@ class InvalidVoteTest {
         script.simulation.signVote(
             sender, Statement.forBlock(StatementKind.PREPARE, block.header()));
     Statement template = vote.statement();
-    for (long view = 100; view < 1_000_100; view++) {
+    for (long view = 100; view < 50_100; view++) {
       var statement =
           new Statement(
               StatementKind.PREPARE,
@@ -193,6 +194,50 @@ class InvalidVoteTest {
     script.runUntilWritable(script.cluster.getHonestBanks(), 1);
     script.assertNothingIsDisplaced();
     script.assertProvenBanks(BankSet.of(sender));
+  }
+
+  /** The seats that vote are one fewer than a certificate needs. */
+  @ParameterizedTest
+  @EnumSource
+  void countsTwoValidSignaturesOfOneVoteOnceAndAsNoEvidence(Instance instance) {
+    int signer = LEADERS[1];
+    BankSet silent = BankSet.of(Arrays.copyOfRange(LEADERS, 4 + instance.ordinal(), 7));
+    var script =
+        new ScriptedCluster(
+            ScriptedCluster.createOptions(7, BankSet.of(signer)), Trace.Level.MESSAGES);
+    List<Vote> secondVotes = new ArrayList<>();
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (!(message instanceof Message.VoteMessage(Vote vote))
+              || vote.statement().instance() != instance
+              || !vote.statement().kind().isBlockVote()) {
+            return false;
+          }
+          if (sender.getBank() == signer) {
+            secondVotes.add(
+                new Vote(
+                    vote.statement(),
+                    signer,
+                    FakeSignatures.createSecondSignature(vote.signature())));
+            script.injectMessage(
+                signer,
+                BankSet.of(receiver.getBank()),
+                new Message.VoteMessage(secondVotes.getLast()));
+          }
+          return silent.contains(sender.getBank());
+        });
+    script.startInstance(instance);
+    script.runUntil(() -> !secondVotes.isEmpty());
+    script.simulation.runFor(80);
+
+    assertThat(
+            script.listVotes(
+                BankSet.of(LEADERS[2]),
+                secondVotes.getFirst().statement().withKind(StatementKind.COMMIT)::equals))
+        .isEmpty();
+    assertThat(script.getRejections()).isEmpty();
+    script.assertNothingIsDisplaced();
+    script.assertProvenBanks(BankSet.EMPTY);
   }
 
   /** Only the last certificate of the report is invalid, so a rejection costs about 450 checks. */

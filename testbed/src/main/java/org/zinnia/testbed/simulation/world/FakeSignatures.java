@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SignatureVerifier;
@@ -40,7 +41,15 @@ public final class FakeSignatures implements SignatureVerifier {
 
   @Override
   public boolean verify(PublicKey key, byte[] message, Signature signature) {
-    return new FakeKey(key).sign(message).equals(signature);
+    Signature first = new FakeKey(key).sign(message);
+    return first.equals(signature) || createSecondSignature(first).equals(signature);
+  }
+
+  /** Returns the other valid signature of the same message, as another Ed25519 nonce gives one. */
+  public static Signature createSecondSignature(Signature first) {
+    byte[] signature = new ByteWriter().writeSignature(first).toBytes();
+    System.arraycopy(signature, 0, signature, Long.BYTES, Long.BYTES);
+    return Signature.of(signature);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.zinnia.testbed.simulation.world;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,6 +26,7 @@ public final class MemoryDisk implements ChainStore {
   private int durableWriteCount;
   private byte @Nullable [] signerState;
   private int syncWriteCount = -1;
+  private long remainingWriteCount = Long.MAX_VALUE;
   private byte @Nullable [] syncSignerState;
   private @Nullable CertifiedSnapshot offeredSnapshot;
 
@@ -50,6 +53,11 @@ public final class MemoryDisk implements ChainStore {
   /** Makes the block read as absent, as after a failed checksum. */
   public void corruptBlock(BlockId id) {
     applyWrite(target -> target.blocks.remove(id));
+  }
+
+  /** Makes every write after the next {@code writeCount} throw, as on a full disk. */
+  public void limitWrites(long writeCount) {
+    remainingWriteCount = writeCount;
   }
 
   public boolean isSyncing() {
@@ -187,6 +195,9 @@ public final class MemoryDisk implements ChainStore {
   }
 
   private void applyWrite(Consumer<ChainContent> write) {
+    if (remainingWriteCount-- <= 0) {
+      throw new UncheckedIOException(new IOException("No space left on device"));
+    }
     write.accept(content);
     writes.add(write);
   }
