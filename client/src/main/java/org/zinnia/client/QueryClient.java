@@ -246,8 +246,8 @@ public final class QueryClient {
   }
 
   /**
-   * Opens the event feed of the caller's bank at one replica: that of {@link #atBank}, or the
-   * bank's own.
+   * Opens the event feed of the caller's bank at its own replica, with failover, or only at the
+   * replica of {@link #atBank}.
    *
    * @param cursor that of the last processed batch, or the default instance to start at height 1
    */
@@ -255,7 +255,11 @@ public final class QueryClient {
     if (credentials == null) {
       throw new IllegalStateException("watchEvents needs credentials");
     }
-    return new EventFeed(runtime, credentials, listBanks().getFirst(), cursor, includeSaved);
+    Credentials reader = credentials;
+    return new EventFeed(
+        listBanks(),
+        cursor,
+        (bank, start) -> new EventStream(runtime, reader, bank, start, includeSaved));
   }
 
   private int submitGovernance(Wire.SubmitGovernanceRequest.Builder request) {

@@ -48,6 +48,7 @@ final class ReplicaChannels {
         .disableRetry()
         .disableServiceConfigLookUp()
         .idleTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .keepAliveTime(3L * Limits.MINIMUM_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
         .flowControlWindow(NettyTransport.FLOW_CONTROL_WINDOW)
         .maxInboundMessageSize(Limits.MAXIMUM_RESPONSE_BYTES)
         .build();

@@ -45,10 +45,10 @@ public final class Node implements AutoCloseable {
     NodeThreads threads = NodeThreads.create(config.workerThreads());
     Node node = new Node(threads, new ReplicaRunner(config, hooks, keys, genesisHistory, threads));
     try {
-      node.loadReplica(hooks);
+      OperatorServer operatorServer = node.startOperatorServerAndLoad(config, hooks);
       tables.prepareForLoad(node.runner);
       node.startMaintenance(tables);
-      node.startServers(config, keys);
+      node.startServers(config, keys, operatorServer);
     } catch (IOException | RuntimeException exception) {
       node.close();
       throw exception;
@@ -75,6 +75,23 @@ public final class Node implements AutoCloseable {
     }
     threads.coreLoop().submit(runner::stopReplica).awaitUninterruptibly();
     threads.shutDown();
+  }
+
+  private OperatorServer startOperatorServerAndLoad(NodeConfig config, NodeHooks hooks)
+      throws IOException {
+    OperatorServer server;
+    try {
+      server =
+          OperatorServer.start(
+              config.operatorListenAddress(), OperatorRoutes.createLoadingRoutes());
+    } catch (IOException exception) {
+      // If this node is already running, its directory lock is the more useful error.
+      loadReplica(hooks);
+      throw exception;
+    }
+    servers.add(server);
+    loadReplica(hooks);
+    return server;
   }
 
   private void loadReplica(NodeHooks hooks) throws IOException {
@@ -150,9 +167,10 @@ public final class Node implements AutoCloseable {
     return routes;
   }
 
-  private void startServers(NodeConfig config, NodeKeys keys) throws IOException {
+  private void startServers(NodeConfig config, NodeKeys keys, OperatorServer operatorServer)
+      throws IOException {
     servers.add(GatewayServer.start(runner));
-    servers.add(OperatorServer.start(config.operatorListenAddress(), createOperatorRoutes(keys)));
+    operatorServer.setRoutes(createOperatorRoutes(keys));
     runner.link.transport.bindListener(config.peerListenAddress());
     LOG.atInfo()
         .addKeyValue("chain_id", runner.getHead().history().getChainId().toHex())

@@ -11,6 +11,7 @@ import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.ReplicaState;
 import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -74,6 +75,11 @@ final class ReplicaEvents implements ReplicaListener {
   @Override
   public void onRolledBack(long height) {
     notifyListeners(listener -> listener.onRolledBack(height));
+  }
+
+  @Override
+  public void onDisplacedCommit(Certificate certificate) {
+    notifyListeners(listener -> listener.onDisplacedCommit(certificate));
   }
 
   @Override

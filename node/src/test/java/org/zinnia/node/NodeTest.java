@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -69,6 +70,26 @@ class NodeTest {
       assertThat(cluster.getHost(index).getHead().proofs()).isEmpty();
     }
     assertThat(cluster.getJson(observer, "/v1/status").get("writable").asBoolean()).isFalse();
+  }
+
+  @Test
+  void isLiveButNotReadyWhileItLoadsItsReplica() throws IOException {
+    String address = cluster.readConfig(0).operatorListenAddress();
+    List<Integer> statusCodes = new ArrayList<>();
+    var interceptor =
+        new MessageInterceptor() {
+          @Override
+          public void onStart(PeerAccess access) {
+            for (String path : List.of("/livez", "/readyz", "/v1/status")) {
+              statusCodes.add(cluster.sendRequest(address, path, null).statusCode());
+            }
+          }
+        };
+
+    cluster.startNode(0, Map.of(), new NodeHooks(LinkShaper.NONE, interceptor, false));
+
+    assertThat(statusCodes).containsExactly(200, 503, 503);
+    assertThat(cluster.sendRequest(0, "/v1/status", null).statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -118,9 +118,11 @@ public final class TestCluster implements AutoCloseable {
 
   /** Sends a POST request, or a GET request if {@code body} is null. */
   public HttpResponse<String> sendRequest(int index, String path, byte[] body) {
-    var request =
-        HttpRequest.newBuilder(
-            URI.create("http://" + getHost(index).getConfig().operatorListenAddress() + path));
+    return sendRequest(getHost(index).getConfig().operatorListenAddress(), path, body);
+  }
+
+  public HttpResponse<String> sendRequest(String address, String path, byte[] body) {
+    var request = HttpRequest.newBuilder(URI.create("http://" + address + path));
     if (body != null) {
       request
           .header("Content-Type", "application/json")

@@ -13,5 +13,8 @@ public final class Limits {
   public static final int MAXIMUM_REQUEST_BYTES = 1 << 20;
   public static final int MAXIMUM_RESPONSE_BYTES = 64 << 20;
 
+  /** A replica closes a connection that sends HTTP/2 pings more often. */
+  public static final int MINIMUM_PING_INTERVAL_SECONDS = 10;
+
   private Limits() {}
 }

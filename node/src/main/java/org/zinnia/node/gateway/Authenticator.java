@@ -2,13 +2,16 @@ package org.zinnia.node.gateway;
 
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.tls.AccessToken;
 import org.zinnia.consensus.ReplicaState;
 import org.zinnia.node.ReplicaHost;
@@ -16,11 +19,8 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
 
-/** Verifies the access token of the current call, for the methods that ask for it. */
+/** Verifies the access token of each call and sets {@link Caller#CURRENT}. It refuses no call. */
 final class Authenticator implements ServerInterceptor {
-  private static final Context.Key<String> AUTHORIZATION =
-      Context.keyWithDefault("authorization", "");
-
   private final ReplicaHost host;
 
   Authenticator(ReplicaHost host) {
@@ -32,47 +32,45 @@ final class Authenticator implements ServerInterceptor {
       ServerCall<RequestT, ResponseT> call,
       Metadata headers,
       ServerCallHandler<RequestT, ResponseT> next) {
-    String header = headers.get(AccessToken.HEADER);
-    return header == null
-        ? next.startCall(call, headers)
-        : Contexts.interceptCall(
-            Context.current().withValue(AUTHORIZATION, header), call, headers, next);
+    Caller caller =
+        identifyCaller(
+            headers.get(AccessToken.HEADER),
+            call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)
+                    instanceof InetSocketAddress remote
+                ? remote.getAddress()
+                : null);
+    return Contexts.interceptCall(
+        Context.current().withValue(Caller.CURRENT, caller), call, headers, next);
   }
 
-  /** Returns the unverified header. Call it on the thread that gRPC called. */
-  static String getAuthorization() {
-    return AUTHORIZATION.get();
-  }
-
-  /** Throws {@link StatusRuntimeException} unless {@code authorization} is a valid token. */
-  Principal authenticate(String authorization) {
+  private Caller identifyCaller(@Nullable String authorization, @Nullable InetAddress address) {
+    if (authorization == null) {
+      return new Caller(null, describeFailure("the call has no authorization header"), address);
+    }
     try {
-      AccessToken token = AccessToken.parseHeader(authorization);
-      PublicKey key = host.getGatewayKeys().getKey(token.gatewayId());
-      if (key == null) {
-        throw new InvalidDataException(
-            "gateway " + Ids.formatGatewayId(token.gatewayId()) + " is unknown or revoked");
-      }
-      token.verify(
-          host.getHead().history().getVerifier(),
-          host.getTransportKey().getPublicKey(),
-          key,
-          Instant.now());
-      return new Principal(token.gatewayId(), key);
+      return new Caller(verifyToken(AccessToken.parseHeader(authorization)), Status.OK, address);
     } catch (InvalidDataException exception) {
-      boolean isSyncing = host.getStatus().state() == ReplicaState.SYNCING;
-      throw (isSyncing ? Status.FAILED_PRECONDITION : Status.UNAUTHENTICATED)
-          .withDescription(exception.getMessage() + (isSyncing ? "; the replica is SYNCING" : ""))
-          .asRuntimeException();
+      return new Caller(null, describeFailure(exception.getMessage()), address);
     }
   }
 
-  /** Returns whether {@code authorization} is a valid token of a caller of {@code bank}. */
-  boolean isCallerOfBank(String authorization, int bank) {
-    try {
-      return authenticate(authorization).getBank() == bank;
-    } catch (StatusRuntimeException exception) {
-      return false;
+  private Principal verifyToken(AccessToken token) {
+    PublicKey key = host.getGatewayKeys().getKey(token.gatewayId());
+    if (key == null) {
+      throw new InvalidDataException(
+          "gateway " + Ids.formatGatewayId(token.gatewayId()) + " is unknown or revoked");
     }
+    token.verify(
+        host.getHead().history().getVerifier(),
+        host.getTransportKey().getPublicKey(),
+        key,
+        Instant.now());
+    return new Principal(token.gatewayId(), key);
+  }
+
+  private Status describeFailure(@Nullable String reason) {
+    return host.getStatus().state() == ReplicaState.SYNCING
+        ? Status.FAILED_PRECONDITION.withDescription(reason + "; the replica is SYNCING")
+        : Status.UNAUTHENTICATED.withDescription(reason);
   }
 }

@@ -68,6 +68,10 @@ final class BranchRegistry {
     if (chain.isReconciled(head) && chain.getStore().getLowestHeight() == 0) {
       List<Certificate> needed =
           listBranches(head).stream().map(view -> view.getBranch().certificate()).toList();
+      if (certificates.size() >= LateCertificates.MAXIMUM_COUNT) {
+        // One branch has a certificate at each height, and its highest covers the others.
+        certificates.removeIf(stored -> isCoveredByOther(head, stored));
+      }
       certificates.removeIf(
           stored -> stored.statement().epoch() < epoch && !needed.contains(stored));
     }
@@ -84,6 +88,23 @@ final class BranchRegistry {
     byte[] document = LateCertificates.encodeDocument(certificates);
     // The store has one writer, the core thread.
     chain.runOnCore(_ -> chain.getStore().putDocument(LateCertificates.DOCUMENT_NAME, document));
+  }
+
+  /** Takes a verified commit certificate whose displaced blocks have all become readable. */
+  synchronized void addStoredBranch(ChainHead head, Certificate certificate) {
+    inputs = null;
+    if (!isCovered(head, certificate.getBlockId())) {
+      addCertificate(head, certificate);
+    }
+  }
+
+  private boolean isCoveredByOther(ChainHead head, Certificate certificate) {
+    return listBranches(head).stream()
+        .map(BranchView::getBranch)
+        .anyMatch(
+            branch ->
+                !branch.certificate().equals(certificate)
+                    && branch.containsBlock(certificate.getBlockId()));
   }
 
   private List<Certificate> getLateCertificates() {

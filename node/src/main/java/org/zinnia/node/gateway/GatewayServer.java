@@ -4,6 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Server;
 import io.grpc.ServerInterceptors;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -21,6 +23,7 @@ import org.zinnia.node.SocketAddresses;
 public final class GatewayServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(GatewayServer.class);
   private static final int MAXIMUM_CALLS_PER_CONNECTION = 128;
+  private static final int MAXIMUM_RESETS_PER_MINUTE = 10_000;
   private static final int FLOW_CONTROL_WINDOW = 256 << 10;
   private static final long KEEPALIVE_SECONDS = 60;
   private static final long IDLE_TIMEOUT_SECONDS = 300;
@@ -37,21 +40,25 @@ public final class GatewayServer implements AutoCloseable {
   /** Binds {@code gateway_listen_address}. The host must have loaded its replica. */
   public static GatewayServer start(ReplicaHost host) throws IOException {
     String address = host.getConfig().gatewayListenAddress();
-    Authenticator authenticator = new Authenticator(host);
-    GatewayService service = new GatewayService(host, authenticator);
+    GatewayService service = new GatewayService(host);
     Server server =
         NettyServerBuilder.forAddress(SocketAddresses.resolveAddress(address))
             .bossEventLoopGroup(host.getIoGroup())
             .workerEventLoopGroup(host.getIoGroup())
-            .channelType(NettyTransport.getServerChannelType())
+            .channelFactory(() -> createServerChannel(ConnectionLimiter.computeTotalLimit()))
             .sslContext(TlsIdentity.create(host.getTransportKey()).createGrpcServerContext())
             .directExecutor()
             .flowControlWindow(FLOW_CONTROL_WINDOW)
             .maxInboundMessageSize(Limits.MAXIMUM_REQUEST_BYTES)
             .maxConcurrentCallsPerConnection(MAXIMUM_CALLS_PER_CONNECTION)
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+            .permitKeepAliveTime(Limits.MINIMUM_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .maxRstFramesPerWindow(MAXIMUM_RESETS_PER_MINUTE, 60)
             .maxConnectionIdle(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-            .addService(ServerInterceptors.intercept(service, authenticator))
+            // The last interceptor runs first.
+            .addService(
+                ServerInterceptors.intercept(service, new CallLimiter(), new Authenticator(host)))
             .build();
     try {
       return new GatewayServer(server.start(), service);
@@ -73,6 +80,13 @@ public final class GatewayServer implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     service.close();
+  }
+
+  static ServerChannel createServerChannel(int connectionLimit) {
+    ServerChannel channel =
+        new ReflectiveChannelFactory<>(NettyTransport.getServerChannelType()).newChannel();
+    channel.pipeline().addLast(new ConnectionLimiter(connectionLimit));
+    return channel;
   }
 
   /** After {@link #stopScheduler}, new tasks are dropped. */

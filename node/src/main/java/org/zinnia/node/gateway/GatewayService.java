@@ -22,27 +22,29 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(GatewayService.class);
   private static final int QUERY_THREAD_COUNT = 2;
-  private static final int MAXIMUM_QUEUED_QUERIES = 512;
 
-  private final Authenticator authenticator;
   private final Intake intake;
   private final StateQueries queries;
   private final ReceiptAccounting accounting;
   private final EventStreams events;
   private final ScheduledThreadPoolExecutor queryThreads =
-      GatewayServer.createScheduler("zinnia-gateway-query", QUERY_THREAD_COUNT);
+      GatewayServer.createScheduler("zinnia-gateway-query", 2 * QUERY_THREAD_COUNT);
 
-  GatewayService(ReplicaHost host, Authenticator authenticator) {
-    this.authenticator = authenticator;
+  /** {@link CallLimiter} bounds both queues. Calls without a token cannot occupy all threads. */
+  private final FairQueue authenticatedQueries = new FairQueue(queryThreads, QUERY_THREAD_COUNT);
+
+  private final FairQueue anonymousQueries = new FairQueue(queryThreads, QUERY_THREAD_COUNT);
+
+  GatewayService(ReplicaHost host) {
     ReplicaViews views = new ReplicaViews(host);
     ChainAccess chain = new ChainAccess(host);
     BranchRegistry branches = new BranchRegistry(chain);
     intake = new Intake(host, views, chain);
     queries = new StateQueries(host, views, chain, branches);
-    accounting = new ReceiptAccounting(host, views, chain, branches, authenticator);
+    accounting = new ReceiptAccounting(host, views, chain, branches);
     events = new EventStreams(host, views, chain, branches);
     host.addListener(intake);
-    host.addListener(new OwnCertificateRecorder(host.getHead(), branches, queryThreads));
+    host.addListener(new LateCertificateRecorder(host.getHead(), branches, queryThreads));
     // A change between the construction of the intake and its registration would be missed.
     host.getCoreLoop().execute(() -> intake.onStatusChanged(host.getStatus()));
   }
@@ -71,7 +73,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   public StreamObserver<Wire.SubmitRequest> submitTransfers(
       StreamObserver<Wire.SubmitResponse> responses) {
     try {
-      Principal principal = authenticator.authenticate(Authenticator.getAuthorization());
+      Principal principal = Caller.getCurrent().requirePrincipal();
       SubmitSession session =
           new SubmitSession(
               principal, (ServerCallStreamObserver<Wire.SubmitResponse>) responses, intake);
@@ -89,7 +91,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     try {
       events.openStream(
           request,
-          authenticator.authenticate(Authenticator.getAuthorization()),
+          Caller.getCurrent().requirePrincipal(),
           (ServerCallStreamObserver<Wire.EventBatch>) responses);
     } catch (RuntimeException exception) {
       responses.onError(convertFailure(exception));
@@ -99,25 +101,19 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   @Override
   public void getTransfer(
       Wire.GetTransferRequest request, StreamObserver<Wire.GetTransferResponse> responses) {
-    queueQuery(
-        responses,
-        authorization -> queries.getTransfer(request, authenticator.authenticate(authorization)));
+    queueQuery(responses, caller -> queries.getTransfer(request, caller.requirePrincipal()));
   }
 
   @Override
   public void getGateway(
       Wire.GetGatewayRequest request, StreamObserver<Wire.GetGatewayResponse> responses) {
-    queueQuery(
-        responses,
-        authorization -> queries.getGateway(request, authenticator.authenticate(authorization)));
+    queueQuery(responses, caller -> queries.getGateway(request, caller.requirePrincipal()));
   }
 
   @Override
   public void getAccount(
       Wire.GetAccountRequest request, StreamObserver<Wire.GetAccountResponse> responses) {
-    queueQuery(
-        responses,
-        authorization -> queries.getAccount(request, authenticator.authenticate(authorization)));
+    queueQuery(responses, caller -> queries.getAccount(request, caller.requirePrincipal()));
   }
 
   @Override
@@ -129,7 +125,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   @Override
   public void submitReceipt(
       Wire.SubmitReceiptRequest request, StreamObserver<Wire.SubmitReceiptResponse> responses) {
-    queueQuery(responses, authorization -> accounting.submitReceipt(request, authorization));
+    queueQuery(responses, caller -> accounting.submitReceipt(request, caller));
   }
 
   @Override
@@ -159,24 +155,14 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     GatewayServer.stopScheduler(queryThreads);
   }
 
-  private <T> void queueQuery(StreamObserver<T> responses, Function<String, T> query) {
-    if (queryThreads.getQueue().size() >= MAXIMUM_QUEUED_QUERIES) {
-      responses.onError(
-          Status.RESOURCE_EXHAUSTED
-              .withDescription(MAXIMUM_QUEUED_QUERIES + " queries are queued; retry")
-              .asRuntimeException());
-      return;
-    }
-    ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) responses;
-    // With a handler, a write to a cancelled call is dropped instead of throwing.
-    call.setOnCancelHandler(() -> {});
-    String authorization = Authenticator.getAuthorization();
-    queryThreads.execute(
-        () -> {
-          if (!call.isCancelled()) {
-            answerQuery(responses, () -> query.apply(authorization));
-          }
-        });
+  private <T> void queueQuery(StreamObserver<T> responses, Function<Caller, T> query) {
+    Caller caller = Caller.getCurrent();
+    FairQueue queue = caller.principal() == null ? anonymousQueries : authenticatedQueries;
+    Runnable task = () -> answerQuery(responses, () -> query.apply(caller));
+    // With a handler, a write to a cancelled call is also dropped instead of throwing.
+    ((ServerCallStreamObserver<T>) responses)
+        .setOnCancelHandler(() -> queue.removeTask(caller.getParty(), task));
+    queue.addTask(caller.getParty(), task);
   }
 
   private static <T> void answerQuery(StreamObserver<T> responses, Supplier<T> query) {

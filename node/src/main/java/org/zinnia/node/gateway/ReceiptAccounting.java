@@ -41,21 +41,16 @@ final class ReceiptAccounting {
   private final ReplicaViews views;
   private final ChainAccess chain;
   private final BranchRegistry branches;
-  private final Authenticator authenticator;
+
   private final Cache<ResolutionKey, Wire.BlockResolution> resolutions =
       CacheBuilder.newBuilder().maximumSize(MAXIMUM_CACHED_RESOLUTIONS).build();
 
   ReceiptAccounting(
-      ReplicaHost host,
-      ReplicaViews views,
-      ChainAccess chain,
-      BranchRegistry branches,
-      Authenticator authenticator) {
+      ReplicaHost host, ReplicaViews views, ChainAccess chain, BranchRegistry branches) {
     this.host = host;
     this.views = views;
     this.chain = chain;
     this.branches = branches;
-    this.authenticator = authenticator;
   }
 
   Wire.ResolveBlocksResponse resolveBlocks(Wire.ResolveBlocksRequest request) {
@@ -90,8 +85,7 @@ final class ReceiptAccounting {
     return response.build();
   }
 
-  Wire.SubmitReceiptResponse submitReceipt(
-      Wire.SubmitReceiptRequest request, String authorization) {
+  Wire.SubmitReceiptResponse submitReceipt(Wire.SubmitReceiptRequest request, Caller caller) {
     ChainHead head = views.getReadableHead();
     Receipt receipt = WireCodec.decodeValue(request.getReceipt(), Receipt::read);
     Certificate certificate = receipt.blockProof().certificate();
@@ -116,9 +110,7 @@ final class ReceiptAccounting {
     if (proof != null) {
       response.setBlockProof(WireCodec.encodeValue(proof));
     } else if (reversal != null && ChainAccess.hasReversalEvidence(head, receipt.getEpoch())) {
-      boolean isOwner =
-          authenticator.isCallerOfBank(
-              authorization, Ids.getGatewayBank(receipt.content().gatewayId()));
+      boolean isOwner = caller.isOfBank(Ids.getGatewayBank(receipt.content().gatewayId()));
       response.setReversalProof(
           WireCodec.encodeValue(
               isOwner

@@ -18,11 +18,20 @@ import tools.jackson.databind.node.JsonNodeFactory;
 public final class OperatorRoutes {
   private static final long CALL_TIMEOUT_SECONDS = 30;
 
+  private static final Route LIVENESS =
+      new Route("GET", "/livez", (_, _) -> Response.ofText(200, "ok"));
+
   private OperatorRoutes() {}
+
+  /** Loading can take minutes, and a supervisor must not restart the process for that. */
+  public static List<Route> createLoadingRoutes() {
+    Route.Handler refusal = (_, _) -> Response.ofError(503, "the replica is loading");
+    return List.of(LIVENESS, new Route("GET", "/*", refusal), new Route("POST", "/*", refusal));
+  }
 
   public static List<Route> createRoutes(ReplicaHost host, NodeMetrics metrics) {
     return List.of(
-        new Route("GET", "/livez", (_, _) -> Response.ofText(200, "ok")),
+        LIVENESS,
         new Route("GET", "/readyz", (_, _) -> checkReadiness(host)),
         new Route("GET", "/metrics", (_, _) -> metrics.scrapeMetrics()),
         new Route(

@@ -31,9 +31,17 @@ public final class OperatorServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OperatorServer.class);
 
   private final HttpServer server;
-  private final List<Route> routes;
+  private volatile List<Route> routes;
   private final ExecutorService executor =
       Executors.newFixedThreadPool(THREAD_COUNT, new DefaultThreadFactory("zinnia-operator", true));
+
+  static {
+    // The JDK's server reads these once and has no such limits by default, so four stalled
+    // connections would hold every thread for ever. The times are in seconds.
+    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "256");
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "60");
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "600");
+  }
 
   private OperatorServer(HttpServer server, List<Route> routes) {
     this.server = server;
@@ -55,6 +63,10 @@ public final class OperatorServer implements AutoCloseable {
     server.setExecutor(result.executor);
     server.start();
     return result;
+  }
+
+  public void setRoutes(List<Route> newRoutes) {
+    routes = newRoutes;
   }
 
   InetSocketAddress getAddress() {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
+import org.zinnia.client.EventFeed;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
@@ -61,6 +62,25 @@ class GatewayServerTest {
   void stopCluster() {
     runtime.close();
     cluster.close();
+  }
+
+  @Test
+  void failsOverTheEventFeedAndAdvancesItsCursorOnlyAtTheOwnReplica() throws Exception {
+    try (var client = openClient(gateways.getGateway(0));
+        var feed =
+            new QueryClient(runtime, gateways.getGateway(1))
+                .watchEvents(Wire.EventCursor.getDefaultInstance(), true)) {
+      feed.readBatch();
+      cluster.stopNode(1);
+      var receipt = client.submit(createTransfer(0, 1, 7)).getSaved().get().receipt();
+      long height = receipt.blockProof().header().height();
+
+      assertThat(readNextTransfer(feed).cursor().getHeight()).isLessThan(height);
+      cluster.startNode(1, Map.of(), NodeHooks.NONE);
+      var repeated = readNextTransfer(feed);
+      assertThat(Gateways.listAmounts(List.of(repeated))).containsExactly(7L);
+      assertThat(repeated.cursor().getHeight()).isGreaterThanOrEqualTo(height);
+    }
   }
 
   @Test
@@ -340,5 +360,13 @@ class GatewayServerTest {
     assertThat(refusal.getReason()).isEqualTo(reason);
     assertThat(refusal.getRetryable()).isEqualTo(isRetryable);
     assertThat(refusal.getSequencesList()).containsExactly(entry.content().sequence());
+  }
+
+  private static EventFeed.Batch readNextTransfer(EventFeed feed) throws InterruptedException {
+    EventFeed.Batch batch;
+    do {
+      batch = feed.readBatch();
+    } while (batch.transfers().isEmpty());
+    return batch;
   }
 }

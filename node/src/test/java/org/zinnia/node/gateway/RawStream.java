@@ -31,11 +31,7 @@ final class RawStream implements AutoCloseable {
 
   RawStream(TestNetwork network, int bank, Credentials credentials) {
     PublicKey transportKey = network.banks().get(bank).transportKey().getPublicKey();
-    channel =
-        NettyChannelBuilder.forAddress(
-                SocketAddresses.resolveAddress(network.banks().get(bank).gatewayAddress()))
-            .sslContext(TlsIdentity.createGrpcClientContext(transportKey))
-            .build();
+    channel = createChannel(network.banks().get(bank));
     var token =
         AccessToken.sign(
             network.genesis().computeChainId(),
@@ -49,6 +45,12 @@ final class RawStream implements AutoCloseable {
         GatewayServiceGrpc.newBlockingV2Stub(channel)
             .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
             .submitTransfers();
+  }
+
+  static ManagedChannel createChannel(TestNetwork.Bank bank) {
+    return NettyChannelBuilder.forAddress(SocketAddresses.resolveAddress(bank.gatewayAddress()))
+        .sslContext(TlsIdentity.createGrpcClientContext(bank.transportKey().getPublicKey()))
+        .build();
   }
 
   void sendEntries(List<Entry> entries) throws InterruptedException, StatusException {

@@ -6,15 +6,16 @@ import org.zinnia.consensus.port.ReplicaListener;
 import org.zinnia.protocol.chain.Certificate;
 
 /**
- * Keeps this replica's last commit certificate of each epoch. A decision need not contain the
- * replica's report, and its event feeds may have delivered every block under that certificate.
+ * Keeps the displaced commit certificates that the core learns of, and this replica's last commit
+ * certificate of each epoch. A decision need not contain the replica's report, and its event feeds
+ * may have delivered every block under that certificate.
  */
-final class OwnCertificateRecorder implements ReplicaListener {
+final class LateCertificateRecorder implements ReplicaListener {
   private final BranchRegistry branches;
   private final Executor executor;
   private ChainHead lastHead;
 
-  OwnCertificateRecorder(ChainHead head, BranchRegistry branches, Executor executor) {
+  LateCertificateRecorder(ChainHead head, BranchRegistry branches, Executor executor) {
     this.lastHead = head;
     this.branches = branches;
     this.executor = executor;
@@ -27,5 +28,11 @@ final class OwnCertificateRecorder implements ReplicaListener {
       executor.execute(() -> branches.addCertificate(head, certificate));
     }
     lastHead = head;
+  }
+
+  @Override
+  public void onDisplacedCommit(Certificate certificate) {
+    ChainHead head = lastHead;
+    executor.execute(() -> branches.addStoredBranch(head, certificate));
   }
 }

@@ -1,0 +1,123 @@
+package org.zinnia.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.NettyTransport;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
+
+@Timeout(120)
+class GatewayLimitsTest {
+  @Test
+  void closesConnectionsBeyondTheLimitOfAnAddressUntilOneEnds() throws Exception {
+    var loops = NettyTransport.createEventLoops("test", 1);
+    Server server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .bossEventLoopGroup(loops)
+            .workerEventLoopGroup(loops)
+            .channelFactory(() -> GatewayServer.createServerChannel(4))
+            .build()
+            .start();
+    try {
+      try (var first = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+        assertThat(first.getInputStream().read()).isNotNegative();
+        assertThat(isAdmitted(server)).isFalse();
+      }
+      TestNetwork.waitUntil("a connection to be admitted", () -> isAdmitted(server));
+    } finally {
+      server.shutdownNow().awaitTermination();
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  @Test
+  void limitsIncompleteCallsWithoutATokenAndStillServesABank(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = new TestCluster(directory, 4);
+        var runtime = new ClientRuntime(cluster.network.genesis())) {
+      cluster.startAllNodes();
+      var bank = cluster.network.banks().getFirst();
+      // As a stream, the call sends its headers without waiting for a request.
+      var method =
+          GatewayServiceGrpc.getListEpochsMethod().toBuilder()
+              .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+              .build();
+      var statuses = new LinkedBlockingQueue<Status>();
+      List<ManagedChannel> channels = new ArrayList<>();
+      for (int index = 0; index <= CallLimiter.MAXIMUM_CALL_COUNT; index++) {
+        if (index % 100 == 0) {
+          channels.add(RawStream.createChannel(bank));
+        }
+        var call = channels.getLast().newCall(method, CallOptions.DEFAULT);
+        call.start(
+            new ClientCall.Listener<>() {
+              @Override
+              public void onClose(Status status, Metadata trailers) {
+                statuses.add(status);
+              }
+            },
+            new Metadata());
+      }
+
+      assertThat(statuses.take().getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+      assertThat(
+              new QueryClient(runtime, new Gateways(cluster.network).getGateway(0))
+                  .atBank(0)
+                  .listEpochs()
+                  .getEpoch())
+          .isZero();
+      channels.forEach(ManagedChannel::shutdownNow);
+      assertThat(statuses).noneMatch(status -> status.getCode() == Status.Code.RESOURCE_EXHAUSTED);
+    }
+  }
+
+  @Test
+  void runsATaskOfAnotherPartyBeforeABacklog() {
+    var scheduled = new ArrayDeque<Runnable>();
+    var queue = new FairQueue(scheduled::add, 1);
+    List<String> order = new ArrayList<>();
+    Runnable cancelled = () -> order.add("cancelled");
+    queue.addTask("a", cancelled);
+    List.of("a", "a", "a", "b").forEach(party -> queue.addTask(party, () -> order.add(party)));
+    queue.removeTask("a", cancelled);
+
+    while (!scheduled.isEmpty()) {
+      scheduled.remove().run();
+    }
+
+    assertThat(order).containsExactly("a", "b", "a", "a");
+  }
+
+  /** An HTTP/2 server sends its settings first. */
+  private static boolean isAdmitted(Server server) {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      return socket.getInputStream().read() >= 0;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+}
