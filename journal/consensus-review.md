@@ -23,14 +23,4 @@ Reading missed the fourth. Its script passed with the first seed and failed with
 the link delays happened to deliver the origin's acknowledgement last. The script now forces that
 order. `-Dseed=N` repeats all scripts with other delays and leaders.
 
-## Left as it is
-
-These come from reading the code. None has a test or a measurement.
-
-- Ten replicas can acknowledge a batch to its eleven honest holders but not to the leader. The holders
-  then end an honest view early. Blocks are still committed. A lower threshold at the leader would make
-  it serve that batch to twenty voters.
-- Only rejected messages are charged. A valid but useless one, such as a proposal with an old
-  certificate, is limited only by the transport's fair queue.
-- A replica that is still backfilling cannot vote for a decision that cites a block below its lowest
-  height until the backfill reaches that block.
+The reading also found three weaknesses that do not affect safety. [The library review](library-review.md) has their fixes.
