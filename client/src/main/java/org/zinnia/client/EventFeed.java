@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.receipt.Receipt;
@@ -27,8 +28,9 @@ public final class EventFeed implements AutoCloseable {
       Wire.EventCursor cursor,
       boolean isStale) {}
 
-  private final List<Integer> banks;
+  private final Supplier<List<Integer>> listBanks;
   private final BiFunction<Integer, Wire.EventCursor, EventStream> openStream;
+  private List<Integer> banks;
   private Wire.EventCursor trustedCursor;
   private int bankIndex;
   private EventStream stream;
@@ -37,11 +39,12 @@ public final class EventFeed implements AutoCloseable {
   private boolean isClosed;
 
   EventFeed(
-      List<Integer> banks,
+      Supplier<List<Integer>> listBanks,
       Wire.EventCursor cursor,
       BiFunction<Integer, Wire.EventCursor, EventStream> openStream) {
-    this.banks = banks;
+    this.listBanks = listBanks;
     this.openStream = openStream;
+    banks = listBanks.get();
     trustedCursor = cursor;
     stream = openStream.apply(banks.getFirst(), cursor);
   }
@@ -51,6 +54,14 @@ public final class EventFeed implements AutoCloseable {
    * replica has failed; the next call tries them again.
    */
   public Batch readBatch() throws InterruptedException {
+    if (bankIndex != 0 && !isClosed && !listBanks.get().contains(banks.getFirst())) {
+      // The first replica has lost its seat, so waiting for it would stop the cursor.
+      closeProbe();
+      stream.close();
+      banks = listBanks.get();
+      bankIndex = 0;
+      stream = openStream.apply(banks.getFirst(), trustedCursor);
+    }
     Batch probed = bankIndex == 0 ? null : pollFirstReplica();
     Batch batch = probed != null ? probed : readWithFailover();
     trustedCursor = bankIndex == 0 ? batch.cursor : trustedCursor;

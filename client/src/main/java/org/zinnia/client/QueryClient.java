@@ -257,7 +257,7 @@ public final class QueryClient {
     }
     Credentials reader = credentials;
     return new EventFeed(
-        listBanks(),
+        this::listBanks,
         cursor,
         (bank, start) -> new EventStream(runtime, reader, bank, start, includeSaved));
   }
