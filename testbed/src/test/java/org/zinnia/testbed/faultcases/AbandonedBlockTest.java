@@ -160,13 +160,7 @@ class AbandonedBlockTest {
   @Test
   void provesAReceiptThatTheEpochChangeMissed() {
     var script = new ScriptedCluster(7, BankSet.of(Arrays.copyOfRange(LEADERS, 0, 4)));
-    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
-    Receipt receipt = lock.createReceipt();
-    lock.commitOtherBranch();
-    script.freezeEpoch();
-    script.runUntilWritable(script.getBanks().subtract(lock.voters()), 1);
-    script.healNetwork();
-    script.runUntilWritable(script.getBanks(), 1);
+    Receipt receipt = hideReceiptFromEpochChange(script);
     assertThat(script.getDecision(0).displaced()).isEmpty();
     script.assertProvenBanks(BankSet.EMPTY);
 
@@ -184,13 +178,7 @@ class AbandonedBlockTest {
   @Test
   void spreadsALateCommitCertificateAndItsBlocksToAReplicaThatMissedIt() {
     var script = new ScriptedCluster(7, BankSet.of(Arrays.copyOfRange(LEADERS, 0, 4)));
-    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
-    Receipt receipt = lock.createReceipt();
-    lock.commitOtherBranch();
-    script.freezeEpoch();
-    script.runUntilWritable(script.getBanks().subtract(lock.voters()), 1);
-    script.healNetwork();
-    script.runUntilWritable(script.getBanks(), 1);
+    Receipt receipt = hideReceiptFromEpochChange(script);
     script.getHost(LEADERS[5]).crashReplica();
     script.cluster.presentReceipt(script.getHost(LEADERS[4]), receipt);
     script.simulation.runFor(5_000);
@@ -255,5 +243,16 @@ class AbandonedBlockTest {
             Objects.requireNonNull(branch.getId(lower.getHeight())).hash(),
             Objects.requireNonNull(
                 branch.findHistoryPath(disk, lower.getHeight(), higher.getHeight())));
+  }
+
+  private static Receipt hideReceiptFromEpochChange(ScriptedCluster script) {
+    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
+    Receipt receipt = lock.createReceipt();
+    lock.commitOtherBranch();
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks().subtract(lock.voters()), 1);
+    script.healNetwork();
+    script.runUntilWritable(script.getBanks(), 1);
+    return receipt;
   }
 }
