@@ -151,7 +151,7 @@ final class JournalFile implements Closeable {
     existing.truncate(intactLength).position(intactLength);
     // The previous process may have ended between a write or a rename and its sync.
     existing.force(false);
-    syncDirectory(directory);
+    DurableFiles.syncParentDirectory(path);
   }
 
   private void readFrame(ByteBuffer payload, Consumer<JournalEntry> consumer) {
