@@ -50,3 +50,10 @@ scheduling delays approach a second.
 60 seeds one of the two had not yet committed; in all 11, both had committed in the same view 500 ms later. The
 test was wrong. It keeps its seeds, waits up to 1 s for both, and now requires that their first new views are
 equal, where it accepted any shared new view.
+
+## `ForkModeTest` makes its own double spend
+
+`keepsBothSidesCommittingWithoutEvidenceUntilHealed` requires a reverted receipt, but left it to the random
+load whether both sides spent the same money. After changes of timing, seed 1 gave 8 kept, 87 replayed
+and no reverted receipts, with every invariant intact. The seed and the assertions are unchanged; before the
+heal, each side now empties bank 0's accounts, so a replay without a reversal would be a defect.

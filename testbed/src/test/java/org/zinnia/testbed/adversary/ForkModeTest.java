@@ -11,6 +11,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,9 +23,13 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.testbed.simulation.Clusters;
 import org.zinnia.testbed.simulation.Simulation;
 import org.zinnia.testbed.simulation.world.ClusterOptions;
+import org.zinnia.testbed.simulation.world.Consortium;
+import org.zinnia.testbed.simulation.world.Gateway;
 import org.zinnia.testbed.simulation.world.Host;
 import org.zinnia.testbed.simulation.world.MessageFilter;
 
@@ -46,6 +52,7 @@ class ForkModeTest {
       assertThat(simulation.getStatus(0).entryCount()).isGreaterThan(firstCount);
       assertThat(simulation.getStatus(2).entryCount()).isGreaterThan(secondCount);
     }
+    spendBalancesOnBothSides(simulation);
     assertThat(simulation.getMonitor().getProvenBanks()).isEqualTo(BankSet.EMPTY);
     assertThat(sidesByView.values().stream().filter(sides -> sides.size() == 2))
         .hasSize(mode == ForkMode.SAME_VIEW ? 1 : 0);
@@ -169,6 +176,31 @@ class ForkModeTest {
               return MessageFilter.Verdict.DELIVER;
             });
     return sidesByView;
+  }
+
+  /**
+   * Ends the random load and empties bank 0's accounts on each side, so that the replay must revert
+   * a transfer. Descending powers of two withdraw any balance below 1,024.
+   */
+  private static void spendBalancesOnBothSides(Simulation simulation) {
+    simulation.getCluster().setTransferRate(0);
+    var gateways = simulation.getCluster().getGateways();
+    BooleanSupplier isIdle =
+        () -> gateways.stream().allMatch(gateway -> gateway.getPendingCount() == 0);
+    simulation.runUntil(isIdle, 60_000);
+    for (Gateway gateway : gateways.subList(0, Consortium.GATEWAYS_PER_BANK)) {
+      for (int index = 0; index < Consortium.ACCOUNTS_PER_BANK; index++) {
+        for (long amount = 512; amount > 0; amount /= 2) {
+          gateway.addOperation(
+              new Operation.Transfer(
+                  Ids.createAccountId(0, index),
+                  Ids.createAccountId(1, 0),
+                  amount,
+                  new UUID(-gateway.getGatewayId(), 2 * amount + index)));
+        }
+      }
+    }
+    simulation.runUntil(isIdle, 60_000);
   }
 
   /** Waits for both banks, because a fork is reported once any two honest replicas conflict. */
