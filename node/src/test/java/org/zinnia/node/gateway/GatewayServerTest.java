@@ -207,7 +207,10 @@ class GatewayServerTest {
 
       var receipts = stream.readAnswer().getBlocks(0);
       assertThat(receipts.getResultsCount()).isEqualTo(1);
-      assertThat(stream.call.read()).isNull();
+      // The replica can process the half-close after the receipt, and answers it with its view.
+      for (var response = stream.call.read(); response != null; response = stream.call.read()) {
+        assertThat(response.getBlocksCount() + response.getRefusalsCount()).isZero();
+      }
       long height =
           WireCodec.decodeValue(receipts.getBlockProof(), BlockProof::read).header().height();
       assertThat(cluster.getHost(0).getStore().getCommittedBlock(height).getOutcomes()).hasSize(1);

@@ -65,6 +65,12 @@ class BackfillTest {
                 && message instanceof Message.BlockRequest request
                 && request.ids().getFirst().height() > citedHeight
                 && request.ids().getFirst().height() < host.getDisk().getLowestHeight());
+    // Otherwise it could fetch the blocks before it takes the snapshot.
+    script.dropMessages(
+        (sender, _, message) ->
+            sender == host
+                && message instanceof Message.HeaderRequest
+                && host.getDisk().getLowestHeight() == 0);
     host.crashReplica();
     script.restartWithDisk(TARGET, new MemoryDisk(host.getDisk().getSignerState()));
     script.runUntilAll(
