@@ -48,3 +48,9 @@ ordered within a second needs none.
 **A bounded report.** A report cites at most 64 branches so that a malicious one is cheap to refuse. An
 honest replica that abandons more than 63 commit-voted blocks in one epoch, each with a changed outcome,
 forgets the oldest. A receipt for that block is then handled like any late receipt.
+
+## The replay timed itself out
+
+The first 60 s fork at peak took 21.7 s to recover, 12 of them in a replay of 33 blocks that needs under 3 s of CPU. Replicas on the
+losing side were still rolling back when the proposals arrived. They then validated the whole queue in one step, and their votes left only at
+its end, after the 2 s timeout. Two views failed, and each undid and repeated the work. A voter now validates 16,384 entries for each step.

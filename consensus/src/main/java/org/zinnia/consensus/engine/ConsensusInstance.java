@@ -168,7 +168,7 @@ public final class ConsensusInstance {
     }
   }
 
-  /** Votes, proposes and times out. Returns when the leader's next block is due. */
+  /** Votes, proposes and times out. Returns when more work is due. */
   public long runTasks() {
     voter.castVotes();
     if (highestPrepare != null && highestPrepare.getRank().height() > chain.getCommittedHeight()) {
@@ -178,8 +178,9 @@ public final class ConsensusInstance {
     if (!canSign || !chain.isReady()) {
       pacemaker.restartTimers();
     }
+    long workMillis = voter.hasMoreWork() ? context.getTimeMillis() : Long.MAX_VALUE;
     if (!canSign) {
-      return Long.MAX_VALUE;
+      return workMillis;
     }
     announceView();
     if (getLeader() == context.getPeers().getOwnBank()) {
@@ -192,7 +193,7 @@ public final class ConsensusInstance {
       signer.signTimeout(
           epoch, instance, view, vote -> publishVote(vote, new Message.Timeout(vote, viewEntry)));
     }
-    return proposer.getDeadlineMillis();
+    return Math.min(workMillis, proposer.getDeadlineMillis());
   }
 
   private boolean isUseful(Statement statement) {

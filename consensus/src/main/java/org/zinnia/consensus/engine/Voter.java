@@ -16,6 +16,11 @@ import org.zinnia.protocol.codec.InvalidDataException;
 
 /** Validates queued proposals in order, and casts PREPARE and COMMIT votes. */
 final class Voter {
+  /**
+   * A long queue is worked off in steps, so that the first votes leave before the view times out.
+   */
+  private static final int STEP_ENTRY_COUNT = 16_384;
+
   private final ReplicaContext context;
   private final InstanceChain chain;
   private final Signer signer;
@@ -23,6 +28,8 @@ final class Voter {
   private final Consumer<Vote> publishVote;
   private final ProposalQueue proposals = new ProposalQueue();
   private final NavigableMap<Rank, Certificate> awaitingCommitVote = new TreeMap<>();
+
+  private int remainingEntryCount;
 
   Voter(
       ReplicaContext context,
@@ -50,7 +57,13 @@ final class Voter {
     }
   }
 
+  /** Returns whether the last call of {@link #castVotes} stopped at the end of its step. */
+  boolean hasMoreWork() {
+    return remainingEntryCount <= 0;
+  }
+
   void castVotes() {
+    remainingEntryCount = STEP_ENTRY_COUNT;
     long view = pacemaker.getView();
     proposals.finishView(view - 2);
     // A view can end before its last blocks are validated. They are still needed as ancestors.
@@ -74,7 +87,8 @@ final class Voter {
 
   private void processProposals(long view, long maximumHeight) {
     QueuedProposal proposal;
-    while ((proposal = proposals.getFirst(view)) != null
+    while (!hasMoreWork()
+        && (proposal = proposals.getFirst(view)) != null
         && proposal.id().height() <= maximumHeight) {
       try {
         InstanceChain.Validity validity = chain.acceptProposal(proposal.id(), proposal.block());
@@ -83,6 +97,7 @@ final class Voter {
         }
         if (validity == InstanceChain.Validity.VALID) {
           signer.signPrepare(proposal.block().header(), chain, publishVote);
+          remainingEntryCount -= proposal.block().getEntryPayload().outcomes().length;
         }
         proposals.finishRank(proposal.getRank());
       } catch (InvalidDataException exception) {
