@@ -1,6 +1,6 @@
 # The independent promise check
 
-Someone who wrote none of the product listed what the brief and the documents promise, compared that
+Someone who wrote none of the product listed what the requirements and the documents promise, compared that
 with what `zinnia-testbed check` tested, closed the gaps, and ran the fault scenarios on real
 processes. [Guarantees](../docs/guarantees.md) is the resulting list.
 

@@ -38,7 +38,8 @@ class WorkloadTest {
   @Test
   void shardsTogetherSendTheRateFromTheirOwnGatewaysAndAccounts() throws IOException {
     var profile = LoadProfile.createSteady(10_000, 8, 2);
-    int totalCount = 0;
+    long totalCount = 0;
+    long measuredCount = 0;
     for (int index = 0; index < 3; index++) {
       var shard = new Shard(index, 3);
       var requests = listRequests(profile, shard);
@@ -52,8 +53,12 @@ class WorkloadTest {
               request ->
                   Math.max(request.debitAccount(), request.creditAccount()) < SHAPE.accountCount());
       totalCount += requests.size();
+      measuredCount +=
+          requests.stream().filter(request -> request.offsetMicros() >= 2_000_000).count();
     }
-    assertThat(totalCount).isCloseTo(100_000, withinPercentage(2));
+    assertThat(measuredCount).isCloseTo(80_000, withinPercentage(2));
+    // The ramp over the first 1.6 s of the warm-up omits half of 16,000 transfers.
+    assertThat(totalCount).isCloseTo(92_000, withinPercentage(2));
   }
 
   @Test
