@@ -57,3 +57,9 @@ equal, where it accepted any shared new view.
 load whether both sides spent the same money. After changes of timing, seed 1 gave 8 kept, 87 replayed
 and no reverted receipts, with every invariant intact. The seed and the assertions are unchanged; before the
 heal, each side now empties bank 0's accounts, so a replay without a reversal would be a defect.
+
+## The vote flood has a million votes again
+
+When peers got a message budget, `InvalidVoteTest` was cut from 1,000,000 votes to 50,000, because its conflicting proposals then arrived beyond the
+budget and were dropped. Dropping them is intended. The test now sends the proposals after 50,000 votes and the other 950,000 afterwards, and checks
+the memory bound at both points. The sender is quarantined by then, so the second part shows only that its messages are not retained.

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -165,19 +166,23 @@ class InvalidVoteTest {
         script.simulation.signVote(
             sender, Statement.forBlock(StatementKind.PREPARE, block.header()));
     Statement template = vote.statement();
-    for (long view = 100; view < 50_100; view++) {
-      var statement =
-          new Statement(
-              StatementKind.PREPARE,
-              0,
-              instance,
-              new Rank(view, 1),
-              template.blockHash(),
-              Rank.ZERO,
-              false,
-              Digest.ZERO);
-      deliver.accept(new Message.VoteMessage(new Vote(statement, sender, vote.signature())));
-    }
+    LongConsumer sendVote =
+        view -> {
+          var statement =
+              new Statement(
+                  StatementKind.PREPARE,
+                  0,
+                  instance,
+                  new Rank(view, 1),
+                  template.blockHash(),
+                  Rank.ZERO,
+                  false,
+                  Digest.ZERO);
+          deliver.accept(new Message.VoteMessage(new Vote(statement, sender, vote.signature())));
+        };
+    // The proposals must arrive within the sender's message budget, so most of the votes follow
+    // them.
+    LongStream.range(100, 50_100).forEach(sendVote);
     BlockHeader header = Records.replaceComponent(block.header(), "view", 2L);
     for (long height = 2; height < 10_002; height++) {
       var next =
@@ -191,6 +196,8 @@ class InvalidVoteTest {
       deliver.accept(
           script.simulation.signProposal(sender, new Block(conflicting, block.payload(), null)));
     }
+    LongStream.range(50_100, 1_000_100).forEach(sendVote);
+    assertThat(countObjects(target.getReplica()) - objectCount).isLessThanOrEqualTo(20_000);
     script.runUntilWritable(script.cluster.getHonestBanks(), 1);
     script.assertNothingIsDisplaced();
     script.assertProvenBanks(BankSet.of(sender));
