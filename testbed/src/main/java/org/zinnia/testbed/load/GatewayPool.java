@@ -29,7 +29,7 @@ import org.zinnia.testbed.wan.NetworkState;
 /** The credentials of one shard's gateways, and the client runtimes that they share. */
 final class GatewayPool implements AutoCloseable {
   private static final int CONCURRENT_QUERY_COUNT = 128;
-  private static final int ATTEMPT_COUNT = 15;
+  private static final int ATTEMPT_COUNT = 120;
   private static final long RETRY_MILLIS = 1000;
 
   private final ClusterShape shape;
