@@ -59,3 +59,28 @@ saved; the first run had 205,172 refused entries, all retryable. The replicas pr
 the resident size says nothing. In a second run without that, it peaked at 472 MB, and the heap after
 collection was 54, 69 and 79 MB after the three bursts, with no full collection. That growth was not
 analyzed; the open segment's index holds every entry of so short a run.
+
+## A feed that was slower than the chain
+
+`peak-fork.json` failed `feed_matches_history` with 482,900 violations. The records show that the feed
+skipped nothing. When the run ended, bank 0's feed had delivered the reversals of 785 of the 1,265
+displaced blocks, and the replacing blocks follow the last reversal. There were two defects.
+
+- **The replica sent one batch per 50 ms poll.** A batch of 32 KiB clears gRPC's `isReady` until it is
+  written, and a batch holds the reversals of one block. Both recorded feeds stayed below 20 blocks a
+  second, although their batches differed threefold in size; the fork had produced 22 a second. The
+  stream now resumes from the `onReady` handler (`EventStreamsTest`).
+- **The drain did not wait for the feed.** Its 20 s timeout ran while reversals arrived, and it took
+  the cursor's height, which was still on the displaced branch, for the feed's position. Each event now
+  restarts the timeout, and the drain compares the cursor's final height. The check is unchanged: a
+  feed that is incomplete after `drain_s` fails it.
+
+Four replicas on two cores, 2,500 transfers a second and a fork of 39 s, one run each, in batches a
+second during the fastest 5 s of reversals:
+
+| Feed | Before | After |
+|---|---|---|
+| Bank 0, displaced side | 26 | 78 |
+| Bank 2, winning side | 40 | 100 |
+
+Both of these runs passed; the first delivered its last events in the last second of the drain.

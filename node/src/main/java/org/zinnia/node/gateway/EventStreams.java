@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.ChainHead;
@@ -43,9 +44,11 @@ final class EventStreams implements AutoCloseable {
               "bank " + principal.getBank() + " has " + MAXIMUM_STREAMS_PER_BANK + " event streams")
           .asRuntimeException();
     }
+    EventStream stream = new EventStream(reader, principal, responses, request.getKnownEpoch());
     // With a handler, a write to a cancelled call is dropped instead of throwing.
-    responses.setOnCancelHandler(() -> {});
-    threads.execute(new EventStream(reader, principal, responses, request.getKnownEpoch()));
+    responses.setOnCancelHandler(stream::resumeSending);
+    responses.setOnReadyHandler(stream::resumeSending);
+    threads.execute(stream);
   }
 
   @Override
@@ -57,6 +60,7 @@ final class EventStreams implements AutoCloseable {
     private final EventReader reader;
     private final Principal principal;
     private final ServerCallStreamObserver<Wire.EventBatch> responses;
+    private final AtomicBoolean isSuspended = new AtomicBoolean();
     private int knownEpoch;
     private long lastSendNanos = System.nanoTime() - HEARTBEAT_NANOS;
 
@@ -75,14 +79,35 @@ final class EventStreams implements AutoCloseable {
     public void run() {
       try {
         if (!responses.isCancelled()) {
-          boolean hasMoved = responses.isReady() && sendBatch();
-          threads.schedule(this, hasMoved ? 0 : POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          if (responses.isReady()) {
+            threads.schedule(this, sendBatch() ? 0 : POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          } else {
+            suspendSending();
+          }
           return;
         }
       } catch (RuntimeException exception) {
         responses.onError(GatewayService.convertFailure(exception));
       }
       streamCounts.decrementAndGet(principal.getBank());
+    }
+
+    /**
+     * A batch of 32 KiB or more clears {@code isReady} until it is written. Polling for that would
+     * limit a backlog to one batch per poll interval, which is less than the block rate.
+     */
+    private void suspendSending() {
+      isSuspended.set(true);
+      // A handler that ran before isSuspended was set did not resume the stream.
+      if (responses.isReady() || responses.isCancelled()) {
+        resumeSending();
+      }
+    }
+
+    private void resumeSending() {
+      if (isSuspended.compareAndSet(true, false)) {
+        threads.execute(this);
+      }
     }
 
     private boolean sendBatch() {

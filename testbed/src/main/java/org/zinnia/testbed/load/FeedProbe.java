@@ -15,8 +15,8 @@ final class FeedProbe {
   private final int bank;
   private final QueryClient client;
   private final GatewayRecorder recorder;
+  private final FeedProgress progress = new FeedProgress();
   private Wire.EventCursor cursor;
-  private volatile long deliveredHeight;
 
   FeedProbe(int bank, long startHeight, QueryClient client, GatewayRecorder recorder) {
     this.bank = bank;
@@ -25,9 +25,8 @@ final class FeedProbe {
     cursor = Wire.EventCursor.newBuilder().setStartHeight(startHeight).build();
   }
 
-  /** Returns the height up to which the feed has delivered its events. */
-  long getDeliveredHeight() {
-    return deliveredHeight;
+  FeedProgress getProgress() {
+    return progress;
   }
 
   /** Runs until it is interrupted. */
@@ -38,7 +37,7 @@ final class FeedProbe {
           EventFeed.Batch batch = feed.readBatch();
           recorder.recordFeedBatch(bank, batch);
           cursor = batch.cursor();
-          deliveredHeight = cursor.getHeight();
+          progress.recordBatch(cursor, batch.transfers().size() + batch.reversals().size());
         }
       } catch (UnavailableException | RejectedExecutionException exception) {
         Thread.sleep(RETRY_MILLIS);

@@ -49,7 +49,10 @@ public final class LoadGenerator implements Closeable {
   private static final long RECEIPT_TIMEOUT_MILLIS = 3000;
   private static final long PACING_MICROS = 1000;
 
-  /** Checkpoints and feeds stop while replicas are down, so the drain waits only this long. */
+  /**
+   * Checkpoints and feeds stop while replicas are down, so the drain waits only this long without
+   * progress.
+   */
   private static final long FINALITY_TIMEOUT_MICROS = 20_000_000;
 
   private final ClusterDirectory cluster;
@@ -62,12 +65,13 @@ public final class LoadGenerator implements Closeable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("load-", 0).daemon().factory());
   private final List<Future<?>> tasks = new CopyOnWriteArrayList<>();
-  private final List<FeedProbe> feeds = new ArrayList<>();
+  private final List<FeedProgress> feeds = new ArrayList<>();
   private @Nullable Session session;
   private volatile @Nullable Future<?> revealTask;
   private volatile long cpuMicros;
   private long unsettledMicros;
   private int previousUnaccountedCount;
+  private long previousFeedEventCount;
 
   public record Counts(long submittedCount, long savedCount, long revertedCount) {
     public long getPendingCount() {
@@ -152,7 +156,7 @@ public final class LoadGenerator implements Closeable {
       FeedProbe feed =
           new FeedProbe(
               bank, scenario.shape().getHistoryHeight(), pool.createQueryClient(bank), recorder);
-      feeds.add(feed);
+      feeds.add(feed.getProgress());
       startTask(feed::runFeed);
     }
   }
@@ -194,13 +198,16 @@ public final class LoadGenerator implements Closeable {
                 .allMatch(status -> status.epoch() == epoch && status.pendingCount() == 0);
     int unaccountedCount = statuses.stream().mapToInt(ClientStatus::unaccountedCount).sum();
     long nowMicros = WallClock.getMicros();
-    unsettledMicros =
-        isSettled && unaccountedCount == previousUnaccountedCount ? unsettledMicros : nowMicros;
+    long feedEventCount = feeds.stream().mapToLong(FeedProgress::getEventCount).sum();
+    boolean hasProgress =
+        unaccountedCount != previousUnaccountedCount || feedEventCount != previousFeedEventCount;
+    unsettledMicros = isSettled && !hasProgress ? unsettledMicros : nowMicros;
+    previousFeedEventCount = feedEventCount;
     previousUnaccountedCount = unaccountedCount;
     return isSettled
         && ((statuses.stream().allMatch(status -> status.nonFinalCount() == 0)
                 && feeds.stream()
-                    .allMatch(feed -> feed.getDeliveredHeight() >= getHighestReceiptHeight()))
+                    .allMatch(feed -> feed.hasDeliveredHeight(getHighestReceiptHeight())))
             || nowMicros - unsettledMicros > FINALITY_TIMEOUT_MICROS);
   }
 

@@ -1,0 +1,28 @@
+package org.zinnia.testbed.load;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.zinnia.client.grpc.Wire;
+
+/** How far one feed has advanced. Thread-safe. */
+final class FeedProgress {
+  private final AtomicLong eventCount = new AtomicLong();
+  private volatile long finalHeight;
+
+  void recordBatch(Wire.EventCursor cursor, int batchEventCount) {
+    eventCount.addAndGet(batchEventCount);
+    finalHeight = cursor.getFinalHeight();
+  }
+
+  /** Includes reversals, which do not change the cursor's height. */
+  long getEventCount() {
+    return eventCount.get();
+  }
+
+  /**
+   * Returns whether the feed has delivered the surviving history up to {@code height}. The cursor's
+   * own height cannot show that: it stays on a displaced branch until the last reversal.
+   */
+  boolean hasDeliveredHeight(long height) {
+    return finalHeight >= height;
+  }
+}
