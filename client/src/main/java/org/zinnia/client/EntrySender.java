@@ -184,6 +184,9 @@ final class EntrySender implements ReplicaSelector.Handler {
     boolean isWritable =
         lastState == Wire.ReplicaState.REPLICA_STATE_ACTIVE
             && view.getEpoch() == history.getEpoch();
+    if (!isWritable) {
+      recordError(current.bank, "not writable: " + lastState + " in epoch " + view.getEpoch());
+    }
     if (isWritable == current.isWritable) {
       return;
     }
@@ -193,7 +196,6 @@ final class EntrySender implements ReplicaSelector.Handler {
     } else if (++current.interruptionCount > MAXIMUM_INTERRUPTION_COUNT) {
       abandonReplica(current, "its state keeps changing without a receipt");
     } else {
-      recordError(current.bank, "not writable: " + lastState + " in epoch " + view.getEpoch());
       current.window = new SendWindow();
       outbox.requeueAll();
       selector.postponeSearch(nowMillis);

@@ -107,7 +107,8 @@ final class FanOut<ResponseT> {
     if (refusals.size() > reachableFailureCount) {
       throw new InvalidDataException(refusals.getFirst());
     }
-    throw new UnavailableException(
-        "none of " + banks.size() + " replicas gave a valid answer; " + failures.getFirst());
+    String prefix =
+        banks.size() == 1 ? "" : "none of " + banks.size() + " replicas gave a valid answer; ";
+    throw new UnavailableException(prefix + failures.getFirst());
   }
 }

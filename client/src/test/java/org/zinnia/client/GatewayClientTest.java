@@ -113,6 +113,19 @@ class GatewayClientTest {
   }
 
   @Test
+  void reportsTheNewestStateOfAReplicaThatStaysUnwritable() throws Exception {
+    var client = cluster.openClient();
+    client.submit(createTransfer(1)).getSaved().get();
+    var replica = cluster.replicas.get(client.getStatus().bank());
+    cluster.setBehavior(Behavior.CLAIM_CONFLICT, 0, 1, 2, 3);
+
+    replica.sendState(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM);
+    replica.sendState(Wire.ReplicaState.REPLICA_STATE_RECOVERING);
+
+    waitUntil(() -> client.getStatus().lastError().contains("RECOVERING"));
+  }
+
+  @Test
   void leavesAnUnreachableHomeAndReturnsToIt() throws Exception {
     cluster.shaper =
         (_, bank, _) -> bank == 0 ? LinkShaper.CUT : ThreadLocalRandom.current().nextInt(20);

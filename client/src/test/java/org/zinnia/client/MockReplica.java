@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -46,6 +47,8 @@ final class MockReplica extends GatewayServiceGrpc.GatewayServiceImplBase {
   volatile Behavior behavior = Behavior.HONEST;
   volatile Consumer<Entry> onEntry = _ -> {};
   volatile MockChain chain;
+  private final List<StreamObserver<Wire.SubmitResponse>> submitStreams =
+      new CopyOnWriteArrayList<>();
 
   final Server server;
 
@@ -60,16 +63,29 @@ final class MockReplica extends GatewayServiceGrpc.GatewayServiceImplBase {
             .start();
   }
 
+  /** Sends {@code state} on every submit stream, without a request. */
+  void sendState(Wire.ReplicaState state) {
+    var view = Wire.ReplicaView.newBuilder().setState(state);
+    for (var responses : submitStreams) {
+      synchronized (responses) {
+        responses.onNext(Wire.SubmitResponse.newBuilder().setView(view).build());
+      }
+    }
+  }
+
   @Override
   public StreamObserver<Wire.SubmitRequest> submitTransfers(
       StreamObserver<Wire.SubmitResponse> responses) {
     ((ServerCallStreamObserver<?>) responses).setOnCancelHandler(() -> {});
+    submitStreams.add(responses);
     return new StreamObserver<>() {
       @Override
       public void onNext(Wire.SubmitRequest request) {
         var response = answerRequest(request);
         if (behavior != Behavior.SILENT && behavior != Behavior.WITHHOLD_RECEIPT) {
-          responses.onNext(response);
+          synchronized (responses) {
+            responses.onNext(response);
+          }
         }
       }
 
