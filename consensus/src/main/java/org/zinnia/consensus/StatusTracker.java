@@ -242,10 +242,10 @@ final class StatusTracker {
           "Enough replicas are reachable, but too few vote in time. Nobody is accused.",
           "Run `zinnia status --all` to find the replicas that are not signing; writes resume by themselves.");
     }
-    return diagnoseSigning();
+    return diagnoseSigning(unreachable);
   }
 
-  private Diagnosis diagnoseSigning() {
+  private Diagnosis diagnoseSigning(BankSet unreachable) {
     if (parts.rejoin.isCloneDetected()) {
       return new Diagnosis(
           ReplicaState.ACTIVE,
@@ -266,11 +266,20 @@ final class StatusTracker {
       return new Diagnosis(
           ReplicaState.ACTIVE, "Following the log as an observer, without a seat.", NO_ACTION);
     }
-    return new Diagnosis(
-        ReplicaState.ACTIVE,
-        parts.signer.getState().isRejoining()
-            ? "Not signing yet: the signer state was lost or old. Signing resumes after two further views."
-            : "Committing blocks.",
-        NO_ACTION);
+    if (parts.signer.getState().isRejoining()) {
+      return new Diagnosis(
+          ReplicaState.ACTIVE,
+          "Not signing yet: the signer state was lost or old. Signing resumes after two further views.",
+          NO_ACTION);
+    }
+    if (unreachable.size() > committee.getSize() - committee.getSupermajority()) {
+      return new Diagnosis(
+          ReplicaState.ACTIVE,
+          "Committing blocks, but fewer replicas are reachable than the "
+              + committee.getSupermajority()
+              + " that make transfers final. Nobody is accused.",
+          "Restore the replicas of banks " + unreachable + " or the links to them.");
+    }
+    return new Diagnosis(ReplicaState.ACTIVE, "Committing blocks.", NO_ACTION);
   }
 }

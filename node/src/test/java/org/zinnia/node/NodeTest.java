@@ -218,10 +218,11 @@ class NodeTest {
     byte[] forgery =
         Documents.format(
             EvidenceDocument.of(
-                List.of(createProof(history, SoftwareSigningKey.generate())), history));
+                List.of(createProof(history, 3, SoftwareSigningKey.generate())), history));
     assertThat(cluster.sendRequest(0, "/v1/evidence", forgery).statusCode()).isEqualTo(400);
     byte[] evidence =
-        Documents.format(EvidenceDocument.of(List.of(createProof(history, culpritKey)), history));
+        Documents.format(
+            EvidenceDocument.of(List.of(createProof(history, 3, culpritKey)), history));
     assertThat(cluster.sendRequest(0, "/v1/evidence", evidence).statusCode()).isEqualTo(200);
 
     waitUntil("the next epoch", () -> cluster.getHost(1).getStatus().epoch() == 1);
@@ -231,6 +232,40 @@ class NodeTest {
         .isEqualTo("PROVEN_FAULTY");
     waitUntil(
         "the exclusion", () -> cluster.getHost(3).getStatus().state() == ReplicaState.EXCLUDED);
+  }
+
+  @Test
+  void listsAnUndecidedIncidentAboveTheFaultBoundAsAFork() throws IOException {
+    cluster.startAllNodes();
+    List.of(1, 2, 3).forEach(cluster::stopNode);
+    var history = cluster.getHost(0).getHead().history();
+    var proofs =
+        Stream.of(2, 3)
+            .map(bank -> createProof(history, bank, cluster.network.banks().get(bank).replicaKey()))
+            .toList();
+
+    cluster.sendRequest(0, "/v1/evidence", Documents.format(EvidenceDocument.of(proofs, history)));
+
+    waitUntil(
+        "both culprits",
+        () -> cluster.getJson(0, "/v1/incidents").at("/incidents/0/culprits").size() == 2);
+    var incident = cluster.getJson(0, "/v1/incidents").at("/incidents/0");
+    assertThat(incident.get("state").asString()).isEqualTo("OPEN");
+    assertThat(incident.get("cause").asString()).isEqualTo("FORK");
+  }
+
+  @Test
+  void namesTheUnreachableBanksThatPreventCheckpoints() throws IOException {
+    cluster.startAllNodes();
+
+    cluster.stopNode(3);
+
+    waitUntil(
+        "the next action",
+        () -> {
+          var status = cluster.getHost(0).getStatus();
+          return status.isWritable() && status.nextAction().contains("banks [3]");
+        });
   }
 
   @Test
@@ -279,8 +314,8 @@ class NodeTest {
     assertThat(received).containsOnly(injected);
   }
 
-  /** Returns an equivocation that names the key of bank 3 and is signed by {@code signer}. */
-  private Proof createProof(EpochHistory history, SigningKey signer) {
+  /** Returns an equivocation that names the key of {@code bank} and is signed by {@code signer}. */
+  private Proof createProof(EpochHistory history, int bank, SigningKey signer) {
     var statements =
         Stream.of(new Digest(1, 0, 0, 0), new Digest(2, 0, 0, 0))
             .map(
@@ -301,7 +336,7 @@ class NodeTest {
             .toList();
     var culprit =
         new Proof.Culprit(
-            history.getCommittee().getKeys(3).getFirst(), signatures.get(0), signatures.get(1));
+            history.getCommittee().getKeys(bank).getFirst(), signatures.get(0), signatures.get(1));
     return new Proof(statements.get(0), statements.get(1), null, List.of(culprit));
   }
 

@@ -94,14 +94,17 @@ record IncidentView(
   }
 
   private String describeCause(@Nullable Decision decision, List<Proof> proofs) {
-    if (decision == null) {
-      return status.state() == ReplicaState.RECONFIGURING ? "COMMITTEE_CHANGE" : "MISBEHAVIOR";
-    }
     // Above the fault bound, a displaced block may have a commit certificate that was withheld.
     Committee committee = head.history().getCommittee(epoch);
     boolean exceedsFaultBound =
         committee.findBanks(Proof.collectKeys(proofs)).size()
             > Thresholds.getFaultBound(committee.getSize());
+    if (decision == null) {
+      if (exceedsFaultBound) {
+        return "FORK";
+      }
+      return status.state() == ReplicaState.RECONFIGURING ? "COMMITTEE_CHANGE" : "MISBEHAVIOR";
+    }
     if (decision.displaced().stream()
         .anyMatch(segment -> segment.isCommitted() || exceedsFaultBound)) {
       return "FORK";
