@@ -1,0 +1,46 @@
+# First use
+
+Each of the three jobs was done from the README and `docs/` by a reader who had written none of the code. Sources were
+opened only after a step had failed or misled. Everything ran on 4 shared cores of a machine with a load average of
+90 to 190, so the times are upper bounds.
+
+## What was tried
+
+| Job | Steps | Result |
+|---|---|---|
+| Ceremony | Four banks: keys, member files, genesis, signatures, merge, `node init`, `node start` | All `ACTIVE`. |
+| Gateway engineer | Add a gateway, open 50 accounts, open a funding account by proposal, transfer, verify the receipt, read with a proof, statement | All worked. Another bank's account is refused. |
+| | A CSV file of 3 rows, twice | 1 applied and 2 rejected; the second time all 3 are `repeated`. |
+| | A CSV file of 20,000 rows, twice | 21.1 s, then 10.4 s (one run each, JVM start included). The proven balance fell once. |
+| Operator | `scenarios/drill.json`: status, console, evidence export and a backup during `CONFLICT` | The banner named the two awaited banks. Writes resumed after they were started. |
+| | On the four banks: remove one's data and signer directories, restore a backup, rejoin | `start` refused until then; afterwards the replica signed again. |
+| Auditor | Export from a stopped node, verify the bundle, `backup verify`, `log verify` | 82 kept, 60 replayed, 3 reverted, as on the console. Each bank's CSV sums to its net change. |
+| | Evidence and a reversal proof, each with a changed signature, signed field or culprit list | Both verifiers accept the 2 originals and reject all 6 copies. |
+| | The bundle with a changed signature or count, and a recomputed checksum | Both rejected. |
+
+Not tried: ISO 20022 files, committee changes, waivers, and the second verifier's browser page.
+
+## Obstacles
+
+| Found | Change |
+|---|---|
+| During the fork, `status` said that two certificates conflict, and `incident list` gave the cause `MISBEHAVIOR`. | An undecided incident with proofs against more keys than the fault bound is a `FORK`. |
+| With 3 of 4 seats running, no transfer became final for 80 s, under a banner that said "Next action: None". | The reason says so, and the next action names the unreachable banks. |
+| A gateway's `lastError` stayed at `NO_QUORUM` for 90 s while its replica was in `CONFLICT`. | It follows every state that is not writable. |
+| `status --all` began each unreachable row with "none of 1 replicas gave a valid answer". | A request to one replica reports only the cause. |
+| `node init` and `node rejoin` printed the JVM's incubator warning. | They no longer load that module. |
+| The audit's first step, `zinnia verify genesis.json`, exits with 0 for a genesis that no bank approved. | The guide uses `genesis verify`, which exits with 1. |
+| The guide ran `incident list` on a stopped node, where only `export` works. | It says so, and how ids are numbered. |
+| The guide did not say where a reversal proof comes from, or how to run the second verifier. | Added. |
+| The bundle's list of banks that certified the displaced blocks includes honest ones, and reads like a finding. | Explained. |
+| `gateway add` used a key file that no step had created, and nothing said how to fund an account or to rehearse on one machine. | Added. |
+| During `CONFLICT` one replica showed the heights 204 and 39 in two commands, and view 1 after votes in view 13. | Both are documented. |
+| No example scenario kept a small cluster in `CONFLICT` long enough to look at it. | `scenarios/drill.json`. |
+
+## Not fixed
+
+- No `zinnia` command writes a reversal proof, and `incident list` does not read a backup.
+- With the four cores saturated, `status --all` showed two running replicas as `UNREACHABLE` after its 5 s timeout. `member list` failed
+  once at that time, and named only the first failure, that of a stopped replica.
+- The timeline listed `DECIDED` before `ROLLED_BACK`, with a time 0.2 s later.
+- After a restart of all replicas, one commit latency included the downtime and flattened that plot. Its axis cuts off labels of six digits.
