@@ -23,3 +23,25 @@ One more run sent nothing, because its start time passed before the gateways had
   fetched any batch of an origin, and then held that origin's batches for the rest of the view. Retransmissions and pauses are enough to reach
   `f + 1` that way. Requests now count for each batch, and the penalty starts at 250 ms. The fork run (b92091d) predates this fix.
 - **Cold JVMs.** At full load from the first second, a backlog of 220,000 transfers took 20 s to clear. With the ramp none forms.
+
+## One machine for each replica
+
+| Commit | Change | Saved a second | p50 | p99 |
+|---|---|---|---|---|
+| 4ae38ff | Defaults, G1 with 12 GiB | 299,457 | 545 ms | 1,083 ms |
+| 4ae38ff | ZGC with 12 GiB | No load: the replicas were ready 36 s after the start time | | |
+| 4ae38ff | Batches every 8 ms, blocks every 15 ms, G1 with a 20 ms goal | 400,761 | 649 ms | 1,434 ms |
+| e64c14e | Default intervals, and proposals of over 4,096 entries on the bulk lane (discarded) | 399,224 | 712 ms | 1,693 ms |
+| 9bf68ca | ZGC growing from 3 to 8 GiB, 4 MiB receive buffers | 297,748 | 2,116 ms | 8,536 ms |
+| 9bf68ca | ZGC fixed at 3 GiB and pre-touched | 289,789 | 585 ms | 983 ms |
+| 9bf68ca | The same | 285,703 | 630 ms | 1,763 ms |
+| 9bf68ca | The same at default intervals | 459,424 | 829 ms | 3,553 ms |
+
+Several settings changed between most rows, and the hosts' noise is as large as the effects, so only the large differences mean much.
+
+- **New memory is slow on these virtual machines.** Latency rose while ZGC's heap grew, and G1 paused for up to 171 ms. A small, fixed, pre-touched heap
+  took p99 from 8,536 ms to 983 and 1,763 ms.
+- **A new leader starts with a small TCP window.** Its consensus connections were nearly idle, and peers advertised about 100 to 120 kB, against 1.6 MB and more
+  on the bulk lane. Proposals at 400,000 a second need 450 kB/s, which that window does not carry over 300 ms. Sending large proposals on the bulk lane
+  did not help; they then wait behind batches. Larger receive buffers were not measured alone. A shorter encoding of the outcomes is untried.
+- **The load generator gave up on starting replicas after 15 s**, and the checker cannot know that a shard is missing. It now waits two minutes.
