@@ -22,7 +22,10 @@ import org.zinnia.protocol.epoch.EpochRecord;
  */
 public final class Backfill {
   /** Few requests at a time leave the links and the disk to live traffic. */
-  private static final int WINDOW_ENTRY_COUNT = 65_536;
+  private static final int MISSING_ENTRY_COUNT = 65_536;
+
+  /** Requests continue this far beyond a block that a distant peer has yet to deliver. */
+  private static final int WINDOW_ENTRY_COUNT = 4 * MISSING_ENTRY_COUNT;
 
   private static final int WINDOW_BLOCK_COUNT = 1_024;
   private static final int STEP_ENTRY_COUNT = 16_384;
@@ -80,15 +83,23 @@ public final class Backfill {
 
   private void requestOlderBlocks(ChainStore store) {
     List<BlockId> ids = new ArrayList<>();
+    int blockCount = 0;
     int entryCount = 0;
+    int missingEntryCount = 0;
     BlockId id = findNextId(store);
-    while (id != null && ids.size() < WINDOW_BLOCK_COUNT && entryCount < WINDOW_ENTRY_COUNT) {
+    while (id != null
+        && blockCount++ < WINDOW_BLOCK_COUNT
+        && entryCount < WINDOW_ENTRY_COUNT
+        && missingEntryCount < MISSING_ENTRY_COUNT) {
       BlockHeader header = fetcher.getHeader(id);
       if (header == null) {
         fetcher.requestHeaders(id, Message.MAXIMUM_HEADER_COUNT, BankSet.EMPTY);
         break;
       }
-      ids.add(id);
+      if (!store.hasBlock(id)) {
+        ids.add(id);
+        missingEntryCount += header.resultCount();
+      }
       entryCount += header.resultCount();
       id = id.height() == 0 ? null : header.getParentId();
     }
