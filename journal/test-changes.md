@@ -63,3 +63,12 @@ heal, each side now empties bank 0's accounts, so a replay without a reversal wo
 When peers got a message budget, `InvalidVoteTest` was cut from 1,000,000 votes to 50,000, because its conflicting proposals then arrived beyond the
 budget and were dropped. Dropping them is intended. The test now sends the proposals after 50,000 votes and the other 950,000 afterwards, and checks
 the memory bound at both points. The sender is quarantined by then, so the second part shows only that its messages are not retained.
+
+## Two failures that depended on timing
+
+- `replacesAKilledReplicaByAFreshSeatUnderLoad` found a defect in the checker. It replays the replica with the
+  highest tip, and threw when that was the new machine, which has no timeline. The checker was fixed, and the
+  test is unchanged.
+- `findsAConflictThatNoStatusShowed` planted one fault and expected two messages of one check, which lists only
+  its first ten violations. A slow recovery has more than ten status samples, and they displaced the other
+  message. It is now two tests with one fault and one of the same assertions each.

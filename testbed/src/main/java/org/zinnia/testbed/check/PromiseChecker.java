@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
@@ -62,9 +63,12 @@ public final class PromiseChecker {
     ReceiptCheck receipts = new ReceiptCheck(input, log, chain, verdicts);
     log.visitReceipts(receipts::checkReceipt);
     EpochHistory history = exclusions.getHistory();
+    // The reference can be a standby, which has no timeline.
+    StatusSample lastSample =
+        input.records().getStatusFile(histories.getReferenceReplica()).readLastSample();
     receipts.checkAccounting(
         log.getUnaccountedCount(),
-        timelines.get(histories.getReferenceReplica()).getSamples().getLast().checkpointHeight()
+        Objects.requireNonNull(lastSample).checkpointHeight()
             > history.getStartHeader(history.getEpoch()).height());
     checkLiveness(running);
     SeatChangeCheck seatChanges =

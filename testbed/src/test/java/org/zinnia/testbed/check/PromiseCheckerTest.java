@@ -277,13 +277,14 @@ class PromiseCheckerTest {
 
   @Test
   void findsAConflictThatNoStatusShowed() throws IOException {
-    for (int replica : List.of(0, 2)) {
-      editor.editSamples(
-          replica,
-          sample ->
-              RecordEditor.changeSample(sample, ReplicaState.ACTIVE, true, sample.members(), 0));
-    }
+    // Without the culprits, because only the first ten violations of a check are listed.
+    activateHonestReplicas(BankSet.of(0, 2));
     assertViolation(Promise.CONFLICT_REFUSES_WRITES, "no honest replica reported the conflict");
+  }
+
+  @Test
+  void findsAWritableReplicaWithProofAgainstItsMembers() throws IOException {
+    activateHonestReplicas(BankSet.of(0, 1, 2, 3));
     assertViolation(Promise.CONFLICT_REFUSES_WRITES, "is writable with proof against the members");
   }
 
@@ -311,6 +312,14 @@ class PromiseCheckerTest {
                 ? null
                 : record);
     assertViolation(Promise.REVERSAL_HAS_PROOF, "holds only a displaced receipt");
+  }
+
+  private void activateHonestReplicas(BankSet members) throws IOException {
+    for (int replica : List.of(0, 2)) {
+      editor.editSamples(
+          replica,
+          sample -> RecordEditor.changeSample(sample, ReplicaState.ACTIVE, true, members, 0));
+    }
   }
 
   private ExportedBlock.Result findFirstApplied() throws IOException {
