@@ -116,6 +116,7 @@ class GatewayClientTest {
   void reportsTheNewestStateOfAReplicaThatStaysUnwritable() throws Exception {
     var client = cluster.openClient();
     client.submit(createTransfer(1)).getSaved().get();
+    waitUntil(() -> client.getStatus().bank() >= 0);
     var replica = cluster.replicas.get(client.getStatus().bank());
     cluster.setBehavior(Behavior.CLAIM_CONFLICT, 0, 1, 2, 3);
 
