@@ -32,8 +32,8 @@ five runs were also given to `verifier-ts`, which accepted all.
 No run lost a saved transfer without proof, gave a wrong answer or named an honest replica. Two
 defects cost time:
 
-- **A failed view made the next one fail.** With withheld batches, five honest leaders in 21 s
-  committed nothing or almost nothing. The first proposal of a view names the batches of the abandoned
+- **A failed view made the next one fail.** With withheld batches, the views of four honest leaders
+  timed out within 21 s. Reading the code for a cause found this one. The first proposal of a view names the batches of the abandoned
   blocks. Voters listed them as missing before undoing their own copies, and then all requested the
   whole backlog from the leader. An undo now cancels the request
   (`fetchesNoBatchOfItsOwnAbandonedBlocksAfterAFailedView`: 12 requests before, 0 after).
