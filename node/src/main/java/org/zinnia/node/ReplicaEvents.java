@@ -11,6 +11,7 @@ import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.ReplicaState;
 import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.consensus.port.ReplicaListener;
+import org.zinnia.node.transport.MonotonicClock;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -18,11 +19,13 @@ import org.zinnia.protocol.hash.MerkleTree;
 
 /** Keeps the latest head and status for other threads, and passes each event to every listener. */
 final class ReplicaEvents implements ReplicaListener {
+  private static final long STATUS_TIMEOUT_MILLIS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaEvents.class);
 
   private final List<ReplicaListener> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable ChainHead latestHead;
   private volatile @Nullable ReplicaStatus latestStatus;
+  private volatile long refreshMillis;
 
   void addListener(ReplicaListener listener) {
     listeners.add(listener);
@@ -32,39 +35,52 @@ final class ReplicaEvents implements ReplicaListener {
     return Objects.requireNonNull(latestHead);
   }
 
+  /** The core thread computes the status, so its last ACTIVE expires while it is blocked. */
   ReplicaStatus getStatus() {
-    return Objects.requireNonNull(latestStatus);
+    ReplicaStatus status = Objects.requireNonNull(latestStatus);
+    long ageMillis = MonotonicClock.getMillis() - refreshMillis;
+    return status.isWritable() && ageMillis > STATUS_TIMEOUT_MILLIS
+        ? createOutage(
+            status,
+            System.currentTimeMillis() - ageMillis,
+            "The consensus thread has been blocked for " + ageMillis / 1000 + " s.",
+            "Check this machine's memory, disk and CPU. The node resumes by itself.")
+        : status;
   }
 
   /** Records a status whose state has not changed, without an event. */
   void refreshStatus(ReplicaStatus status) {
+    refreshMillis = MonotonicClock.getMillis();
     latestStatus = status;
   }
 
   /** Announces that no replica is loaded. */
   void publishOutage(String reason, String nextAction) {
-    ReplicaStatus last = getStatus();
-    onStatusChanged(
-        new ReplicaStatus(
-            ReplicaState.SYNCING,
-            System.currentTimeMillis(),
-            reason,
-            nextAction,
-            true,
-            false,
-            last.epoch(),
-            last.view(),
-            -1,
-            last.committedTip(),
-            last.entryCount(),
-            last.checkpointHeight(),
-            last.checkpointMillis(),
-            last.committee(),
-            last.committee().getBanks().subtract(last.provenFaulty()),
-            last.provenFaulty(),
-            null,
-            last.lowestHeight(),
-            last.fetchedBytes()));
+    onStatusChanged(createOutage(getStatus(), System.currentTimeMillis(), reason, nextAction));
+  }
+
+  private static ReplicaStatus createOutage(
+      ReplicaStatus last, long sinceMillis, String reason, String nextAction) {
+    return new ReplicaStatus(
+        ReplicaState.SYNCING,
+        sinceMillis,
+        reason,
+        nextAction,
+        true,
+        false,
+        last.epoch(),
+        last.view(),
+        -1,
+        last.committedTip(),
+        last.entryCount(),
+        last.checkpointHeight(),
+        last.checkpointMillis(),
+        last.committee(),
+        last.committee().getBanks().subtract(last.provenFaulty()),
+        last.provenFaulty(),
+        null,
+        last.lowestHeight(),
+        last.fetchedBytes());
   }
 
   @Override
@@ -90,7 +106,7 @@ final class ReplicaEvents implements ReplicaListener {
 
   @Override
   public void onStatusChanged(ReplicaStatus status) {
-    latestStatus = status;
+    refreshStatus(status);
     notifyListeners(listener -> listener.onStatusChanged(status));
   }
 

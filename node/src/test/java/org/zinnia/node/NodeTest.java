@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -160,6 +161,27 @@ class NodeTest {
     cluster.waitUntilActive(1);
     cluster.stopNode(0);
     cluster.commitTransfer(1, 1);
+  }
+
+  @Test
+  void stopsReportingActiveWhileItsConsensusThreadIsBlocked() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      cluster.startNode(index, Map.of(), NodeHooks.NONE);
+    }
+    cluster.waitUntilActive(0);
+    var host = cluster.getHost(0);
+    var release = new CompletableFuture<Boolean>();
+
+    var call = host.callReplica(_ -> release.join());
+    try {
+      waitUntil("the status to expire", () -> !host.getStatus().isWritable());
+      assertThat(host.getStatus().reason()).contains("consensus thread has been blocked");
+    } finally {
+      release.complete(true);
+    }
+
+    assertThat(call.join()).isTrue();
+    cluster.waitUntilActive(0);
   }
 
   @Test
