@@ -30,7 +30,7 @@ five runs were also given to `verifier-ts`, which accepted all.
 ## Defects in the product
 
 No run lost a saved transfer without proof, gave a wrong answer or named an honest replica. Two
-defects cost time:
+defects cost time, and one hid an outage:
 
 - **A failed view made the next one fail.** With withheld batches, the views of four honest leaders
   timed out within 21 s. Reading the code for a cause found this one. The first proposal of a view names the batches of the abandoned
@@ -42,6 +42,9 @@ defects cost time:
   branch 2 s late, and in the slow run one of them was the leader. After a partition both ends dial, one
   connection replaces the other, and a request on it waited for its timeout. It is now repeated at
   once (`repeatsARequestAtOnceIfItsConnectionIsReplaced`).
+- **A blocked replica reported `ACTIVE`.** The consensus thread computes the status, so while it was
+  stuck the last value stayed published. It now expires after 10 s
+  (`stopsReportingActiveWhileItsConsensusThreadIsBlocked`).
 
 ## A full disk
 
@@ -84,3 +87,44 @@ second during the fastest 5 s of reversals:
 | Bank 2, winning side | 40 | 100 |
 
 Both of these runs passed; the first delivered its last events in the last second of the drain.
+
+## Runs
+
+Every run with 31 replicas, in order: 4,000 gateways and 5,000 transfers a second, on one virtual
+machine with 32 cores and 125 GiB, with `-XX:-AlwaysPreTouch`. Two or three clusters ran at once,
+beside builds and other tests. In the first series the run queue was mostly 100 to 290 with no idle
+CPU, so its latencies describe a starved machine. The code changed between runs.
+
+| Scenario | Seed | Result | Sent, all saved | p50 ms | Stall s | Excluded | Reverted | `recovery_s` |
+|---|---|---|---|---|---|---|---|---|
+| `no-blame` | 1 | passed | 1,289,971 | 15,213 | 21.4 | 0 | 0 |  |
+| `ten-liars` | 1 | passed | 839,587 | 2,748 | 2.4 | 9 | 0 |  |
+| `fork-hidden` | 1 | passed | 689,509 | 616 | 2.3 | 14 | 0 | 1.9 |
+| `fork-silent` | 1 | passed | 390,305 | 782 | 3.3 | 14 | 840 | 4.4 |
+| `fork-flood` | 1 | passed | 390,305 | 752 | 6.2 | 14 | 736 | 6.7 |
+| `no-blame` | 2 | passed | 1,289,102 | 23,986 | 24.6 | 0 | 0 |  |
+| `fork-accomplices` | 1 | passed | 839,587 | 2,537 | 13.4 | 11 | 140 | 10.4 |
+| `fork-seventeen` | 1 | **failed** (1) | 439,965 | 1,637 | 6.1 | 11 | 920 | 6.5 |
+| `fourteen-silent` | 1 | passed | 439,965 | 11,198 | 37.7 | 0 | 0 |  |
+| `fork-hidden` | 2 | passed | 689,269 | 421 | 2.5 | 14 | 0 | 1.2 |
+| `ten-liars` | 2 | **missed the 10 s** (2) | 839,212 | 42,729 | 12.8 | 10 | 0 |  |
+| `fork-seventeen` | 1 | passed | 439,965 | 13,984 | 4.4 | 11 | 251 | 9.9 |
+| `fork-accomplices` | 2 | passed | 839,212 | 6,124 | 8.1 | 11 | 55 | 9.1 |
+| `no-blame` | 3 | passed | 1,288,762 | 45,318 | 60.6 | 0 | 0 |  |
+| `fork-twice` | 1 | **failed** (3) | 689,509 | 14,909 | 17.6 | 19 | 3,231 | 4.6 |
+| `ten-liars` | 3 | **failed** (4) | 839,531 | 46,334 | 40.0 | 9 | 0 |  |
+| `fork-hidden` | 3 | **failed** (4) | 690,004 | 35,226 | 37.4 | 13 | 0 | 4.4 |
+| `fork-silent` | 2 | passed | 388,868 | 528 | 3.2 | 14 | 680 | 3.6 |
+
+The first five runs and `no-blame` with seed 2 predate the first two fixes and count stalls the old
+way. The stalls of `no-blame` and `fourteen-silent` are the scenarios' own outages.
+
+1. The wrong check described above. Also, the adversary had not forked within one view; that was fixed separately.
+2. The load generator was starved before any attack: it got no receipt in the first 35 s, at a run
+   queue of 140 to 290. The replicas' longest gap between commits was 7.7 s. Later runs give it
+   eight threads (`--load-threads 8`) instead of two.
+3. The first fork yielded no conflicting receipts, so the checker refused the run. Another cluster
+   was restarting its 31 JVMs, and this one, at 0.25 cores a replica, had already gone about 20 s without a
+   commit in the warm-up. Backoff ends such a run of failed views, but slowly; that is not fixed.
+4. The machine ran out of memory. Both clusters stopped at the same second for 35 s, until the kernel
+   killed another process. `stall_is_visible` failed rightly: that is the third defect above.
