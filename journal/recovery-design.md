@@ -53,4 +53,4 @@ forgets the oldest. A receipt for that block is then handled like any late recei
 
 The first 60 s fork at peak took 21.7 s to recover, 12 of them in a replay of 33 blocks that needs under 3 s of CPU. Replicas on the
 losing side were still rolling back when the proposals arrived. They then validated the whole queue in one step, and their votes left only at
-its end, after the 2 s timeout. Two views failed, and each undid and repeated the work. A voter now validates 16,384 entries for each step.
+its end, after the 2 s timeout. Two views failed, and each undid and repeated the work. A voter now validates 16,384 entries for each step. The next run recovered in 18.5 s.
