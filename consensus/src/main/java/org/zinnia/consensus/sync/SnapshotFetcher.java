@@ -54,6 +54,7 @@ public final class SnapshotFetcher {
   private Message.@Nullable ManifestResponse manifest;
   private final NavigableMap<Integer, byte[]> chunks = new TreeMap<>();
   private long minimumHeight = -1;
+  private long consideredHeight = -1;
   private long lastProgressMillis;
   private int chunkCountAtProgress;
   private long bytesSinceProgress;
@@ -89,8 +90,10 @@ public final class SnapshotFetcher {
             : Math.max(
                 context.getConfig().snapshotSyncDistance(),
                 Math.min(ownHeight, BlockFetcher.MAXIMUM_HEADER_COUNT / 2));
-    if (!isActive() && distance > threshold) {
+    if (!isActive() && distance > threshold && checkpoint.getRank().height() > consideredHeight) {
       minimumHeight = ownHeight + distance / 2;
+      consideredHeight = checkpoint.getRank().height();
+      lastProgressMillis = context.getTimeMillis();
     }
   }
 
@@ -100,8 +103,12 @@ public final class SnapshotFetcher {
     chunkRequests.expireRequests(_ -> {});
     if (context.getTimeMillis() - lastProgressMillis
         > STALL_TIMEOUT_COUNT * selector.getRequestTimeoutMillis()) {
+      // Perhaps no peer holds this state. Blocks are fetched instead until a newer checkpoint
+      // exists.
+      minimumHeight = manifest == null ? -1 : minimumHeight;
       manifest = null;
       chunks.clear();
+      lastProgressMillis = context.getTimeMillis();
     }
     sendRequests();
   }

@@ -50,6 +50,19 @@ class SeededRunTest {
     }
   }
 
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "83773, a winner block is corrupt before the replay",
+    "85227, no peer holds the state of the highest checkpoint"
+  })
+  void keepsEveryPromiseInARunThatOnceFailed(long seed, String description) {
+    var result =
+        RunResult.executeRun(
+            RandomScenario.createOptions(seed, null, null), Trace.Level.OFF, _ -> {});
+
+    assertThat(result.report()).as(description).isEmpty();
+  }
+
   @Test
   void repeatsARunExactly() {
     for (long seed = 1; seed <= 8; seed++) {
