@@ -101,14 +101,15 @@ public final class SnapshotFetcher {
   public void runTimers() {
     manifestRequests.expireRequests(_ -> {});
     chunkRequests.expireRequests(_ -> {});
-    if (context.getTimeMillis() - lastProgressMillis
-        > STALL_TIMEOUT_COUNT * selector.getRequestTimeoutMillis()) {
-      // Perhaps no peer holds this state. Blocks are fetched instead until a newer checkpoint
-      // exists.
-      minimumHeight = manifest == null ? -1 : minimumHeight;
+    long timeoutCount =
+        (context.getTimeMillis() - lastProgressMillis) / selector.getRequestTimeoutMillis();
+    if (timeoutCount >= STALL_TIMEOUT_COUNT) {
       manifest = null;
       chunks.clear();
-      lastProgressMillis = context.getTimeMillis();
+    }
+    // Every peer has had its turn, so perhaps none holds this state. Blocks are fetched instead.
+    if (timeoutCount >= STALL_TIMEOUT_COUNT + 2L * context.getCommittee().getSize()) {
+      minimumHeight = -1;
     }
     sendRequests();
   }
