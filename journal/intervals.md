@@ -7,7 +7,7 @@ signed votes and a stored certificate. That cost does not depend on the rate: a 
 
 ## Options
 
-These are **single runs** at 5,000 transfers a second, with 31 replicas and the reference WAN. [The manual](../docs/performance-tradeoffs.md) has the commands and the hardware.
+These are **single runs** at 5,000 transfers a second, with 31 replicas and the reference WAN. [The manual](../docs/performance.md#the-baseline-rates-and-settings) has the commands and the hardware.
 
 | Batch / block interval, ms | p50, ms | p99, ms | Worst bank's p99, ms | Cores for each replica | Evidence, MB an hour |
 |---|---|---|---|---|---|
