@@ -95,26 +95,26 @@ machine with 32 cores and 125 GiB, with `-XX:-AlwaysPreTouch`. Two or three clus
 beside builds and other tests. In the first series the run queue was mostly 100 to 290 with no idle
 CPU, so its latencies describe a starved machine. The code changed between runs.
 
-| Scenario | Seed | Result | Sent, all saved | p50 ms | Stall s | Excluded | Reverted | `recovery_s` |
-|---|---|---|---|---|---|---|---|---|
-| `no-blame` | 1 | passed | 1,289,971 | 15,213 | 21.4 | 0 | 0 |  |
-| `ten-liars` | 1 | passed | 839,587 | 2,748 | 2.4 | 9 | 0 |  |
-| `fork-hidden` | 1 | passed | 689,509 | 616 | 2.3 | 14 | 0 | 1.9 |
-| `fork-silent` | 1 | passed | 390,305 | 782 | 3.3 | 14 | 840 | 4.4 |
-| `fork-flood` | 1 | passed | 390,305 | 752 | 6.2 | 14 | 736 | 6.7 |
-| `no-blame` | 2 | passed | 1,289,102 | 23,986 | 24.6 | 0 | 0 |  |
-| `fork-accomplices` | 1 | passed | 839,587 | 2,537 | 13.4 | 11 | 140 | 10.4 |
-| `fork-seventeen` | 1 | **failed** (1) | 439,965 | 1,637 | 6.1 | 11 | 920 | 6.5 |
-| `fourteen-silent` | 1 | passed | 439,965 | 11,198 | 37.7 | 0 | 0 |  |
-| `fork-hidden` | 2 | passed | 689,269 | 421 | 2.5 | 14 | 0 | 1.2 |
-| `ten-liars` | 2 | **missed the 10 s** (2) | 839,212 | 42,729 | 12.8 | 10 | 0 |  |
-| `fork-seventeen` | 1 | passed | 439,965 | 13,984 | 4.4 | 11 | 251 | 9.9 |
-| `fork-accomplices` | 2 | passed | 839,212 | 6,124 | 8.1 | 11 | 55 | 9.1 |
-| `no-blame` | 3 | passed | 1,288,762 | 45,318 | 60.6 | 0 | 0 |  |
-| `fork-twice` | 1 | **failed** (3) | 689,509 | 14,909 | 17.6 | 19 | 3,231 | 4.6 |
-| `ten-liars` | 3 | **failed** (4) | 839,531 | 46,334 | 40.0 | 9 | 0 |  |
-| `fork-hidden` | 3 | **failed** (4) | 690,004 | 35,226 | 37.4 | 13 | 0 | 4.4 |
-| `fork-silent` | 2 | passed | 388,868 | 528 | 3.2 | 14 | 680 | 3.6 |
+| Scenario | Seed | Result | Sent | Pending | p50 ms | Stall s | Excluded | Reverted | `recovery_s` |
+|---|---|---|---|---|---|---|---|---|---|
+| `no-blame` | 1 | passed | 1,289,971 | 0 | 15,213 | 21.4 | 0 | 0 |  |
+| `ten-liars` | 1 | passed | 839,587 | 0 | 2,748 | 2.4 | 9 | 0 |  |
+| `fork-hidden` | 1 | passed | 689,509 | 0 | 616 | 2.3 | 14 | 0 | 1.9 |
+| `fork-silent` | 1 | passed | 390,305 | 0 | 782 | 3.3 | 14 | 840 | 4.4 |
+| `fork-flood` | 1 | passed | 390,305 | 0 | 752 | 6.2 | 14 | 736 | 6.7 |
+| `no-blame` | 2 | passed | 1,289,102 | 0 | 23,986 | 24.6 | 0 | 0 |  |
+| `fork-accomplices` | 1 | passed | 839,587 | 0 | 2,537 | 13.4 | 11 | 140 | 10.4 |
+| `fork-seventeen` | 1 | **failed** (1) | 439,965 | 0 | 1,637 | 6.1 | 11 | 920 | 6.5 |
+| `fourteen-silent` | 1 | passed | 439,965 | 0 | 11,198 | 37.7 | 0 | 0 |  |
+| `fork-hidden` | 2 | passed | 689,269 | 0 | 421 | 2.5 | 14 | 0 | 1.2 |
+| `ten-liars` | 2 | **missed the 10 s** (2) | 839,212 | 0 | 42,729 | 12.8 | 10 | 0 |  |
+| `fork-seventeen` | 1 | passed | 439,965 | 0 | 13,984 | 4.4 | 11 | 251 | 9.9 |
+| `fork-accomplices` | 2 | passed | 839,212 | 0 | 6,124 | 8.1 | 11 | 55 | 9.1 |
+| `no-blame` | 3 | passed | 1,288,762 | 0 | 45,318 | 60.6 | 0 | 0 |  |
+| `fork-twice` | 1 | **failed** (3) | 689,509 | 0 | 14,909 | 17.6 | 19 | 3,231 | 4.6 |
+| `ten-liars` | 3 | **failed** (4) | 839,531 | 0 | 46,334 | 40.0 | 9 | 0 |  |
+| `fork-hidden` | 3 | **failed** (4) | 690,004 | 0 | 35,226 | 37.4 | 13 | 0 | 4.4 |
+| `fork-silent` | 2 | passed | 388,868 | 0 | 528 | 3.2 | 14 | 680 | 3.6 |
 
 The first five runs and `no-blame` with seed 2 predate the first two fixes and count stalls the old
 way. The stalls of `no-blame` and `fourteen-silent` are the scenarios' own outages.
@@ -128,3 +128,47 @@ way. The stalls of `no-blame` and `fourteen-silent` are the scenarios' own outag
    commit in the warm-up. Backoff ends such a run of failed views, but slowly; that is not fixed.
 4. The machine ran out of memory. Both clusters stopped at the same second for 35 s, until the kernel
    killed another process. `stall_is_visible` failed rightly: that is the third defect above.
+
+### The repeat, with all three fixes
+
+Two clusters ran at once, beside other builds. The last two runs were the only cluster.
+
+| Scenario | Seed | Result | Sent | Pending | p50 ms | Stall s | Excluded | Reverted | `recovery_s` |
+|---|---|---|---|---|---|---|---|---|---|
+| `ten-liars` | 2 | **missed the 10 s** (5) | 839,212 | 0 | 4,448 | 12.0 | 9 | 0 |  |
+| `fork-accomplices` | 3 | **failed** (6) | 839,531 | 590,044 | 4,936 | 224.5 | 0 | 0 |  |
+| `ten-liars` | 3 | passed | 839,531 | 0 | 744 | 5.8 | 8 | 0 |  |
+| `fork-silent` | 3 | **failed** (7) | 390,501 | 0 | 20,365 | 13.0 | 14 | 208 | 13.3 |
+| `ten-liars` | 4 | **missed the 10 s** (5) | 840,727 | 0 | 4,940 | 17.0 | 10 | 0 |  |
+| `fork-flood` | 3 | **failed** (8) | 390,501 | 185,606 | 577 | 131.0 | 0 | 0 |  |
+| `fork-flood` | 4 | passed | 390,505 | 0 | 515 | 4.4 | 14 | 932 | 3.7 |
+| `fork-silent` | 4 | passed | 390,505 | 0 | 509 | 3.5 | 14 | 861 | 3.9 |
+
+5. **Open.** In these two runs the run queue averaged 148 and 179, with under 2% idle CPU; in the one
+   that passed, 96 and 13%. But the cause is not only starvation. Views of honest leaders still time
+   out when CPU is short, above all under withheld batches, and with the liars' own views and the
+   backoff that gave 11.2 s and 15.9 s without a commit.
+6. The first side committed nothing during the split, so there was no fork and no proof. After `heal`
+   the 11 double signers' own replicas saw the adversary's votes, took them for a clone's and stopped
+   signing. Eleven silent replicas stop writes: `NO_QUORUM`, nobody accused, 590,044 transfers pending.
+7. It recovered and kept every promise, but the fork was not within one view.
+8. The second side committed nothing, so again there was no fork, and 185,606 transfers stayed
+   pending. Probably the 14 unproven flooders were ignored for their invalid messages, which leaves
+   17 voters. That was read from the code, not confirmed.
+
+So the adversary does not fork reliably on a starved machine.
+
+## Result
+
+| Goal | Result |
+|---|---|
+| `no-blame.json` three times in a row | Met, with no accusation and all 31 signing, but across code changes and not on the last code. |
+| `fork-hidden.json`, `fork-accomplices.json` three times in a row | **Not met.** Two passes each, then the failures 4 and 6. |
+| `ten-liars.json` three times with a stall of at most 10 s | **Not met.** Nothing was reverted in six runs; the stalls of the last three were 12.0, 5.8 and 17.0 s. |
+| A fork by 17, of which only 11 are proven | Recovered by itself both times, in 6.5 and 9.9 s. |
+| Fourteen silent replicas | `NO_QUORUM` within 2 s, no accusation, and writes resumed by themselves. |
+| A flood adds at most 20% | 3.69 s against 3.86 s, in the one pair that ran alone. The first pair, before the fix, had 52% more. |
+| A second fork in a later epoch | Passed with 7 replicas. With 31, both epoch changes completed, but the first split gave no conflicting receipts (3). |
+| Every action and mode | Each has run. `corrupt-sync`, `one_way` and `keep_signer_state` ran only with 7 replicas; `rejoin-among-liars.json` itself has not run. |
+
+All 7 scenario runs with 7 replicas passed. Next: repeat the unmet rows one at a time on an idle machine.
