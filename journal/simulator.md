@@ -71,3 +71,13 @@ To measure sensitivity I broke one rule at a time and ran 1,500 seeds at four re
 
 Two mutations fail only one run in 500, so the few hundred seeds of the test suite do not replace a
 long run after a change to the core.
+
+## What 100,000 seeds found
+
+The first 20,000 seeds had passed, but 12 of 100,905 failed once disk and governance faults were included. Two are fixed;
+[the manual](../docs/simulator.md) lists the other ten.
+
+- **85227.** An empty replica waited for ever for the state of a checkpoint that no peer served. It now falls back to blocks.
+  The first fix gave up after three request timeouts, and `SyncTest` failed: the replica had not yet asked every peer. It now waits two timeouts for each seat.
+- **83773.** A winner block was corrupt before the replay read it. The committer now fetches such blocks before it starts the epoch.
+  That is too shallow, as 57476 shows: a block can go corrupt later. The replay should report a missing block and be retried.
