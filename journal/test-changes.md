@@ -72,3 +72,20 @@ the memory bound at both points. The sender is quarantined by then, so the secon
 - `findsAConflictThatNoStatusShowed` planted one fault and expected two messages of one check, which lists only
   its first ten violations. A slow recovery has more than ten status samples, and they displaced the other
   message. It is now two tests with one fault and one of the same assertions each.
+
+## Independent check of the later changes
+
+Someone who wrote none of these changes compared each diff with the earlier test, by reading.
+
+| Change | Verdict |
+|---|---|
+| `ForkModeTest` waits for both replicas (`f366946`) | As strict. The wait throws at its timeout, and equal first views imply a shared view. |
+| `ForkModeTest` makes its own double spend (`48f777f`) | As strict. No assertion changed. It ends the load early, but `finishRun` already did so before the recovery. |
+| The vote flood (`b66832c`, `fbcb729`) | As strict for memory: 50,000 retained votes would exceed the bound of 20,000 objects. Weaker for evidence, by design: it no longer shows that a sender beyond its budget is proven, because the product drops those messages. |
+| One planted conflict fault in each test (`a1bdb33`) | As strict. Both assertions remain, and each must now be caused by its own fault. |
+| The checker requires finality only once a checkpoint exists (`e64c14e`) | **Was weaker; corrected.** The exemption depended on what the product did, so a defect that stopped checkpoints after a recovery switched the check off. It now also applies whenever the running honest seats suffice for a checkpoint (`findsAnUnaccountedReceiptIfCheckpointsStoppedWithoutCause`). |
+
+Five more tests were corrected without an entry here, and each is as strict as before. `WorkloadTest` (`cf77397`) keeps
+its 2% and adds the rate after the ramp. `GatewayServerTest` (`a6b83d0`) allows further responses only without receipts and
+refusals, and still requires the end of the stream. `BackfillTest` (`a6b83d0`) and `GatewayClientTest` (`450ac90`) only
+force their preconditions. `SyncTest` (`a5181e5`) now requires the same block to be requested exactly twice.

@@ -62,14 +62,9 @@ public final class PromiseChecker {
     replayHistory(histories);
     ReceiptCheck receipts = new ReceiptCheck(input, log, chain, verdicts);
     log.visitReceipts(receipts::checkReceipt);
-    EpochHistory history = exclusions.getHistory();
-    // The reference can be a standby, which has no timeline.
-    StatusSample lastSample =
-        input.records().getStatusFile(histories.getReferenceReplica()).readLastSample();
     receipts.checkAccounting(
         log.getUnaccountedCount(),
-        Objects.requireNonNull(lastSample).checkpointHeight()
-            > history.getStartHeader(history.getEpoch()).height());
+        isCheckpointExpected(exclusions.getHistory(), running, histories.getReferenceReplica()));
     checkLiveness(running);
     SeatChangeCheck seatChanges =
         new SeatChangeCheck(input, exclusions.getHistory(), timelines, verdicts);
@@ -104,6 +99,16 @@ public final class PromiseChecker {
         exclusions.getHistory(),
         List.copyOf(exclusions.getOffenses().keySet()),
         timelines);
+  }
+
+  /** Returns whether the last epoch has a checkpoint, or enough running honest seats for one. */
+  private boolean isCheckpointExpected(EpochHistory history, BankSet running, int referenceReplica)
+      throws IOException {
+    // The reference can be a standby, which has no timeline.
+    StatusSample lastSample = input.records().getStatusFile(referenceReplica).readLastSample();
+    return history.getCommittee().getCheckpointRule().isSufficient(running)
+        || Objects.requireNonNull(lastSample).checkpointHeight()
+            > history.getStartHeader(history.getEpoch()).height();
   }
 
   private void noteReceiptTime(GatewayRecord.Saved saved) {

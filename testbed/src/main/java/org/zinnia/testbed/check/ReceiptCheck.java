@@ -52,7 +52,7 @@ final class ReceiptCheck {
   /**
    * Call this after all receipts. Without a checkpoint, a receipt in the history stays non-final.
    */
-  void checkAccounting(long unaccountedCount, boolean hasCheckpointInLastEpoch) {
+  void checkAccounting(long unaccountedCount, boolean isCheckpointExpected) {
     transfers.visitTransfers(
         transfer -> {
           if (transfer.hasFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT)) {
@@ -62,7 +62,7 @@ final class ReceiptCheck {
                 () -> "the gateway holds only a displaced receipt for " + transfer);
           }
         });
-    if (unaccountedCount > 0 && hasCheckpointInLastEpoch) {
+    if (unaccountedCount > 0 && isCheckpointExpected) {
       verdicts.addViolation(
           Promise.REVERSAL_HAS_PROOF,
           unaccountedCount + " receipts of a closed epoch are neither final nor proven displaced");

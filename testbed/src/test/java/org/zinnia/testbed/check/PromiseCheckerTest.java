@@ -305,6 +305,14 @@ class PromiseCheckerTest {
   }
 
   @Test
+  void findsAnUnaccountedReceiptIfCheckpointsStoppedWithoutCause() throws IOException {
+    for (int replica : List.of(0, 2)) {
+      editor.editSamples(replica, RecordEditor::removeCheckpoint);
+    }
+    findsAReceiptThatWasNeverAccountedFor();
+  }
+
+  @Test
   void findsAGatewayThatNeverLearnedOfADisplacement() throws IOException {
     editor.editGatewayRecords(
         record ->

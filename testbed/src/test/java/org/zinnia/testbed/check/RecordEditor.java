@@ -94,12 +94,30 @@ record RecordEditor(RecordDirectory records) {
       boolean isSigning,
       BankSet members,
       long attackFlags) {
-    return copySample(sample, state, isSigning, members, attackFlags, sample.height());
+    return copySample(
+        sample, state, isSigning, members, attackFlags, sample.height(), sample.checkpointHeight());
   }
 
   static StatusSample changeHeight(StatusSample sample, long height) {
     return copySample(
-        sample, sample.state(), sample.isSigning(), sample.members(), sample.attackFlags(), height);
+        sample,
+        sample.state(),
+        sample.isSigning(),
+        sample.members(),
+        sample.attackFlags(),
+        height,
+        sample.checkpointHeight());
+  }
+
+  static StatusSample removeCheckpoint(StatusSample sample) {
+    return copySample(
+        sample,
+        sample.state(),
+        sample.isSigning(),
+        sample.members(),
+        sample.attackFlags(),
+        sample.height(),
+        0);
   }
 
   private static StatusSample copySample(
@@ -108,7 +126,8 @@ record RecordEditor(RecordDirectory records) {
       boolean isSigning,
       BankSet members,
       long attackFlags,
-      long height) {
+      long height,
+      long checkpointHeight) {
     return new StatusSample(
         sample.timeMicros(),
         sample.processId(),
@@ -120,7 +139,7 @@ record RecordEditor(RecordDirectory records) {
         sample.leader(),
         height,
         sample.lowestHeight(),
-        sample.checkpointHeight(),
+        checkpointHeight,
         members,
         sample.provenFaulty(),
         sample.fetchedBytes(),
