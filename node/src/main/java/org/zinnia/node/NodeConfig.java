@@ -44,6 +44,9 @@ public record NodeConfig(
   static final TomlMapper TOML = new TomlMapper();
   private static final long MAXIMUM_MILLIS = 3_600_000;
 
+  /** Four segments: a full disk must still have room to rewrite the open one when it reopens. */
+  private static final long DEFAULT_RESERVE_BYTES = 256 << 20;
+
   public NodeConfig {
     InvalidDataException.require(
         congestionControl.matches("[a-z0-9_]{0,15}"),
@@ -65,7 +68,14 @@ public record NodeConfig(
     try {
       ObjectNode table = TOML.readValue(Files.readAllBytes(file), ObjectNode.class);
       overrides.forEach((key, value) -> table.set(key, TOML.valueToTree(value)));
-      return parseTable(table, Objects.requireNonNull(file.toAbsolutePath().getParent()));
+      NodeConfig config =
+          parseTable(table, Objects.requireNonNull(file.toAbsolutePath().getParent()));
+      // 'node init' writes both. Without them the file is empty, truncated or not a node's.
+      for (String key : List.of("peer_listen_address", "gateway_listen_address")) {
+        InvalidDataException.require(
+            table.has(key), "%s is missing; 'zinnia node init' writes a complete file", key);
+      }
+      return config;
     } catch (JacksonException exception) {
       String line =
           exception.getLocation() == null ? "" : " at line " + exception.getLocation().getLineNr();
@@ -96,7 +106,7 @@ public record NodeConfig(
             options.readInteger(
                 "peer_timeout_ms", DEFAULT_PEER_TIMEOUT_MILLIS, 500, MAXIMUM_MILLIS),
             options.readInteger("minimum_free_bytes", 1L << 30, 0, Long.MAX_VALUE),
-            options.readInteger("reserve_bytes", 0, 0, 1L << 40),
+            options.readInteger("reserve_bytes", DEFAULT_RESERVE_BYTES, 0, 1L << 40),
             options.readOptionalPath("archive_directory"),
             (int) options.readInteger("retained_segment_count", 1024, 1, Integer.MAX_VALUE),
             readReplicaConfig(options));

@@ -54,7 +54,7 @@ final class OptionReader {
   }
 
   Path readPath(String key, String defaultValue) {
-    return resolvePath(readString(key, defaultValue));
+    return resolvePath(key, readString(key, defaultValue));
   }
 
   @Nullable Path readOptionalPath(String key) {
@@ -64,10 +64,12 @@ final class OptionReader {
   List<Path> readPaths(String key, String defaultValue) {
     JsonNode node = takeNode(key);
     if (node == null) {
-      return List.of(resolvePath(defaultValue));
+      return List.of(resolvePath(key, defaultValue));
     }
     InvalidDataException.require(node.isArray(), "%s = %s is not an array", key, node);
-    return node.valueStream().map(element -> resolvePath(requireString(key, element))).toList();
+    return node.valueStream()
+        .map(element -> resolvePath(key, requireString(key, element)))
+        .toList();
   }
 
   void requireAllKeysRead() {
@@ -79,7 +81,8 @@ final class OptionReader {
     return table.get(key);
   }
 
-  private Path resolvePath(String path) {
+  private Path resolvePath(String key, String path) {
+    InvalidDataException.require(!path.isBlank(), "%s is an empty path", key);
     return baseDirectory.resolve(path).normalize();
   }
 

@@ -15,6 +15,8 @@ import org.zinnia.consensus.ReplicaConfig;
 import org.zinnia.protocol.codec.InvalidDataException;
 
 class NodeConfigTest {
+  private static final String GATEWAY_ADDRESS = "gateway_listen_address = 'localhost:81'\n";
+
   @TempDir Path directory;
 
   @Test
@@ -22,7 +24,8 @@ class NodeConfigTest {
     Path file =
         Files.writeString(
             directory.resolve("node.toml"),
-            "data_directory = 'a/../b'\nblock_interval_ms = 70\nworker_threads = 3\npeer_listen_address = '[::1]:80'");
+            "data_directory = 'a/../b'\nblock_interval_ms = 70\nworker_threads = 3\npeer_listen_address = '[::1]:80'\n"
+                + GATEWAY_ADDRESS);
 
     var config = NodeConfig.read(file, Map.of("worker_threads", 0));
 
@@ -38,9 +41,15 @@ class NodeConfigTest {
   }
 
   @Test
-  void usesTheReplicaDefaultsForAnEmptyFile() throws IOException {
-    assertThat(NodeConfig.read(Files.createFile(directory.resolve("node.toml"))).replica())
-        .isEqualTo(ReplicaConfig.DEFAULT);
+  void usesDefaultsForAllButTheListenAddresses() throws IOException {
+    var config =
+        NodeConfig.read(
+            Files.writeString(
+                directory.resolve("node.toml"),
+                GATEWAY_ADDRESS + "peer_listen_address = 'localhost:80'"));
+
+    assertThat(config.replica()).isEqualTo(ReplicaConfig.DEFAULT);
+    assertThat(config.reserveBytes()).isEqualTo(256 << 20);
   }
 
   @ParameterizedTest
@@ -60,6 +69,9 @@ class NodeConfigTest {
       signer_directory = "data/signer"     | must not contain each other
       congestion_control = "no such name"  | congestion_control
       worker_threads =                     | invalid TOML
+      archive_directory = ""               | archive_directory is an empty path
+      ``                                   | peer_listen_address is missing
+      peer_listen_address = "a:1"          | gateway_listen_address is missing
       """)
   void namesTheCauseOfAnInvalidFile(String content, String expectedMessage) throws IOException {
     Path file = Files.writeString(directory.resolve("node.toml"), content);

@@ -163,6 +163,7 @@ public final class TestCluster implements AutoCloseable {
             500,
             "gossip_interval_ms",
             100));
+    options.put("reserve_bytes", 0);
     configFiles.add(
         NodeLayout.initialize(
             directory.resolve("node" + index),

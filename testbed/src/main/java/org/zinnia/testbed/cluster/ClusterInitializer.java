@@ -158,6 +158,7 @@ public final class ClusterInitializer {
           specification.getListenAddress(replica, endpoint));
     }
     options.put("minimum_free_bytes", MINIMUM_FREE_BYTES);
+    options.put("reserve_bytes", 0);
     if (specification.countColocatedReplicas(replica) > 1) {
       options.put("worker_threads", 0);
     }
