@@ -225,8 +225,9 @@ public final class Backup {
         .toList();
   }
 
+  /** A new ext4 volume has the directory lost+found. */
   private static void requireEmptyDirectory(Path directory) throws IOException {
-    if (!Disk.listFiles(directory, "(?s).*").isEmpty()) {
+    if (!Disk.listFiles(directory, "(?s)(?!lost\\+found$).*").isEmpty()) {
       throw new IOException("target directory " + directory + " is not empty");
     }
   }

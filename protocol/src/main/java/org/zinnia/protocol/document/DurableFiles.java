@@ -18,14 +18,19 @@ public final class DurableFiles {
   /** Throws {@link java.nio.file.FileAlreadyExistsException} instead of replacing a file. */
   public static void createFile(Path file, byte[] content, FileAttribute<?>... attributes)
       throws IOException {
-    try (FileChannel channel =
+    FileChannel channel =
         FileChannel.open(
-            file, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE), attributes)) {
+            file, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE), attributes);
+    try (channel) {
       ByteBuffer buffer = ByteBuffer.wrap(content);
       while (buffer.hasRemaining()) {
         channel.write(buffer);
       }
       channel.force(true);
+    } catch (IOException exception) {
+      // A partial file would make the repeated command fail with "already exists".
+      Files.deleteIfExists(file);
+      throw exception;
     }
     syncParentDirectory(file);
   }
