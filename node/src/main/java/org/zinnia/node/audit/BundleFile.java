@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
@@ -51,7 +50,7 @@ public final class BundleFile {
   }
 
   static final class Writer {
-    private final MessageDigest hasher = createHasher();
+    private final MessageDigest hasher = Digest.createHasher();
     private final DataOutputStream output;
 
     Writer(OutputStream target) throws IOException {
@@ -83,7 +82,7 @@ public final class BundleFile {
   }
 
   static final class Reader {
-    private final MessageDigest hasher = createHasher();
+    private final MessageDigest hasher = Digest.createHasher();
     private final InputStream input;
     private Frame next;
 
@@ -128,15 +127,6 @@ public final class BundleFile {
       byte[] bytes = input.readNBytes(length);
       InvalidDataException.require(bytes.length == length, "the bundle is truncated");
       return bytes;
-    }
-  }
-
-  /** {@link Digest#getHasher} is shared with the code that runs between two frames. */
-  private static MessageDigest createHasher() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException(exception);
     }
   }
 }

@@ -67,11 +67,7 @@ public final class BundleVerifier {
       throw new InvalidDataException("the bundle has no manifest");
     }
     manifest = BundleManifest.parse(json);
-    InvalidDataException.require(
-        manifest.chainId().equals(genesisHistory.getChainId()),
-        "the bundle is for chain %s, but the genesis is chain %s",
-        manifest.chainId().toHex(),
-        genesisHistory.getChainId().toHex());
+    Documents.requireChain(manifest.chainId(), genesisHistory);
     history = Documents.appendRecords(genesisHistory, manifest.epochRecords());
     InvalidDataException.require(
         manifest.incident() >= 0 && manifest.incident() < history.getEpoch(),

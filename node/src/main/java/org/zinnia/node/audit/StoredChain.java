@@ -22,9 +22,9 @@ import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.storage.FileChainStore;
 
@@ -43,10 +43,8 @@ public record StoredChain(FileChainStore store, EpochHistory history) implements
           dataDirectory,
           store.getChainId().toHex(),
           history.getChainId().toHex());
-      for (EpochRecord record : ReplicaContext.loadEpochRecords(store)) {
-        history = history.appendRecord(record);
-      }
-      return new StoredChain(store, history);
+      return new StoredChain(
+          store, Documents.appendRecords(history, ReplicaContext.loadEpochRecords(store)));
     } catch (RuntimeException exception) {
       store.close();
       throw exception;

@@ -98,7 +98,7 @@ class IncidentTest {
   static Stream<Tampering> listTamperings() {
     String decision = "/epoch_records/0/decision";
     return Stream.of(
-        new Tampering("the bundle is for chain", edit -> edit.changeHex("", "chain_id")),
+        new Tampering("the document is for chain", edit -> edit.changeHex("", "chain_id")),
         new Tampering("lacks the epoch record", edit -> edit.manifest.put("incident", 1)),
         new Tampering(
             "not the certified block", edit -> edit.getArray(decision + "/reports").remove(0)),

@@ -75,7 +75,8 @@ public record Digest(long word0, long word1, long word2, long word3)
     return HexFormat.of().toHexDigits(word0);
   }
 
-  private static MessageDigest createHasher() {
+  /** Returns a hasher for a digest that stays open while other code runs. */
+  public static MessageDigest createHasher() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException exception) {
