@@ -47,7 +47,7 @@ public final class GenesisValidator {
       InvalidDataException.require(
           names.add(member.name()), "two members have the name \"%s\"", member.name());
       InvalidDataException.require(
-          member.bic().isEmpty() || bics.add(member.bic()),
+          member.bic().isEmpty() || bics.add(Member.normalizeBic(member.bic())),
           "two members have the BIC \"%s\"",
           member.bic());
       InvalidDataException.require(

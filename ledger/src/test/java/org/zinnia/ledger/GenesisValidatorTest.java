@@ -72,6 +72,11 @@ class GenesisValidatorTest {
             first, new Member("Other", first.bic(), second.adminKey(), second.replica())),
         "BIC");
     assertInvalid(
+        createWithMembers(
+            new Member("One", "BANKDEFF", first.adminKey(), first.replica()),
+            new Member("Other", "BANKDEFFXXX", second.adminKey(), second.replica())),
+        "BIC");
+    assertInvalid(
         createWithMembers(first, new Member("Other", "", second.adminKey(), first.replica())),
         "peer address");
     assertInvalid(

@@ -1,5 +1,6 @@
 package org.zinnia.protocol.committee;
 
+import java.util.Locale;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Domain;
@@ -10,6 +11,11 @@ import org.zinnia.protocol.crypto.PublicKey;
 public record Member(String name, String bic, PublicKey adminKey, ReplicaIdentity replica)
     implements Encodable {
   public static final int MAXIMUM_NAME_LENGTH = 200;
+
+  /** Returns the form in which BICs are compared. In ISO 9362 the branch code XXX means none. */
+  public static String normalizeBic(String bic) {
+    return (bic.length() == 8 ? bic + "XXX" : bic).toUpperCase(Locale.ROOT);
+  }
 
   public static Member read(ByteReader reader) {
     return new Member(
