@@ -2,7 +2,7 @@ package org.zinnia.cli;
 
 import java.io.IOException;
 import java.util.stream.LongStream;
-import org.zinnia.cli.consortium.Inputs;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Ids;

@@ -3,9 +3,11 @@ package org.zinnia.cli;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -40,11 +42,15 @@ import tools.jackson.databind.node.ObjectNode;
         "  zinnia account statement 0:7 --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class AccountStatementCommand extends BaseCommand {
   private static final int MAXIMUM_LINE_COUNT = 1_000_000;
-  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** {@code change} is negative for a debit. */
   private record Line(
-      long height, long timeMillis, long counterparty, long change, UUID reference) {}
+      long height, int leafIndex, long timeMillis, long counterparty, long change, UUID reference) {
+    static final Comparator<Line> LOG_ORDER =
+        Comparator.comparingLong(Line::height)
+            .thenComparingInt(Line::leafIndex)
+            .thenComparingLong(Line::change);
+  }
 
   @Parameters(paramLabel = "BANK:INDEX", description = "The account.")
   private String account;
@@ -61,21 +67,26 @@ final class AccountStatementCommand extends BaseCommand {
   public Integer call() throws IOException, InterruptedException {
     long accountId = IdParser.parseAccountId(account);
     try (ClientRuntime runtime = caller.createRuntime()) {
-      QueryClient client = caller.createQueryClient(runtime);
-      QueryClient.ProvenAccount closing = AccountCommand.fetchProvenAccount(client, accountId);
+      QueryClient.ProvenAccount closing =
+          AccountCommand.fetchProvenAccount(caller.createQueryClient(runtime), accountId);
       long closingHeight = closing.checkpoint().statement().getHeight();
       InvalidDataException.require(
           afterHeight >= 0 && afterHeight <= closingHeight,
           "--after-height %d is not from 0 to the last checkpoint, %d",
           afterHeight,
           closingHeight);
-      List<Line> lines = readLines(client, accountId, closingHeight);
-      // The sum may wrap around, but the result is exact because a balance fits in a long.
-      long openingBalance =
-          closing.proof().getBalance() - lines.stream().mapToLong(Line::change).sum();
-      if (afterHeight == 0) {
-        checkOpeningBalance(runtime.getHistory().getGenesis(), accountId, openingBalance);
-      }
+      Genesis genesis = runtime.getHistory().getGenesis();
+      Collection<Line> lines =
+          caller.readFromOneReplica(
+              runtime,
+              client -> {
+                Collection<Line> supplied = readLines(client, accountId, closingHeight);
+                if (afterHeight == 0) {
+                  checkOpeningBalance(genesis, accountId, computeOpeningBalance(closing, supplied));
+                }
+                return supplied;
+              });
+      long openingBalance = computeOpeningBalance(closing, lines);
       printStatement(
           createObject()
               .put("account", account)
@@ -91,11 +102,18 @@ final class AccountStatementCommand extends BaseCommand {
     return ExitCodes.SUCCESS;
   }
 
-  private List<Line> readLines(QueryClient client, long accountId, long closingHeight)
+  /** The sum may wrap around, but the result is exact because a balance fits in a long. */
+  private static long computeOpeningBalance(
+      QueryClient.ProvenAccount closing, Collection<Line> lines) {
+    return closing.proof().getBalance() - lines.stream().mapToLong(Line::change).sum();
+  }
+
+  /** Returns a sorted set, so a replica cannot repeat or reorder its valid receipts. */
+  private Collection<Line> readLines(QueryClient client, long accountId, long closingHeight)
       throws InterruptedException {
-    List<Line> lines = new ArrayList<>();
+    Collection<Line> lines = new TreeSet<>(Line.LOG_ORDER);
     Wire.EventCursor cursor = Wire.EventCursor.newBuilder().setStartHeight(afterHeight).build();
-    long progressNanos = System.nanoTime();
+    ThrottledProgress progress = new ThrottledProgress(this::printProgress);
     try (EventFeed feed = client.watchEvents(cursor, false)) {
       for (long height = afterHeight; height < closingHeight; ) {
         EventFeed.Batch batch = feed.readBatch();
@@ -105,26 +123,38 @@ final class AccountStatementCommand extends BaseCommand {
             "the statement has more than %d lines; raise --after-height",
             MAXIMUM_LINE_COUNT);
         height = batch.cursor().getHeight();
-        if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL_NANOS) {
-          printProgress("Read up to block " + height + " of " + closingHeight);
-          progressNanos = System.nanoTime();
-        }
+        progress.accept("Read up to block " + height + " of " + closingHeight);
       }
     }
     return lines;
   }
 
-  private void addLines(List<Line> lines, Receipt receipt, long accountId, long closingHeight) {
+  private void addLines(
+      Collection<Line> lines, Receipt receipt, long accountId, long closingHeight) {
     BlockHeader header = receipt.blockProof().header();
     if (header.height() > afterHeight
         && header.height() <= closingHeight
         && receipt.content().operation()
             instanceof Operation.Transfer(long debit, long credit, long amount, UUID reference)) {
       if (debit == accountId) {
-        lines.add(new Line(header.height(), header.timestampMillis(), credit, -amount, reference));
+        lines.add(
+            new Line(
+                header.height(),
+                receipt.leafIndex(),
+                header.timestampMillis(),
+                credit,
+                -amount,
+                reference));
       }
       if (credit == accountId) {
-        lines.add(new Line(header.height(), header.timestampMillis(), debit, amount, reference));
+        lines.add(
+            new Line(
+                header.height(),
+                receipt.leafIndex(),
+                header.timestampMillis(),
+                debit,
+                amount,
+                reference));
       }
     }
   }
@@ -135,12 +165,12 @@ final class AccountStatementCommand extends BaseCommand {
     if (openingBalance != expectedBalance) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
-          "the replica's list is incomplete: it implies an opening balance of %d instead of %d; try another --replica"
+          "the replica's list is incomplete: it implies an opening balance of %d instead of %d"
               .formatted(openingBalance, expectedBalance));
     }
   }
 
-  private void printStatement(ObjectNode json, long openingBalance, List<Line> lines) {
+  private void printStatement(ObjectNode json, long openingBalance, Collection<Line> lines) {
     String rowFormat = "%10s  %-24s  %-14s  %16s  %16s  %s";
     List<String> text = new ArrayList<>(FieldTable.formatFields(json));
     text.add(

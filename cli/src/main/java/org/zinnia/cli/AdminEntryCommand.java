@@ -1,7 +1,6 @@
 package org.zinnia.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,7 +17,6 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.SigningKey;
-import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
@@ -38,12 +36,7 @@ abstract class AdminEntryCommand extends BaseCommand {
   static final String EXIT_CODES =
       "Exit code 0: applied. 1: rejected. 3: the outcome is unknown; it is safe to repeat the command.";
 
-  @Option(
-      names = "--admin-key",
-      required = true,
-      paramLabel = "FILE",
-      description = "The bank's admin key.")
-  private Path keyFile;
+  @Mixin private AdminKeyOption adminKey;
 
   @Mixin private GenesisOption genesis;
 
@@ -58,7 +51,7 @@ abstract class AdminEntryCommand extends BaseCommand {
   /** Prints each outcome and returns the exit code. */
   final int submitOperations(int bank, List<? extends Operation> operations)
       throws IOException, InterruptedException {
-    SigningKey key = KeyFiles.read(keyFile);
+    SigningKey key = adminKey.readKey();
     try (ClientRuntime runtime = genesis.connectRuntime()) {
       EpochHistory history = runtime.getHistory();
       InvalidDataException.require(

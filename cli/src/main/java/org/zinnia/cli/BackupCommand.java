@@ -15,7 +15,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.storage.Backup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -63,12 +63,11 @@ final class BackupCommand extends BaseCommand {
           "Copy the log, indexes and snapshots of a running or stopped node to a new directory.",
       footer = "  zinnia backup create /backup/monday --config bank0/node.toml")
   static final class Create extends BackupVerb {
-    @Option(names = "--config", paramLabel = "FILE", description = "The node's configuration.")
-    private Path configFile = Path.of(NodeLayout.CONFIG_FILE_NAME);
+    @Mixin private ConfigOption node;
 
     @Override
     public Integer call() throws IOException {
-      NodeConfig config = NodeConfig.read(configFile);
+      NodeConfig config = node.readConfig();
       printProgress("Copying " + config.dataDirectory());
       Backup.Summary summary =
           Backup.create(config.dataDirectory(), config.archiveDirectory(), directory);
@@ -105,12 +104,11 @@ final class BackupCommand extends BaseCommand {
       },
       footer = "  zinnia backup restore /backup/monday --config bank0/node.toml")
   static final class Restore extends BackupVerb {
-    @Option(names = "--config", paramLabel = "FILE", description = "The node's configuration.")
-    private Path configFile = Path.of(NodeLayout.CONFIG_FILE_NAME);
+    @Mixin private ConfigOption node;
 
     @Override
     public Integer call() throws IOException {
-      NodeConfig config = NodeConfig.read(configFile);
+      NodeConfig config = node.readConfig();
       requireEmptyDirectory("data_directory", config.dataDirectory());
       // Its segments could be mistaken for those that the restored node writes under the same
       // numbers.
@@ -122,7 +120,7 @@ final class BackupCommand extends BaseCommand {
           "Restored",
           summary,
           " If the signer directory is current, start the node. If it is lost or older, first run: zinnia node rejoin --config "
-              + configFile);
+              + node.file);
     }
 
     private static void requireEmptyDirectory(String key, @Nullable Path directory)

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.cli.consortium.Inputs;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;

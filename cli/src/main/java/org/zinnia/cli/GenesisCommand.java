@@ -11,7 +11,7 @@ import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.consortium.GenesisTables;
 import org.zinnia.cli.consortium.GenesisText;
-import org.zinnia.cli.consortium.Inputs;
+import org.zinnia.cli.consortium.MemberFiles;
 import org.zinnia.cli.consortium.SignedFiles;
 import org.zinnia.ledger.GenesisValidator;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -23,8 +23,8 @@ import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.DurableFiles;
 import org.zinnia.protocol.document.GenesisDocument;
-import org.zinnia.protocol.document.KeyFiles;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ObjectNode;
@@ -115,18 +115,13 @@ final class GenesisCommand extends BaseCommand {
         description = "What separates the CSV columns.")
     private char delimiter = ',';
 
-    @Option(
-        names = "--output",
-        required = true,
-        paramLabel = "FILE",
-        description = "The file to create.")
-    private Path outputFile;
+    @Mixin private OutputOption output;
 
     @Override
     public Integer call() throws IOException {
       List<Member> members = new ArrayList<>();
       for (Path file : memberFiles) {
-        members.add(Inputs.readMember(file));
+        members.add(MemberFiles.readMember(file));
       }
       GenesisTables tables = new GenesisTables(members, delimiter);
       Genesis genesis =
@@ -145,8 +140,8 @@ final class GenesisCommand extends BaseCommand {
           genesis.accounts().size(),
           content.length,
           Documents.MAXIMUM_LENGTH);
-      DurableFiles.createFile(outputFile, content);
-      printGenesis(outputFile, document, -1);
+      DurableFiles.createFile(output.file, content);
+      printGenesis(output.file, document, -1);
       return ExitCodes.SUCCESS;
     }
   }
@@ -168,32 +163,23 @@ final class GenesisCommand extends BaseCommand {
         description = "The bank's own copy of its member file.")
     private Path memberFile;
 
-    @Option(
-        names = "--admin-key",
-        required = true,
-        paramLabel = "FILE",
-        description = "The bank's admin key.")
-    private Path keyFile;
+    @Mixin private AdminKeyOption adminKey;
 
-    @Option(
-        names = "--output",
-        paramLabel = "FILE",
-        description = "Create this signed copy instead of changing FILE.")
-    private @Nullable Path outputFile;
+    @Mixin private SignedCopyOption copy;
 
     @Override
     public Integer call() throws IOException {
       GenesisDocument document = readValidGenesis(file);
-      SigningKey key = KeyFiles.read(keyFile);
+      SigningKey key = adminKey.readKey();
       int bank = document.findBank(key.getPublicKey());
       InvalidDataException.require(
-          document.genesis().members().get(bank).equals(Inputs.readMember(memberFile)),
+          document.genesis().members().get(bank).equals(MemberFiles.readMember(memberFile)),
           "the name, keys or addresses of bank %d in %s differ from %s",
           bank,
           file,
           memberFile);
       GenesisDocument signed = document.addApproval(key);
-      printGenesis(SignedFiles.writeCopy(file, outputFile, signed), signed, bank);
+      printGenesis(copy.writeCopy(file, signed), signed, bank);
       return ExitCodes.SUCCESS;
     }
   }
@@ -206,12 +192,7 @@ final class GenesisCommand extends BaseCommand {
     @Parameters(paramLabel = "FILE", arity = "1..*", description = "The signed copies.")
     private List<Path> files;
 
-    @Option(
-        names = "--output",
-        required = true,
-        paramLabel = "FILE",
-        description = "The file to create.")
-    private Path outputFile;
+    @Mixin private OutputOption output;
 
     @Override
     public Integer call() throws IOException {
@@ -225,8 +206,7 @@ final class GenesisCommand extends BaseCommand {
             files.getFirst());
         merged = merged.addApprovals(copy.approvals());
       }
-      Documents.create(outputFile, merged);
-      printGenesis(outputFile, merged, -1);
+      printGenesis(output.createFile(merged), merged, -1);
       return ExitCodes.SUCCESS;
     }
   }

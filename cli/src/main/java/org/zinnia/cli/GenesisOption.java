@@ -17,7 +17,7 @@ final class GenesisOption {
       required = true,
       paramLabel = "FILE",
       description = "The genesis file.")
-  private Path file;
+  Path file;
 
   EpochHistory readHistory() throws IOException {
     return new EpochHistory(Documents.readGenesis(file), LibraryVerifier.INSTANCE);

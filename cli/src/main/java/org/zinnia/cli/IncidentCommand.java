@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.PendingFile;
 import org.zinnia.node.audit.BundleExporter;
 import org.zinnia.node.audit.StoredChain;
 import org.zinnia.protocol.codec.InvalidDataException;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.csv.CsvFile;
 import org.zinnia.node.NodeConfig;
 import org.zinnia.node.audit.LogComparison;
 import org.zinnia.node.audit.LogVerifier;

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.cli.consortium.Inputs;
+import org.zinnia.cli.base.Inputs;
+import org.zinnia.cli.consortium.MemberFiles;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.committee.Member;
@@ -21,6 +22,7 @@ import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ArrayNode;
@@ -59,12 +61,7 @@ final class MemberCommand extends BaseCommand {
     @Option(names = "--bic", required = true, paramLabel = "BIC", description = "The bank's BIC.")
     private String bic;
 
-    @Option(
-        names = "--admin-key",
-        required = true,
-        paramLabel = "FILE",
-        description = "The key that signs for the bank.")
-    private Path adminKeyFile;
+    @Mixin private AdminKeyOption adminKey;
 
     @Option(
         names = "--replica-key",
@@ -94,27 +91,22 @@ final class MemberCommand extends BaseCommand {
         description = "Where gateways connect.")
     private String gatewayAddress;
 
-    @Option(
-        names = "--output",
-        required = true,
-        paramLabel = "FILE",
-        description = "The file to create.")
-    private Path outputFile;
+    @Mixin private OutputOption output;
 
     @Override
     public Integer call() throws IOException {
-      SigningKey adminKey = KeyFiles.read(adminKeyFile);
+      SigningKey key = adminKey.readKey();
       ReplicaIdentity replica =
           new ReplicaIdentity(
               Inputs.readPublicKey(replicaKey),
               Inputs.readPublicKey(transportKey),
               peerAddress,
               gatewayAddress);
-      Member member = new Member(name, bic, adminKey.getPublicKey(), replica);
-      Inputs.checkMember(member);
-      Documents.create(outputFile, MemberDocument.sign(member, adminKey));
+      Member member = new Member(name, bic, key.getPublicKey(), replica);
+      MemberFiles.checkMember(member);
+      output.createFile(MemberDocument.sign(member, key));
       ObjectNode json =
-          createObject().put("file", outputFile.toString()).setAll(RecordMapper.toJson(member));
+          createObject().put("file", output.file.toString()).setAll(RecordMapper.toJson(member));
       printResult(json, FieldTable.formatFields(json));
       return ExitCodes.SUCCESS;
     }
@@ -147,7 +139,7 @@ final class MemberCommand extends BaseCommand {
           members
               .addObject()
               .put("file", file.toString())
-              .setAll(RecordMapper.toJson(Inputs.readMember(file)));
+              .setAll(RecordMapper.toJson(MemberFiles.readMember(file)));
         }
       } else if (files == null && genesisFile != null) {
         try (ClientRuntime runtime = new ClientRuntime(Documents.readGenesis(genesisFile))) {

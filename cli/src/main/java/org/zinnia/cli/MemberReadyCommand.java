@@ -43,12 +43,7 @@ final class MemberReadyCommand extends BaseCommand {
   @Mixin private OperatorOptions operator;
   @Mixin private GenesisOption genesis;
 
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "FILE",
-      description = "The seat file to create.")
-  private Path outputFile;
+  @Mixin private OutputOption output;
 
   @Option(
       names = "--timeout",
@@ -72,10 +67,10 @@ final class MemberReadyCommand extends BaseCommand {
       SeatDocument seat =
           Documents.parse(operator.postResource(ReadinessRoute.PATH, request), SeatDocument.class);
       List<String> findings = Documents.verify(seat, runtime.getHistory().getGenesis());
-      Documents.create(outputFile, seat);
+      output.createFile(seat);
       printResult(
           createObject()
-              .put("file", outputFile.toString())
+              .put("file", output.file.toString())
               .put("bank", seat.bank())
               .put("epoch", seat.epoch())
               .put("checkpoint_height", seat.occupant().checkpoint().height()),

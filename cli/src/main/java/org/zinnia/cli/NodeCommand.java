@@ -19,6 +19,7 @@ import org.zinnia.node.NodeHooks;
 import org.zinnia.node.NodeLayout;
 import org.zinnia.protocol.document.DurableFiles;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -45,12 +46,7 @@ final class NodeCommand extends BaseCommand {
         description = "The node's directory.")
     private Path directory;
 
-    @Option(
-        names = "--genesis",
-        required = true,
-        paramLabel = "FILE",
-        description = "The genesis file.")
-    private Path genesisFile;
+    @Mixin private GenesisOption genesis;
 
     @Option(
         names = "--transport-key",
@@ -109,8 +105,8 @@ final class NodeCommand extends BaseCommand {
             "%s already has a signer state, as %s records. If that state is lost, run `zinnia node rejoin`"
                 .formatted(replicaKeyFile, marker));
       }
-      GenesisCommand.requireApprovals(genesisFile);
-      Path configFile = NodeLayout.initialize(directory, genesisFile, createOptions());
+      GenesisCommand.requireApprovals(genesis.file);
+      Path configFile = NodeLayout.initialize(directory, genesis.file, createOptions());
       if (marker != null) {
         DurableFiles.createFile(
             marker, (configFile.toAbsolutePath() + "\n").getBytes(StandardCharsets.UTF_8));
@@ -155,8 +151,7 @@ final class NodeCommand extends BaseCommand {
           "Run the node until SIGTERM or Ctrl-C. Never creates state. Logs go to standard error.",
       footer = "  zinnia node start --config bank0/node.toml")
   static final class Start extends BaseCommand {
-    @Option(names = "--config", paramLabel = "FILE", description = "The node's configuration.")
-    private Path configFile = Path.of(NodeLayout.CONFIG_FILE_NAME);
+    @Mixin private ConfigOption node;
 
     @Option(names = "--observer", description = "Follow the log without loading any replica key.")
     private boolean isObserver;
@@ -165,10 +160,10 @@ final class NodeCommand extends BaseCommand {
     public Integer call() throws IOException, InterruptedException {
       NodeConfig config =
           NodeConfig.read(
-              configFile, isObserver ? Map.of("replica_key_files", List.of()) : Map.of());
+              node.file, isObserver ? Map.of("replica_key_files", List.of()) : Map.of());
       GenesisCommand.requireApprovals(config.genesisFile());
-      Node node = Node.start(config, NodeHooks.NONE);
-      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "zinnia-shutdown"));
+      Node running = Node.start(config, NodeHooks.NONE);
+      Runtime.getRuntime().addShutdownHook(new Thread(running::close, "zinnia-shutdown"));
       printResult(
           createObject()
               .put("peer_address", config.peerListenAddress())
@@ -192,8 +187,7 @@ final class NodeCommand extends BaseCommand {
       footer =
           "  zinnia node rejoin --config bank0/node.toml && zinnia node start --config bank0/node.toml")
   static final class Rejoin extends BaseCommand {
-    @Option(names = "--config", paramLabel = "FILE", description = "The node's configuration.")
-    private Path configFile = Path.of(NodeLayout.CONFIG_FILE_NAME);
+    @Mixin private ConfigOption node;
 
     @Option(
         names = "--keep-signer-state",
@@ -202,14 +196,14 @@ final class NodeCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException {
-      Path discarded = NodeLayout.prepareRejoin(NodeConfig.read(configFile), keepsSignerState);
+      Path discarded = NodeLayout.prepareRejoin(node.readConfig(), keepsSignerState);
       printResult(
           createObject()
-              .put("config", configFile.toString())
+              .put("config", node.file.toString())
               .put("discarded_signer_state", discarded == null ? null : discarded.toString()),
           (discarded == null ? "" : "Moved the signer state to " + discarded + ". ")
               + "Start the node with: zinnia node start --config "
-              + configFile);
+              + node.file);
       return ExitCodes.SUCCESS;
     }
   }

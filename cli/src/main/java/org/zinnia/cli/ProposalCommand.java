@@ -5,10 +5,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
-import org.zinnia.cli.consortium.SignedFiles;
 import org.zinnia.cli.consortium.VerifiedProposal;
-import org.zinnia.protocol.document.Documents;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -56,12 +55,7 @@ final class ProposalCommand extends BaseCommand {
     @Parameters(paramLabel = "FILE", description = "The proposal.")
     private Path file;
 
-    @Option(
-        names = "--admin-key",
-        required = true,
-        paramLabel = "FILE",
-        description = "The bank's admin key.")
-    private Path keyFile;
+    @Mixin private AdminKeyOption adminKey;
 
     @Option(
         names = "--bank",
@@ -70,18 +64,14 @@ final class ProposalCommand extends BaseCommand {
             "The signer's bank id. Needed only for a funding account after a key rotation.")
     private @Nullable Integer bank;
 
-    @Option(
-        names = "--output",
-        paramLabel = "FILE",
-        description = "Create this signed copy instead of changing FILE.")
-    private @Nullable Path outputFile;
+    @Mixin private SignedCopyOption copy;
 
     @Override
     public Integer call() throws IOException {
       VerifiedProposal signed =
           VerifiedProposal.readCopies(List.of(file), genesis.readHistory())
-              .addApproval(keyFile, bank);
-      return printProposal(SignedFiles.writeCopy(file, outputFile, signed.document()), signed);
+              .addApproval(adminKey.file, bank);
+      return printProposal(copy.writeCopy(file, signed.document()), signed);
     }
   }
 
@@ -94,18 +84,12 @@ final class ProposalCommand extends BaseCommand {
     @Parameters(paramLabel = "FILE", arity = "1..*", description = "The signed copies.")
     private List<Path> files;
 
-    @Option(
-        names = "--output",
-        required = true,
-        paramLabel = "FILE",
-        description = "The file to create.")
-    private Path outputFile;
+    @Mixin private OutputOption output;
 
     @Override
     public Integer call() throws IOException {
       VerifiedProposal merged = VerifiedProposal.readCopies(files, genesis.readHistory());
-      Documents.create(outputFile, merged.document());
-      return printProposal(outputFile, merged);
+      return printProposal(output.createFile(merged.document()), merged);
     }
   }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.cli.consortium.Inputs;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.consortium.SignedFiles;
 import org.zinnia.cli.consortium.VerifiedProposal;
 import org.zinnia.client.ClientRuntime;
@@ -26,6 +26,7 @@ import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.protocol.evidence.Proof;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -42,12 +43,7 @@ import picocli.CommandLine.Parameters;
         "  zinnia proposal create committee-change seats/*.json --genesis genesis.json --output proposal.json")
 final class ProposalCreateCommand extends BaseCommand {
   private abstract static class Creation extends ProposalFileCommand {
-    @Option(
-        names = "--output",
-        required = true,
-        paramLabel = "FILE",
-        description = "The file to create.")
-    private Path outputFile;
+    @Mixin private OutputOption output;
 
     abstract Proposal createProposal(ClientRuntime runtime) throws IOException;
 
@@ -56,8 +52,7 @@ final class ProposalCreateCommand extends BaseCommand {
       try (ClientRuntime runtime = genesis.connectRuntime()) {
         VerifiedProposal proposal =
             VerifiedProposal.create(createProposal(runtime), runtime.getHistory());
-        Documents.create(outputFile, proposal.document());
-        return printProposal(outputFile, proposal);
+        return printProposal(output.createFile(proposal.document()), proposal);
       }
     }
 

@@ -44,11 +44,7 @@ abstract class ResultCommand extends BaseCommand {
     ObjectNode json =
         createObject()
             .put("outcome", result.getOutcome().name())
-            .put(
-                "reason",
-                receipt != null && receipt.outcome().isRejected()
-                    ? receipt.outcome().name().replace("REJECTED_", "")
-                    : null)
+            .put("reason", result.getReason())
             .put("finality", Objects.toString(result.getFinality(), null))
             .put("disposition", entry.disposition)
             .put("previous_outcome", entry.previousOutcome)

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.csv.CsvFile;
 import org.zinnia.ledger.incident.ResultReader;
 import org.zinnia.node.incident.Reversal;
 import org.zinnia.protocol.committee.Genesis;

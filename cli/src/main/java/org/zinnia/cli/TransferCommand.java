@@ -13,11 +13,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "transfer",
-    description = "Submit, look up and cancel transfers.",
+    description = "Submit, look up and cancel transfers, and fetch the proofs of their reversals.",
     subcommands = {
       TransferSubmitCommand.class,
       TransferCommand.Get.class,
-      TransferCommand.Cancel.class
+      TransferCommand.Cancel.class,
+      TransferReversalsCommand.class
     },
     footer = "  zinnia transfer get 0 --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class TransferCommand extends BaseCommand {

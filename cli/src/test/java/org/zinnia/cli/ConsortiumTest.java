@@ -1,12 +1,15 @@
 package org.zinnia.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.zinnia.cli.TestConsortium.GENESIS;
 import static org.zinnia.cli.TestConsortium.formatEach;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,29 @@ class ConsortiumTest {
                 .contains("revoked  " + publicKey));
     banks.assertError(
         1, "transfer submit --from 0:0 --to 0:1 --amount 1" + secondGateway, "revoked");
+  }
+
+  @Test
+  void printsAStatementWhileTheOwnReplicaIsDown() {
+    banks.runJson(0, "transfer submit --from 0:0 --to 1:0 --amount 7 --wait final" + GATEWAY);
+    TestConsortium.waitUntil(
+        () ->
+            IntStream.of(1, 2, 3)
+                .allMatch(
+                    bank ->
+                        banks
+                            .runJson(0, "account get 0:0 --proof --replica " + bank + GATEWAY)
+                            .get("balance")
+                            .asString()
+                            .equals("993")));
+    banks.stopNode("bank0");
+
+    var statement =
+        assertTimeoutPreemptively(
+            Duration.ofMinutes(2), () -> banks.runJson(0, "account statement 0:0" + GATEWAY));
+
+    assertThat(statement.get("opening_balance").asString()).isEqualTo("1000");
+    assertThat(statement.get("transfers").findValuesAsString("amount")).containsExactly("-7");
   }
 
   @Test

@@ -71,6 +71,8 @@ class SingleBankTest {
             "idle_block_interval_ms",
             50,
             "minimum_free_bytes",
+            0,
+            "reserve_bytes",
             0);
     node =
         Node.start(NodeConfig.read(directory.resolve("node/node.toml"), overrides), NodeHooks.NONE);
@@ -223,6 +225,7 @@ class SingleBankTest {
 
     node.close();
     Files.move(directory.resolve("node/data"), directory.resolve("lost"));
+    Files.createDirectories(directory.resolve("node/data/lost+found"));
     runJson(0, "backup restore @backup" + CONFIG);
     assertThat(runJson(0, "log verify" + CONFIG)).isEqualTo(runJson(0, "log verify" + backup));
     Path segment = directory.resolve("backup/log/0000000000.log");

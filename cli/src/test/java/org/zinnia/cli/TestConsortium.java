@@ -16,7 +16,9 @@ import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.node.Node;
 import org.zinnia.node.NodeConfig;
 import org.zinnia.node.NodeHooks;
@@ -164,6 +166,8 @@ final class TestConsortium implements AutoCloseable {
             "idle_block_interval_ms",
             100,
             "minimum_free_bytes",
+            0,
+            "reserve_bytes",
             0);
     nodes.put(
         machine,
@@ -187,16 +191,14 @@ final class TestConsortium implements AutoCloseable {
   void waitUntilSigning(int epoch, int nodeCount) {
     waitUntil(
         () ->
-            nodes.values().stream()
-                    .map(node -> node.getHost().getStatus())
-                    .filter(
-                        status ->
-                            status.epoch() == epoch
-                                && status.isWritable()
-                                && status.isSigning()
-                                && status.unreachable().isEmpty())
-                    .count()
+            streamSigningNodes(epoch).filter(status -> status.unreachable().isEmpty()).count()
                 == nodeCount);
+  }
+
+  Stream<ReplicaStatus> streamSigningNodes(int epoch) {
+    return nodes.values().stream()
+        .map(node -> node.getHost().getStatus())
+        .filter(status -> status.epoch() == epoch && status.isWritable() && status.isSigning());
   }
 
   static void waitUntil(BooleanSupplier condition) {

@@ -18,7 +18,6 @@ public record SubmissionResult(
     @Nullable Outcome previousOutcome) {
   public static final SubmissionResult UNKNOWN = new SubmissionResult(null, null, null);
 
-  /** The reason for a rejection is {@link Receipt#outcome}. */
   public enum Kind {
     /** The entry may have executed, or may still execute. */
     UNKNOWN,
@@ -41,6 +40,15 @@ public record SubmissionResult(
       case CANCELLED -> Kind.CANCELLED;
       default -> Kind.REJECTED;
     };
+  }
+
+  /**
+   * Returns the reason for a rejection, such as "INSUFFICIENT_FUNDS", or null for other outcomes.
+   */
+  public @Nullable String getReason() {
+    return receipt != null && receipt.outcome().isRejected()
+        ? receipt.outcome().name().replace("REJECTED_", "")
+        : null;
   }
 
   /** Returns null if the outcome is unknown. */

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.zinnia.cli.base.Inputs;
+import org.zinnia.cli.csv.CsvTable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
@@ -88,7 +90,8 @@ public record GenesisTables(List<Member> members, char delimiter) {
   private int findBank(CsvTable.Row row) {
     String bic = row.getText("bic");
     return IntStream.range(0, members.size())
-        .filter(bank -> members.get(bank).bic().equalsIgnoreCase(bic))
+        .filter(
+            bank -> Member.normalizeBic(members.get(bank).bic()).equals(Member.normalizeBic(bic)))
         .findFirst()
         .orElseThrow(() -> new InvalidDataException("no member file has the BIC \"" + bic + "\""));
   }

@@ -3,7 +3,7 @@ package org.zinnia.cli.payment;
 import java.math.BigDecimal;
 import java.util.Currency;
 import java.util.regex.Pattern;
-import org.zinnia.cli.consortium.Inputs;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.protocol.codec.InvalidDataException;
 
 /** Exact conversion between decimal amounts and the minor units of ISO 4217. */

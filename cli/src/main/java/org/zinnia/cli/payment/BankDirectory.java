@@ -5,11 +5,10 @@ import java.nio.file.Path;
 import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.zinnia.cli.consortium.CsvTable;
+import org.zinnia.cli.csv.CsvTable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.entry.Ids;
@@ -27,7 +26,7 @@ public final class BankDirectory {
     banksByBic =
         IntStream.range(0, members.size())
             .boxed()
-            .collect(Collectors.groupingBy(bank -> normalizeBic(members.get(bank).bic())));
+            .collect(Collectors.groupingBy(bank -> Member.normalizeBic(members.get(bank).bic())));
   }
 
   /** Reads a CSV file with at most one account for each bank and currency. */
@@ -52,7 +51,7 @@ public final class BankDirectory {
   }
 
   int findBank(String bic) {
-    List<Integer> banks = banksByBic.getOrDefault(normalizeBic(bic), List.of());
+    List<Integer> banks = banksByBic.getOrDefault(Member.normalizeBic(bic), List.of());
     InvalidDataException.require(
         banks.size() == 1,
         "%s member of the genesis has the BIC \"%s\"",
@@ -69,10 +68,5 @@ public final class BankDirectory {
               .formatted(bic, currency));
     }
     return account;
-  }
-
-  /** ISO 9362: the branch code XXX is the same as none. */
-  private static String normalizeBic(String bic) {
-    return (bic.length() == 8 ? bic + "XXX" : bic).toUpperCase(Locale.ROOT);
   }
 }

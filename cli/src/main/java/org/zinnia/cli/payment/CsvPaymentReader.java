@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.Currency;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.zinnia.cli.consortium.CsvTable;
+import org.zinnia.cli.csv.CsvTable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;

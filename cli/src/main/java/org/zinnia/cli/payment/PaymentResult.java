@@ -1,8 +1,6 @@
 package org.zinnia.cli.payment;
 
-import org.jspecify.annotations.Nullable;
 import org.zinnia.client.SubmissionResult;
-import org.zinnia.protocol.receipt.Receipt;
 
 /** {@code isRepeated} is true if the journal had the payment before this run. */
 public record PaymentResult(
@@ -30,13 +28,5 @@ public record PaymentResult(
   public boolean hasFinality(SubmissionResult.Finality minimum) {
     SubmissionResult.Finality finality = result.getFinality();
     return finality != null && finality.compareTo(minimum) >= 0;
-  }
-
-  /** Returns null unless the outcome is a rejection. */
-  public @Nullable String getReason() {
-    Receipt receipt = result.receipt();
-    return receipt != null && receipt.outcome().isRejected()
-        ? receipt.outcome().name().replace("REJECTED_", "")
-        : null;
   }
 }

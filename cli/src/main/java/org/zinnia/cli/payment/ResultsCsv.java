@@ -3,6 +3,7 @@ package org.zinnia.cli.payment;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.zinnia.cli.csv.CsvFile;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.receipt.Receipt;
 import tools.jackson.dataformat.csv.CsvMapper;
@@ -37,13 +38,11 @@ public final class ResultsCsv {
     Payment payment = row.payment();
     SubmissionResult result = row.result();
     Receipt receipt = result.receipt();
-    // A spreadsheet would evaluate such an id as a formula.
-    boolean isFormula = "=+-@".indexOf(payment.id().charAt(0)) >= 0;
     return List.of(
-        isFormula ? "'" + payment.id() : payment.id(),
+        CsvFile.escapeFormula(payment.id()),
         row.getStatus().name(),
         result.getOutcome().name(),
-        Objects.toString(row.getReason(), ""),
+        Objects.toString(result.getReason(), ""),
         Objects.toString(result.getFinality(), ""),
         Objects.toString(result.disposition(), ""),
         Amounts.convertToDecimal(payment.transfer().amount(), payment.currency()).toPlainString(),

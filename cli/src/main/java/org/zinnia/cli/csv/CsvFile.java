@@ -1,17 +1,18 @@
-package org.zinnia.cli;
+package org.zinnia.cli.csv;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.zinnia.cli.base.PendingFile;
 import tools.jackson.databind.SequenceWriter;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvSchema;
 
 /** A new UTF-8 CSV file with a header row, safe to open in a spreadsheet. */
-final class CsvFile implements Closeable {
+public final class CsvFile implements Closeable {
   private static final CsvMapper MAPPER = new CsvMapper();
 
   /** A spreadsheet evaluates a cell that starts with one of these, also after white space. */
@@ -20,7 +21,7 @@ final class CsvFile implements Closeable {
   private final PendingFile file;
   private final SequenceWriter writer;
 
-  CsvFile(Path path, List<String> columns) throws IOException {
+  public CsvFile(Path path, List<String> columns) throws IOException {
     file = new PendingFile(path);
     writer =
         MAPPER
@@ -30,19 +31,20 @@ final class CsvFile implements Closeable {
     writeRow(columns);
   }
 
-  /** Numbers stay numbers. Text that would be a formula gets a leading apostrophe. */
-  void writeRow(List<?> cells) {
+  /** Returns {@code text}, with a leading apostrophe if a spreadsheet would evaluate it. */
+  public static String escapeFormula(String text) {
+    return FORMULA.matcher(text).matches() ? "'" + text : text;
+  }
+
+  /** Numbers stay numbers, and text stays text. */
+  public void writeRow(List<?> cells) {
     writer.write(
         cells.stream()
-            .map(
-                cell ->
-                    cell instanceof String text && FORMULA.matcher(text).matches()
-                        ? "'" + text
-                        : cell)
+            .map(cell -> cell instanceof String text ? escapeFormula(text) : cell)
             .toArray());
   }
 
-  void publishFile() throws IOException {
+  public void publishFile() throws IOException {
     writer.close();
     file.publishFile();
   }

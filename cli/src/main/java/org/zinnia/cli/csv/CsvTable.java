@@ -1,4 +1,4 @@
-package org.zinnia.cli.consortium;
+package org.zinnia.cli.csv;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,7 +56,7 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
       return value.longValue();
     }
 
-    long getOptionalInteger(String column, long minimum, long maximum, long defaultValue) {
+    public long getOptionalInteger(String column, long minimum, long maximum, long defaultValue) {
       return cells.getOrDefault(column, "").isEmpty()
           ? defaultValue
           : getInteger(column, minimum, maximum);

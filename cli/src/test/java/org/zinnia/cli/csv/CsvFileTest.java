@@ -1,4 +1,4 @@
-package org.zinnia.cli;
+package org.zinnia.cli.csv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

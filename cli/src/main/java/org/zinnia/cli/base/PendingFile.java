@@ -1,4 +1,4 @@
-package org.zinnia.cli;
+package org.zinnia.cli.base;
 
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -13,12 +13,12 @@ import java.util.Objects;
 import org.zinnia.protocol.document.DurableFiles;
 
 /** A new file with mode 0600 that gets its name only when it is complete and durable. */
-final class PendingFile implements Closeable {
+public final class PendingFile implements Closeable {
   private final Path file;
   private final Path temporaryFile;
   private final OutputStream output;
 
-  PendingFile(Path file) throws IOException {
+  public PendingFile(Path file) throws IOException {
     if (Files.exists(file)) {
       throw new FileAlreadyExistsException(file.toString());
     }
@@ -29,11 +29,11 @@ final class PendingFile implements Closeable {
     output = new BufferedOutputStream(Files.newOutputStream(temporaryFile));
   }
 
-  OutputStream getOutput() {
+  public OutputStream getOutput() {
     return output;
   }
 
-  void publishFile() throws IOException {
+  public void publishFile() throws IOException {
     output.close();
     try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
       channel.force(true);

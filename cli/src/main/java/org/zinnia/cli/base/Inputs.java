@@ -1,0 +1,45 @@
+package org.zinnia.cli.base;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.entry.Currency;
+
+/** Parses what people type. Each method throws {@link InvalidDataException} with the cause. */
+public final class Inputs {
+  private static final Pattern PUBLIC_KEY = Pattern.compile("[0-9a-fA-F]{64}");
+
+  private Inputs() {}
+
+  /** {@code argument} is a public key in hexadecimal, or the name of a key file. */
+  public static PublicKey readPublicKey(String argument) throws IOException {
+    return PUBLIC_KEY.matcher(argument).matches()
+        ? parsePublicKey(argument)
+        : KeyFiles.read(Path.of(argument)).getPublicKey();
+  }
+
+  public static PublicKey parsePublicKey(String text) {
+    InvalidDataException.require(
+        PUBLIC_KEY.matcher(text).matches(),
+        "the public key is not the 64 hexadecimal digits that 'zinnia key show' prints");
+    PublicKey key = PublicKey.fromHex(text);
+    InvalidDataException.require(
+        LibraryVerifier.INSTANCE.isValidKey(key), "%s is not an Ed25519 public key", text);
+    return key;
+  }
+
+  /** An account never changes its currency, so a misspelled code is refused. */
+  public static int parseCurrency(String text) {
+    String code = text.toUpperCase(Locale.ROOT);
+    try {
+      return Currency.parseCode(java.util.Currency.getInstance(code).getCurrencyCode());
+    } catch (IllegalArgumentException exception) {
+      throw new InvalidDataException("currency \"" + text + "\" is not an ISO 4217 code");
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.cli.TestConsortium.GENESIS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.cli.base.FileTrees;
+import tools.jackson.databind.JsonNode;
+
+/** Banks 2 and 3 of four commit with bank 0, and then from copies of their disks with bank 1. */
+class ForkTest {
+  @TempDir Path directory;
+
+  @Test
+  void givesPayerAndPayeeTheProofOfADoubleSpend() throws IOException {
+    try (var banks = new TestConsortium(directory)) {
+      banks.startChain();
+      assertThat(listReversals(banks, 0)).isEmpty();
+      spendTwice(banks);
+      banks.waitUntilSigning(1, 2);
+
+      List<String> files = listReversals(banks, 2);
+
+      assertThat(files).hasSize(1);
+      JsonNode verdict = banks.runJson(0, "verify " + files.getFirst() + GENESIS);
+      assertThat(verdict.get("type").asString()).isEqualTo("reversal");
+      assertThat(verdict.get("culprits").findValuesAsString("name"))
+          .containsExactly("Bank2", "Bank3");
+      // Either branch can win, and only the payee of the other one loses a credit.
+      int payee = listReversals(banks, 0).isEmpty() ? 1 : 0;
+      assertThat(listReversals(banks, payee)).hasSize(1);
+      assertThat(listReversals(banks, 1 - payee)).isEmpty();
+
+      banks.runJson(0, "incident export 0 @incident.bundle --config @bank0/node.toml");
+      JsonNode incident =
+          banks.runJson(0, "verify @incident.bundle --reversals-dir @tables" + GENESIS);
+      assertThat(incident.at("/summary/reverted_count").asString()).isEqualTo("1");
+      assertThat(Files.readAllLines(directory.resolve("tables/bank-" + payee + ".csv")))
+          .hasSize(2)
+          .last()
+          .asString()
+          .contains("Bank2,APPLIED,", ",EUR,-1000,");
+    }
+  }
+
+  private void spendTwice(TestConsortium banks) throws IOException {
+    List.of("bank0", "bank1", "bank2", "bank3").forEach(banks::stopNode);
+    for (String machine : List.of("bank2", "bank3")) {
+      FileTrees.copyTree(directory.resolve(machine), directory.resolve("copy-" + machine));
+    }
+    for (int payee = 0; payee < 2; payee++) {
+      List<String> branch = List.of("bank" + payee, "bank2", "bank3");
+      for (String machine : List.of("bank2", "bank3")) {
+        FileTrees.copyTree(directory.resolve("copy-" + machine), directory.resolve(machine));
+      }
+      for (String machine : branch) {
+        banks.startNode(machine);
+      }
+      TestConsortium.waitUntil(() -> banks.streamSigningNodes(0).count() == 3);
+      banks.runJson(
+          0,
+          "transfer submit --from 2:0 --to "
+              + payee
+              + ":0 --amount 1000 --timeout 120"
+              + formatCaller(2));
+      branch.forEach(banks::stopNode);
+    }
+    banks.startNode("bank0");
+    banks.startNode("bank1");
+  }
+
+  private static List<String> listReversals(TestConsortium banks, int bank) {
+    return banks
+        .runJson(0, "transfer reversals @reversals" + bank + formatCaller(bank))
+        .get("files")
+        .valueStream()
+        .map(JsonNode::asString)
+        .toList();
+  }
+
+  private static String formatCaller(int bank) {
+    return GENESIS + TestConsortium.formatEach("--gateway %d:1 --key @bank%d/gateway.key", bank);
+  }
+}
