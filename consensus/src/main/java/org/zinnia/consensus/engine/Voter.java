@@ -93,6 +93,8 @@ final class Voter {
       try {
         InstanceChain.Validity validity = chain.acceptProposal(proposal.id(), proposal.block());
         if (validity == InstanceChain.Validity.PENDING) {
+          // The fetch may have run out of attempts, or a batch may have expired since.
+          chain.prefetchProposal(proposal.block(), proposal.leader());
           return;
         }
         if (validity == InstanceChain.Validity.VALID) {

@@ -220,6 +220,26 @@ class PacemakerTest {
   }
 
   @Test
+  void fetchesTheBatchesOfAWaitingProposalAfterTheFirstAttemptsHaveFailed() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    script.runUnderLoad(5);
+    BankSet delayed = ScriptedCluster.createRange(0, 3);
+    long endMillis = script.simulation.getTimeMillis() + 40_000;
+    script.dropMessages(
+        (_, receiver, message) ->
+            message instanceof Message.Timeout
+                || (message instanceof Message.BatchMessage
+                    && delayed.contains(receiver.getBank())
+                    && script.simulation.getTimeMillis() < endMillis));
+    script.simulation.runFor(39_000);
+    long stalledHeight = script.getHeight(6);
+
+    script.simulation.runFor(6_000);
+
+    assertThat(script.getHeight(6)).isGreaterThan(stalledHeight);
+  }
+
+  @Test
   void reportsNoQuorumWhileFourteenReplicasAreSilent() {
     var script = new ScriptedCluster(31, Clusters.FOURTEEN);
     BankSet honest = script.cluster.getHonestBanks();
