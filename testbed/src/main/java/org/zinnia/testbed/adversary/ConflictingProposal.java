@@ -33,7 +33,10 @@ final class ConflictingProposal {
 
   /** Call this periodically while the second side is in the proposal's view. */
   void sendProposal() {
-    context.sendToBanks(plan.secondSide(), proposal);
+    // A voter requests a missing batch only a few times, so the batches must be here first.
+    if (batches != null) {
+      context.sendToBanks(plan.secondSide(), proposal);
+    }
     int[] holders = plan.firstSide().toArray();
     if (batches == null && holders.length > 0) {
       context.sendToBanks(
@@ -47,6 +50,7 @@ final class ConflictingProposal {
         && response.firstId().equals(originalId)
         && !response.blocks().isEmpty()) {
       batches = response.blocks().getFirst().batches();
+      sendProposal();
     } else if (message instanceof Message.BatchRequest(List<Digest> digests)
         && batches != null
         && plan.secondSide().contains(bank)) {

@@ -3,32 +3,32 @@ package org.zinnia.testbed.adversary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /**
  * One malicious replica's part in a fork. The wrapped replica becomes an ordinary member of the
  * first side, and {@link SecondSideSigner} impersonates it on the second.
  *
- * <p>First the replica withholds its votes but still gossips, so that both sides settle on one view
- * and one highest certificate. Then it separates the sides. It signs only after a further delay, by
- * which time the other malicious replicas have separated them too.
+ * <p>First the replica withholds its votes but still gossips, until {@link ForkAgreement} has fixed
+ * the start of the fork. Then it separates the sides. No step depends on a bound on delays.
  */
 final class ForkAttack {
-  private static final long SIGNING_DELAY_MILLIS = Adversary.PARTITION_DEADLINE_MILLIS + 300;
-
   private final AdversaryCommand.Fork plan;
   private final AttackContext context;
   private final boolean isDoubleSigner;
-  private final long commandMillis;
+  private final ForkAgreement agreement;
   private final ViewTracker firstSideView;
   private @Nullable Split split;
   private boolean isEnded;
   private boolean hasSignedFirstSide;
-  private boolean hasCommitVotedInSharedView;
+  private BankSet sharedViewCommitters = BankSet.EMPTY;
+  private @Nullable Certificate withheldViewEntry;
   private long timeoutView;
   private long timeoutMillis;
 
@@ -38,7 +38,7 @@ final class ForkAttack {
     this.plan = plan;
     this.context = context;
     isDoubleSigner = plan.getDoubleSigners().contains(context.getBank());
-    commandMillis = context.getTimeMillis();
+    agreement = new ForkAgreement(plan, context);
     firstSideView = new ViewTracker(context.getCommittee().getEpoch());
   }
 
@@ -53,14 +53,16 @@ final class ForkAttack {
     }
     firstSideView.observeMessage(message);
     Vote vote = Messages.findVote(message);
-    boolean isViewVote =
-        vote != null
-            && firstSideView.isMainChain(vote.statement())
-            && vote.statement().getView() > 0;
+    boolean isViewVote = vote != null && isViewVote(vote);
     if (split == null) {
       if (!isViewVote) {
         context.sendToPeers(peers, message);
       }
+    } else if (isDoubleSigner
+        && message instanceof Message.NewView newView
+        && firstSideView.isMainChain(newView.viewEntry().statement())
+        && split.views.isSharedView(newView.viewEntry().statement().getProvenView())) {
+      withheldViewEntry = newView.viewEntry();
     } else if (vote == null || !isViewVote || releaseVote(split, vote.statement(), message)) {
       context.sendToPeers(
           isRequestedData(message)
@@ -80,42 +82,83 @@ final class ForkAttack {
     if (!isActive()) {
       return true;
     }
+    if (agreement.consumeAnnouncement(bank, message)) {
+      startSplit();
+      return false;
+    }
     if (split != null) {
-      split.secondSide.exchangeBatches(bank, message);
-    }
-    if (split != null && isSecondSide(peer)) {
-      if (isDoubleSigner) {
-        split.secondSide.onSideMessage(bank, message);
-      }
-      return isDataRequest(message);
-    }
-    if (split != null
-        && plan.getDoubleSigners().contains(bank)
-        && message instanceof Message.Timeout timeout) {
-      return acceptMaliciousTimeout(split, timeout);
+      return acceptDuringSplit(split, bank, message);
     }
     if (!plan.malicious().contains(bank)) {
       firstSideView.observeMessage(message);
     }
-    if (split != null && isDoubleSigner) {
-      skipFirstSideView(split);
-    }
-    return true;
+    // In a small committee, the honest votes and the withheld one would end the later views too.
+    Vote vote = Messages.findVote(message);
+    return vote == null
+        || !isViewVote(vote)
+        || vote.statement().getView() <= agreement.getOwnView()
+        || message instanceof Message.Proposal;
   }
 
   void runTasks() {
     if (!isActive()) {
       return;
     }
-    if (split == null
-        && context.getTimeMillis() >= commandMillis + Adversary.PARTITION_DEADLINE_MILLIS) {
-      ViewAssignment views =
-          new ViewAssignment(plan, context, Math.max(context.getView(), firstSideView.getView()));
-      split = new Split(views, new SecondSideSigner(plan, context, views, this::isSigning));
-    }
+    agreement.runTasks();
+    startSplit();
     if (split != null && isDoubleSigner) {
       skipFirstSideView(split);
       split.secondSide.runTasks();
+      releaseNewView(split);
+    }
+  }
+
+  private void startSplit() {
+    if (split == null && agreement.isAgreed()) {
+      ViewAssignment views = new ViewAssignment(plan, context, agreement.getLastVotedView());
+      split =
+          new Split(
+              views, new SecondSideSigner(plan, context, views, agreement.getCommonPrepare()));
+    }
+  }
+
+  private boolean acceptDuringSplit(Split current, int bank, Message message) {
+    current.secondSide.exchangeBatches(bank, message);
+    if (plan.secondSide().contains(bank)) {
+      if (isDoubleSigner) {
+        current.secondSide.onSideMessage(bank, message);
+      }
+      return isDataRequest(message);
+    }
+    if (plan.getDoubleSigners().contains(bank) && message instanceof Message.Timeout timeout) {
+      return acceptMaliciousTimeout(current, timeout);
+    }
+    if (!plan.malicious().contains(bank)) {
+      firstSideView.observeMessage(message);
+      if (message instanceof Message.VoteMessage(Vote vote)
+          && isViewVote(vote)
+          && vote.statement().kind() == StatementKind.COMMIT
+          && current.views.isSharedView(vote.statement().getView())) {
+        sharedViewCommitters = sharedViewCommitters.add(bank);
+      }
+    }
+    if (isDoubleSigner) {
+      skipFirstSideView(current);
+    }
+    return true;
+  }
+
+  /**
+   * Lets the shared view's leader propose once the second side is in that view too. No lock on
+   * either side can rise any more, so the proposal extends them all.
+   */
+  private void releaseNewView(Split current) {
+    long view = current.views.getStartView();
+    if (withheldViewEntry != null && current.secondSide.getView() >= view) {
+      context.sendToBanks(
+          BankSet.of(context.getLeader(view)),
+          new Message.NewView(withheldViewEntry, context.getHighestPrepare()));
+      withheldViewEntry = null;
     }
   }
 
@@ -123,8 +166,8 @@ final class ForkAttack {
     return !isEnded && context.getCommittee().getEpoch() == firstSideView.getEpoch();
   }
 
-  private boolean isSigning() {
-    return context.getTimeMillis() >= commandMillis + SIGNING_DELAY_MILLIS;
+  private boolean isViewVote(Vote vote) {
+    return firstSideView.isMainChain(vote.statement()) && vote.statement().getView() > 0;
   }
 
   private boolean isSecondSide(PublicKey peer) {
@@ -133,13 +176,9 @@ final class ForkAttack {
 
   /** Returns whether the first side may see this vote or timeout of the wrapped replica. */
   private boolean releaseVote(Split current, Statement statement, Message message) {
-    if (!isSigning()) {
-      return false;
-    }
-    boolean isSharedView = current.views.isSharedView(statement.getView());
-    hasCommitVotedInSharedView |= isSharedView && statement.kind() == StatementKind.COMMIT;
     if (statement.kind() == StatementKind.TIMEOUT) {
-      return !isSharedView || hasCommitVotedInSharedView;
+      return !current.views.isSharedView(statement.getView())
+          || context.getCommittee().isSufficient(sharedViewCommitters.union(plan.malicious()));
     }
     if (!current.views.isVotingOnFirstSide(statement.getView())) {
       return false;
@@ -172,7 +211,7 @@ final class ForkAttack {
     boolean isDue =
         view > timeoutView
             || nowMillis >= timeoutMillis + context.getConfig().gossipIntervalMillis();
-    if (isDue && isSigning() && !current.views.isVotingOnFirstSide(view)) {
+    if (isDue && !current.views.isVotingOnFirstSide(view)) {
       timeoutView = view;
       timeoutMillis = nowMillis;
       Vote vote =

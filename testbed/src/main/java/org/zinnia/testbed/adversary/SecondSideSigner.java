@@ -4,7 +4,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.Certificate;
@@ -26,7 +25,6 @@ final class SecondSideSigner {
   private final AdversaryCommand.Fork plan;
   private final AttackContext context;
   private final ViewAssignment views;
-  private final BooleanSupplier isSigning;
   private final ViewTracker tracker;
 
   /**
@@ -52,17 +50,20 @@ final class SecondSideSigner {
       AdversaryCommand.Fork plan,
       AttackContext context,
       ViewAssignment views,
-      BooleanSupplier isSigning) {
+      @Nullable Certificate commonPrepare) {
     this.plan = plan;
     this.context = context;
     this.views = views;
-    this.isSigning = isSigning;
     tracker = new ViewTracker(context.getCommittee().getEpoch());
-    commonPrepare = context.getHighestPrepare();
+    this.commonPrepare = commonPrepare;
     hiddenCollector =
         plan.mode() == ForkMode.HIDDEN_CERTIFICATE
             ? new HiddenCertificateCollector(plan, context, views.getStartView())
             : null;
+  }
+
+  long getView() {
+    return tracker.getView();
   }
 
   /** Takes a message from {@code bank}, an honest replica of the second side. */
@@ -199,9 +200,6 @@ final class SecondSideSigner {
 
   private void advanceView() {
     long view = tracker.getView();
-    if (!isSigning.getAsBoolean()) {
-      return;
-    }
     Certificate viewEntry = tracker.getViewEntry();
     if (shouldTimeOut(view)) {
       if (timeoutView < view) {
@@ -223,7 +221,10 @@ final class SecondSideSigner {
     if (hiddenCollector != null) {
       return view < views.getStartView();
     }
-    if (views.isSharedView(view) && startViewCommitters.isEmpty()) {
+    if (views.isSharedView(view)
+        && !context
+            .getCommittee()
+            .isSufficient(startViewCommitters.union(plan.getDoubleSigners()))) {
       return false;
     }
     VoteSet votes = timeouts.get(view);

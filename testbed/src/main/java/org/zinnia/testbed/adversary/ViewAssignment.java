@@ -4,15 +4,18 @@ import org.zinnia.protocol.committee.BankSet;
 
 /**
  * Says on which side the malicious replicas vote in each view of a fork. They send timeouts on the
- * other. Every malicious replica derives the same assignment, so they need no coordination.
+ * other. Every malicious replica derives the same assignment from the {@link ForkAgreement}.
  */
 final class ViewAssignment {
   private final AdversaryCommand.Fork plan;
   private final AttackContext context;
   private final long startView;
 
-  /** {@code lastCommonView} is the view in which the malicious replicas stopped voting. */
-  ViewAssignment(AdversaryCommand.Fork plan, AttackContext context, long lastCommonView) {
+  /**
+   * {@code lastVotedView} is the last view with malicious votes. Those can have ended it, so the
+   * next view may have begun before the fork.
+   */
+  ViewAssignment(AdversaryCommand.Fork plan, AttackContext context, long lastVotedView) {
     this.plan = plan;
     this.context = context;
     BankSet startLeaders =
@@ -21,8 +24,8 @@ final class ViewAssignment {
           case CROSS_VIEW -> context.getCommittee().getBanks();
           case HIDDEN_CERTIFICATE -> plan.secondSide();
         };
-    long view = lastCommonView + 1;
-    long lastCandidate = lastCommonView + context.getCommittee().getSize();
+    long view = lastVotedView + 2;
+    long lastCandidate = view + context.getCommittee().getSize() - 1;
     while (view < lastCandidate && !startLeaders.contains(context.getLeader(view))) {
       view++;
     }
@@ -36,7 +39,7 @@ final class ViewAssignment {
 
   /**
    * Returns whether both sides get votes in {@code view}. On a slow machine honest replicas time
-   * out of it early, so the malicious ones add no timeout until it has a commit vote.
+   * out of it early, so the malicious ones add no timeout until enough are locked on its block.
    */
   boolean isSharedView(long view) {
     return plan.mode() == ForkMode.SAME_VIEW && view == startView;

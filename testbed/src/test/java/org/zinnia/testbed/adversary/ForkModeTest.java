@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.engine.LeaderSchedule;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
@@ -105,6 +106,33 @@ class ForkModeTest {
     simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
 
     assertFirstNewViewsAreEqual(simulation, 0, 2, commonView);
+  }
+
+  @Test
+  void commitsOneViewOnBothSidesEvenIfAMaliciousReplicaStartsInALaterView() {
+    var malicious = BankSet.of(1, 3, 5);
+    var simulation =
+        Clusters.startCluster(new ClusterOptions(1, 7, malicious, ReplicaConfig.DEFAULT, 1, true));
+    // Replica 5 gets the command while it is still in the view before that of leader 1.
+    var history = simulation.getCluster().getGenesisHistory();
+    var schedule = new LeaderSchedule(history.getChainId(), 0, history.getCommittee().getBanks());
+    simulation.runUntil(() -> schedule.getLeader(simulation.getStatus(0).view() + 1) == 1, 60_000);
+    var network = simulation.getNetwork();
+    network.addFilter(
+        (_, receiver, _) ->
+            receiver.getBank() == 5 ? MessageFilter.Verdict.HOLD : MessageFilter.Verdict.DELIVER);
+    simulation.runUntil(() -> simulation.getStatus(0).leader() == 1, 10_000);
+    long commonView = simulation.getStatus(0).view();
+
+    simulation.startFork(
+        new AdversaryCommand.Fork(
+            ForkMode.SAME_VIEW, malicious, BankSet.of(0, 2), BankSet.of(4, 6), BankSet.EMPTY));
+    simulation.runFor(2_000);
+    network.removeFilters();
+    network.releaseHeldMessages();
+    simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
+
+    assertFirstNewViewsAreEqual(simulation, 0, 4, commonView);
   }
 
   @Test
