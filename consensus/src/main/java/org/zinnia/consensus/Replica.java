@@ -19,6 +19,7 @@ import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * One replica's deterministic core. The host delivers events and then calls {@link #runTasks}. All
@@ -79,6 +80,11 @@ public final class Replica {
       }
     }
     epochs.applyPendingChanges();
+  }
+
+  /** Returns whether the batch is held until a block orders it. */
+  public boolean isPooled(Digest batchDigest) {
+    return parts.batchPool.getBatch(batchDigest) != null;
   }
 
   /**

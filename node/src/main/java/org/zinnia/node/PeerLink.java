@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.ChainHead;
+import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.port.ReplicaListener;
 import org.zinnia.node.hook.PeerAccess;
@@ -27,6 +28,7 @@ final class PeerLink implements TransportListener, PeerAccess, ReplicaListener {
 
   private final ReplicaRunner runner;
   private final NodeHooks hooks;
+  private final SignatureCheckBudget signatureBudget = new SignatureCheckBudget();
   private EpochHistory history;
   private List<CommitteeChange> changes = List.of();
 
@@ -98,10 +100,26 @@ final class PeerLink implements TransportListener, PeerAccess, ReplicaListener {
     runner.handleEvent(
         replica -> {
           Message intercepted = hooks.interceptor().interceptInbound(peer, message);
-          if (intercepted != null) {
+          if (intercepted instanceof Message.BatchMessage batchMessage) {
+            deliverBatch(replica, peer, batchMessage);
+          } else if (intercepted != null) {
             replica.onMessage(peer, intercepted);
           }
         });
+  }
+
+  private void deliverBatch(Replica replica, PublicKey peer, Message.BatchMessage message) {
+    Batch batch = message.batch();
+    boolean isDuplicate = replica.isPooled(batch.getDigest());
+    replica.onMessage(peer, message);
+    if (isDuplicate || !replica.isPooled(batch.getDigest())) {
+      signatureBudget.chargeDiscardedEntries(peer, batch.getEntryCount(), System.nanoTime());
+    }
+  }
+
+  @Override
+  public boolean hasSignatureBudget(PublicKey peer) {
+    return signatureBudget.hasBudget(peer, System.nanoTime());
   }
 
   @Override

@@ -108,6 +108,7 @@ final class FrameReceiver {
     List<Batch> batches = new ArrayList<>();
     for (Delivery delivery : deliveries) {
       if (delivery.message instanceof Message.BatchMessage(Batch batch)
+          && setup.listener().hasSignatureBudget(delivery.connection.peer)
           && checkedDigests.add(batch.getDigest())) {
         batches.add(batch);
       }

@@ -16,6 +16,14 @@ public interface TransportListener {
   /** Returns whether to stop reading from {@code peer}. Called on any thread. */
   boolean isQuarantined(PublicKey peer);
 
+  /**
+   * Returns whether to pass the batches of {@code peer} to {@link #checkSignatures}. Called on any
+   * thread.
+   */
+  default boolean hasSignatureBudget(PublicKey peer) {
+    return true;
+  }
+
   /** Called on any thread, with batches that are about to be passed to {@link #onMessage}. */
   void checkSignatures(List<Batch> batches);
 }
