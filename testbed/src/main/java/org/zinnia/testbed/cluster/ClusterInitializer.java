@@ -23,7 +23,6 @@ import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.testbed.scenario.ClusterShape;
-import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.Scenario;
 
 /** Creates the genesis, the keys and the node directories of a test cluster. */
@@ -151,12 +150,7 @@ public final class ClusterInitializer {
   }
 
   private Map<String, Object> createNodeOptions(int replica, Map<String, Object> overrides) {
-    Map<String, Object> options = new TreeMap<>();
-    for (ClusterSpecification.Endpoint endpoint : ClusterSpecification.Endpoint.values()) {
-      options.put(
-          Event.formatName(endpoint) + "_listen_address",
-          specification.getListenAddress(replica, endpoint));
-    }
+    Map<String, Object> options = new TreeMap<>(specification.createListenOptions(replica));
     options.put("minimum_free_bytes", MINIMUM_FREE_BYTES);
     options.put("reserve_bytes", 0);
     if (specification.countColocatedReplicas(replica) > 1) {

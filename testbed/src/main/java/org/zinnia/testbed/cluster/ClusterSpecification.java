@@ -3,11 +3,14 @@ package org.zinnia.testbed.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.WanProfile;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -84,8 +87,12 @@ public record ClusterSpecification(
         shape);
   }
 
+  /** The last host, which has the fewest replicas, also runs the standbys. */
   public String getHost(int replica) {
-    return hosts.isEmpty() ? LOOPBACK : hosts.get(replica % hosts.size());
+    if (hosts.isEmpty()) {
+      return LOOPBACK;
+    }
+    return replica < shape.replicaCount() ? hosts.get(replica % hosts.size()) : hosts.getLast();
   }
 
   /** Returns the replicas of {@code host}, which must be null exactly for a one-machine cluster. */
@@ -107,8 +114,28 @@ public record ClusterSpecification(
         endpoint == Endpoint.OPERATOR ? LOOPBACK : getHost(replica), replica, endpoint);
   }
 
+  /** Returns the keys of node.toml that hold the listen addresses of {@code replica}. */
+  Map<String, Object> createListenOptions(int replica) {
+    Map<String, Object> options = new LinkedHashMap<>();
+    for (Endpoint endpoint : Endpoint.values()) {
+      options.put(
+          Event.formatName(endpoint) + "_listen_address", getListenAddress(replica, endpoint));
+    }
+    return options;
+  }
+
+  /**
+   * Returns the specification from which the standbys take their addresses. On one machine, another
+   * cluster may use the ports above this one's.
+   */
+  ClusterSpecification findStandbyPorts() throws IOException {
+    int standbyBasePort =
+        hosts.isEmpty() ? PortRanges.findFreeBasePort(2 * shape.replicaCount()) : basePort;
+    return new ClusterSpecification(formatVersion, shape, wan, hosts, standbyBasePort, keySeed);
+  }
+
   /** A machine's own name can resolve to a loopback address, so replicas on hosts bind to all. */
-  String getListenAddress(int replica, Endpoint endpoint) {
+  private String getListenAddress(int replica, Endpoint endpoint) {
     return formatAddress(
         hosts.isEmpty() || endpoint == Endpoint.OPERATOR ? LOOPBACK : "0.0.0.0", replica, endpoint);
   }

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.adversary.AdversaryCommand;
 import org.zinnia.testbed.record.StatusSample;
@@ -108,16 +107,21 @@ public final class ReplicaGroup implements Closeable {
     killReplicas(replicas.union(standbys));
   }
 
-  /** Blocks until the new epoch has begun. The banks' earlier processes stay as they are. */
+  /**
+   * On the standbys' host, blocks until the new epoch has begun. The banks' earlier processes stay
+   * as they are.
+   */
   private void changeSeats(BankSet banks) throws IOException {
-    InvalidDataException.require(
-        launcher.specification().hosts().isEmpty(),
-        "readmit and replace need a cluster on one machine");
+    ClusterSpecification specification = launcher.specification();
+    String standbyHost = specification.getHost(specification.shape().toStandby(0));
+    if (replicas.filter(replica -> specification.getHost(replica).equals(standbyHost)).isEmpty()) {
+      return;
+    }
     SeatCeremony ceremony = new SeatCeremony(launcher, banks);
     ceremony.createStandbys();
     BankSet added = BankSet.EMPTY;
     for (int bank : banks.toArray()) {
-      int standby = launcher.specification().shape().toStandby(bank);
+      int standby = specification.shape().toStandby(bank);
       processes.put(standby, new ReplicaProcess(launcher, standby, ReplicaMain.Role.HONEST));
       added = added.add(standby);
       standbys = standbys.union(added);

@@ -35,21 +35,23 @@ final class SeatCeremony {
   private static final int ATTEMPT_COUNT = 3;
 
   private final ClusterDirectory cluster;
+  private final ClusterSpecification specification;
   private final ClusterShape shape;
   private final TestKeys keys;
   private final BankSet banks;
 
   SeatCeremony(ReplicaLauncher launcher, BankSet banks) {
     cluster = launcher.cluster();
-    shape = launcher.specification().shape();
-    keys = new TestKeys(launcher.specification().keySeed());
+    specification = launcher.specification();
+    shape = specification.shape();
+    keys = new TestKeys(specification.keySeed());
     this.banks = banks;
   }
 
   /** Creates a node for each bank, with new keys and ports and the options of its first node. */
   void createStandbys() throws IOException {
     Genesis genesis = cluster.readGenesis();
-    int port = PortRanges.findFreeBasePort(banks.size());
+    ClusterSpecification addresses = specification.findStandbyPorts();
     for (int bank : banks.toArray()) {
       int standby = shape.toStandby(bank);
       SoftwareSigningKey replicaKey = keys.deriveKey(TestKeys.Role.REPLICA, standby);
@@ -57,14 +59,13 @@ final class SeatCeremony {
       Map<String, Object> options =
           new TomlMapper().readValue(cluster.getConfigFile(bank), new TypeReference<>() {});
       options.put("member_file", getFile(bank, "member.json").toString());
-      options.put("peer_listen_address", "127.0.0.1:" + port++);
-      options.put("gateway_listen_address", "127.0.0.1:" + port++);
-      options.put("operator_listen_address", "127.0.0.1:" + port++);
+      options.putAll(addresses.createListenOptions(standby));
       ReplicaIdentity identity =
           new ReplicaIdentity(
-              replicaKey.getPublicKey(), transportKey.getPublicKey(),
-              String.valueOf(options.get("peer_listen_address")),
-                  String.valueOf(options.get("gateway_listen_address")));
+              replicaKey.getPublicKey(),
+              transportKey.getPublicKey(),
+              addresses.getAddress(standby, ClusterSpecification.Endpoint.PEER),
+              addresses.getAddress(standby, ClusterSpecification.Endpoint.GATEWAY));
       Member member = genesis.members().get(bank);
       Path directory = Files.createDirectories(cluster.getReplicaDirectory(standby));
       Documents.create(
