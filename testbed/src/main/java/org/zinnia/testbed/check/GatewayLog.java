@@ -24,6 +24,7 @@ final class GatewayLog {
   private final List<GatewayRecord.BalanceRead> reads = new ArrayList<>();
   private final List<GatewayRecord.Reversed> reversals = new ArrayList<>();
   private final Map<ReplicaState, Long> refusalCounts = new EnumMap<>(ReplicaState.class);
+  private final List<GatewayRecord.Started> starts = new ArrayList<>();
   private long startMicros = Long.MAX_VALUE;
   private long warmupEndMicros = Long.MAX_VALUE;
   private long loadEndMicros;
@@ -75,6 +76,10 @@ final class GatewayLog {
     return refusalCounts;
   }
 
+  List<GatewayRecord.Started> getStarts() {
+    return starts;
+  }
+
   RunWindow getWindow() {
     return new RunWindow(startMicros, warmupEndMicros, loadEndMicros, finishMicros);
   }
@@ -90,6 +95,7 @@ final class GatewayLog {
   private void addRecord(GatewayRecord record) {
     switch (record) {
       case GatewayRecord.Started started -> {
+        starts.add(started);
         startMicros = Math.min(startMicros, started.timeMicros());
         warmupEndMicros = Math.min(warmupEndMicros, started.warmupEndMicros());
         loadEndMicros = Math.max(loadEndMicros, started.loadEndMicros());

@@ -48,6 +48,8 @@ public final class PromiseChecker {
   }
 
   private CheckResult checkPromises() throws IOException {
+    CompletenessCheck.checkShards(log.getStarts(), verdicts);
+    CompletenessCheck.checkReplicas(timelines, verdicts);
     BankSet running =
         input
             .getHonestReplicas()

@@ -125,7 +125,9 @@ public final class LoadGenerator implements Closeable {
         new GatewayRecord.Started(
             startMicros,
             startMicros + profile.getWarmupMicros(),
-            startMicros + profile.getEndMicros());
+            startMicros + profile.getEndMicros(),
+            shard.index(),
+            shard.count());
     GatewayRecorder recorder =
         new GatewayRecorder(
             scenario.shape(),

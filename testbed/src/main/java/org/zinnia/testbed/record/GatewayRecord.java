@@ -13,7 +13,8 @@ public sealed interface GatewayRecord {
   record CertifiedBlock(BlockId id, int epoch, boolean isReplay, boolean isFinal) {}
 
   /** The load starts at {@code timeMicros}; figures cover the time from {@code warmupEndMicros}. */
-  record Started(long timeMicros, long warmupEndMicros, long loadEndMicros)
+  record Started(
+      long timeMicros, long warmupEndMicros, long loadEndMicros, int shardIndex, int shardCount)
       implements GatewayRecord {}
 
   /** {@code timeMicros} is the scheduled time, however late the transfer really left. */

@@ -47,7 +47,9 @@ public final class GatewayRecordReader {
     GatewayRecordWriter.Tag tag = input.readEnum(TAGS);
     timeMicros += input.readNumber();
     return switch (tag) {
-      case STARTED -> new GatewayRecord.Started(timeMicros, input.readNumber(), input.readNumber());
+      case STARTED ->
+          new GatewayRecord.Started(
+              timeMicros, input.readNumber(), input.readNumber(), input.readInt(), input.readInt());
       case SENT ->
           new GatewayRecord.Sent(
               timeMicros,

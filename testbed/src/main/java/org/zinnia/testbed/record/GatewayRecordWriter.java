@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** Writes about 26 bytes for a transfer with its receipt. Thread-safe. */
 public final class GatewayRecordWriter implements Closeable {
-  static final String FORMAT = "zinnia-gateway-records-2";
+  static final String FORMAT = "zinnia-gateway-records-3";
 
   /** Ordinals are part of the format. {@code BLOCK} defines the next block index. */
   enum Tag {
@@ -42,7 +42,9 @@ public final class GatewayRecordWriter implements Closeable {
       case GatewayRecord.Started started ->
           writeTag(Tag.STARTED, record)
               .writeNumber(started.warmupEndMicros())
-              .writeNumber(started.loadEndMicros());
+              .writeNumber(started.loadEndMicros())
+              .writeNumber(started.shardIndex())
+              .writeNumber(started.shardCount());
       case GatewayRecord.Sent sent ->
           writeTag(Tag.SENT, record)
               .writeNumber(sent.gateway())

@@ -99,6 +99,23 @@ class PromiseCheckerTest {
   }
 
   @Test
+  void findsAMissingLoadShard() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.Started started
+                ? new GatewayRecord.Started(
+                    started.timeMicros(), started.warmupEndMicros(), started.loadEndMicros(), 0, 2)
+                : record);
+    assertViolation(Promise.RECORDS_ARE_COMPLETE, "load shard 1 of 2 has 0 record files");
+  }
+
+  @Test
+  void findsAReplicaThatNeverStarted() throws IOException {
+    Files.delete(editor.records().getStatusFile(3).file());
+    assertViolation(Promise.RECORDS_ARE_COMPLETE, "replica 3 has no status sample");
+  }
+
+  @Test
   void findsALostSavedTransfer() throws IOException {
     editor.replaceResult(findFirstApplied());
     assertViolation(Promise.SAVED_TRANSFER_IS_NEVER_REVERTED, "is now absent");

@@ -26,7 +26,7 @@ class GatewayRecordTest {
     var second = new GatewayRecord.CertifiedBlock(new BlockId(7, Digest.ZERO), 1, true, true);
     List<GatewayRecord> records =
         List.of(
-            new GatewayRecord.Started(1L << 50, 5, 6),
+            new GatewayRecord.Started(1L << 50, 5, 6, 7, 8),
             new GatewayRecord.Sent(900, 3999, 1L << 40, 0, 9_999_999, Long.MAX_VALUE),
             new GatewayRecord.Saved(1000, 1, 2, first, Outcome.APPLIED),
             new GatewayRecord.Saved(999, 1, 3, second, Outcome.REJECTED_INSUFFICIENT_FUNDS),
