@@ -12,10 +12,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An event loop with a millisecond timer. All tasks of one millisecond share one wake-up, and run
- * in the order in which they were scheduled.
+ * An event loop with a coarse timer. All tasks of one tick share one wake-up, and run in the order
+ * in which they were scheduled.
  */
 final class ClientLoop implements Executor {
+  static final long TICK_MILLIS = 2;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientLoop.class);
   private static final long ORIGIN_NANOS = System.nanoTime();
 
@@ -45,8 +47,11 @@ final class ClientLoop implements Executor {
     }
   }
 
-  /** Must be called on this loop. */
-  void scheduleAt(long dueMillis, Runnable task) {
+  /**
+   * Must be called on this loop. Runs {@code task} in the first tick from {@code timeMillis} on.
+   */
+  void scheduleAt(long timeMillis, Runnable task) {
+    long dueMillis = Math.ceilDiv(timeMillis, TICK_MILLIS) * TICK_MILLIS;
     List<Runnable> tasks = tasksByMillis.get(dueMillis);
     if (tasks == null) {
       tasks = new ArrayList<>();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -47,7 +48,9 @@ public final class ClientRuntime implements AutoCloseable {
   public ClientRuntime(EpochHistory history, int threadCount, LinkShaper shaper) {
     this.history = history;
     this.shaper = shaper;
-    eventLoops = NettyTransport.createEventLoops("zinnia-client", threadCount);
+    eventLoops =
+        NettyTransport.createDeferringLoops(
+            "zinnia-client", threadCount, Duration.ofMillis(ClientLoop.TICK_MILLIS), true);
     eventLoops.forEach(executor -> loops.add(new ClientLoop((EventLoop) executor)));
     workers =
         Executors.newFixedThreadPool(

@@ -34,14 +34,21 @@ final class ReplicaChannels {
     return sharedChannels.computeIfAbsent(replica, _ -> createChannel(replica, eventLoops.next()));
   }
 
+  SubmitCall createSubmitCall(ReplicaIdentity replica, ClientLoop loop) {
+    return new SubmitCall(
+        HostAndPort.fromString(replica.gatewayAddress()),
+        getTlsContext(replica),
+        loop,
+        blockingExecutor);
+  }
+
   /** The caller shuts the channel down. */
   ManagedChannel createChannel(ReplicaIdentity replica, EventLoop eventLoop) {
     HostAndPort address = HostAndPort.fromString(replica.gatewayAddress());
     return NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
         .eventLoopGroup(eventLoop)
         .channelType(NettyTransport.getChannelType())
-        .sslContext(
-            contexts.computeIfAbsent(replica.transportKey(), TlsIdentity::createGrpcClientContext))
+        .sslContext(getTlsContext(replica))
         .overrideAuthority(TlsIdentity.SERVER_NAME)
         .directExecutor()
         .offloadExecutor(blockingExecutor)
@@ -56,5 +63,9 @@ final class ReplicaChannels {
 
   void close() {
     sharedChannels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private SslContext getTlsContext(ReplicaIdentity replica) {
+    return contexts.computeIfAbsent(replica.transportKey(), TlsIdentity::createGrpcClientContext);
   }
 }

@@ -1,10 +1,7 @@
 package org.zinnia.client;
 
-import io.grpc.CallOptions;
-import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import java.util.function.Consumer;
-import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 
@@ -15,7 +12,6 @@ final class SubmitStream {
   final int bank;
   final ReplicaIdentity replica;
 
-  private final ManagedChannel channel;
   private final ShapedCall<Wire.SubmitRequest, Wire.SubmitResponse> call;
 
   SendWindow window = new SendWindow();
@@ -33,10 +29,10 @@ final class SubmitStream {
     ClientRuntime runtime = caller.getRuntime();
     this.bank = bank;
     replica = runtime.findReplica(bank);
-    channel = runtime.getChannels().createChannel(replica, caller.getLoop().getEventLoop());
+
     call =
         new ShapedCall<>(
-            channel.newCall(GatewayServiceGrpc.getSubmitTransfersMethod(), CallOptions.DEFAULT),
+            runtime.getChannels().createSubmitCall(replica, caller.getLoop()),
             caller,
             bank,
             onResponse,
@@ -52,6 +48,5 @@ final class SubmitStream {
 
   void close() {
     call.cancel();
-    channel.shutdownNow();
   }
 }

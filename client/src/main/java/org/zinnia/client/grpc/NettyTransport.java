@@ -1,6 +1,7 @@
 package org.zinnia.client.grpc;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -12,6 +13,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 
 /** Matching event loops and channel types: epoll on Linux, NIO elsewhere. */
 public final class NettyTransport {
@@ -24,10 +26,23 @@ public final class NettyTransport {
 
   /** The threads are daemons. */
   public static EventLoopGroup createEventLoops(String threadName, int threadCount) {
-    return new MultiThreadIoEventLoopGroup(
+    return createEventLoops(threadName, threadCount, createIoHandlerFactory());
+  }
+
+  /**
+   * Returns loops that leave input in the sockets until their next timer, whenever that is due
+   * within {@code maximumDeferral}. With {@code defersTasks}, tasks from other threads wait for it
+   * too.
+   */
+  public static EventLoopGroup createDeferringLoops(
+      String threadName, int threadCount, Duration maximumDeferral, boolean defersTasks) {
+    IoHandlerFactory factory = createIoHandlerFactory();
+    return createEventLoops(
+        threadName,
         threadCount,
-        new DefaultThreadFactory(threadName, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        executor ->
+            new DeferringIoHandler(
+                factory.newHandler(executor), maximumDeferral.toNanos(), defersTasks));
   }
 
   public static Class<? extends SocketChannel> getChannelType() {
@@ -36,5 +51,15 @@ public final class NettyTransport {
 
   public static Class<? extends ServerSocketChannel> getServerChannelType() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  private static EventLoopGroup createEventLoops(
+      String threadName, int threadCount, IoHandlerFactory factory) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(threadName, true), factory);
+  }
+
+  private static IoHandlerFactory createIoHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 }

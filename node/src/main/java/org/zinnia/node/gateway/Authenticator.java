@@ -43,7 +43,7 @@ final class Authenticator implements ServerInterceptor {
         Context.current().withValue(Caller.CURRENT, caller), call, headers, next);
   }
 
-  private Caller identifyCaller(@Nullable String authorization, @Nullable InetAddress address) {
+  Caller identifyCaller(@Nullable String authorization, @Nullable InetAddress address) {
     if (authorization == null) {
       return new Caller(null, describeFailure("the call has no authorization header"), address);
     }

@@ -4,10 +4,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Server;
 import io.grpc.ServerInterceptors;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -19,12 +22,14 @@ import org.zinnia.client.tls.TlsIdentity;
 import org.zinnia.node.ReplicaHost;
 import org.zinnia.node.SocketAddresses;
 
-/** The gateway API of one replica, on the host's I/O loops. */
+/** The gateway API of one replica. */
 public final class GatewayServer implements AutoCloseable {
+  static final int FLOW_CONTROL_WINDOW = 256 << 10;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(GatewayServer.class);
   private static final int MAXIMUM_CALLS_PER_CONNECTION = 128;
   private static final int MAXIMUM_RESETS_PER_MINUTE = 10_000;
-  private static final int FLOW_CONTROL_WINDOW = 256 << 10;
+
   private static final long KEEPALIVE_SECONDS = 60;
   private static final long IDLE_TIMEOUT_SECONDS = 300;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
@@ -32,7 +37,10 @@ public final class GatewayServer implements AutoCloseable {
   private final Server server;
   private final GatewayService service;
 
-  private GatewayServer(Server server, GatewayService service) {
+  private final EventLoopGroup ioLoop;
+
+  private GatewayServer(Server server, GatewayService service, EventLoopGroup ioLoop) {
+    this.ioLoop = ioLoop;
     this.server = server;
     this.service = service;
   }
@@ -40,13 +48,26 @@ public final class GatewayServer implements AutoCloseable {
   /** Binds {@code gateway_listen_address}. The host must have loaded its replica. */
   public static GatewayServer start(ReplicaHost host) throws IOException {
     String address = host.getConfig().gatewayListenAddress();
+    InetSocketAddress socketAddress = SocketAddresses.resolveAddress(address);
+    SslContext tlsContext = TlsIdentity.create(host.getTransportKey()).createGrpcServerContext();
+    Authenticator authenticator = new Authenticator(host);
     GatewayService service = new GatewayService(host);
+    EventLoopGroup ioLoop = NettyTransport.createEventLoops("zinnia-gateway-io", 1);
     Server server =
-        NettyServerBuilder.forAddress(SocketAddresses.resolveAddress(address))
-            .bossEventLoopGroup(host.getIoGroup())
-            .workerEventLoopGroup(host.getIoGroup())
-            .channelFactory(() -> createServerChannel(ConnectionLimiter.computeTotalLimit()))
-            .sslContext(TlsIdentity.create(host.getTransportKey()).createGrpcServerContext())
+        NettyServerBuilder.forAddress(socketAddress)
+            .bossEventLoopGroup(ioLoop)
+            .workerEventLoopGroup(ioLoop)
+            .channelFactory(
+                () -> {
+                  ServerChannel channel =
+                      createServerChannel(ConnectionLimiter.computeTotalLimit());
+                  channel
+                      .pipeline()
+                      .addLast(
+                          new ConnectionRouter(tlsContext, authenticator, service.getIntake()));
+                  return channel;
+                })
+            .sslContext(tlsContext)
             .directExecutor()
             .flowControlWindow(FLOW_CONTROL_WINDOW)
             .maxInboundMessageSize(Limits.MAXIMUM_REQUEST_BYTES)
@@ -57,12 +78,12 @@ public final class GatewayServer implements AutoCloseable {
             .maxRstFramesPerWindow(MAXIMUM_RESETS_PER_MINUTE, 60)
             .maxConnectionIdle(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             // The last interceptor runs first.
-            .addService(
-                ServerInterceptors.intercept(service, new CallLimiter(), new Authenticator(host)))
+            .addService(ServerInterceptors.intercept(service, new CallLimiter(), authenticator))
             .build();
     try {
-      return new GatewayServer(server.start(), service);
+      return new GatewayServer(server.start(), service, ioLoop);
     } catch (IOException exception) {
+      stopLoops(ioLoop);
       service.close();
       Throwable cause = exception.getCause() == null ? exception : exception.getCause();
       throw new IOException(
@@ -80,6 +101,7 @@ public final class GatewayServer implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     service.close();
+    stopLoops(ioLoop);
   }
 
   static ServerChannel createServerChannel(int connectionLimit) {
@@ -87,6 +109,13 @@ public final class GatewayServer implements AutoCloseable {
         new ReflectiveChannelFactory<>(NettyTransport.getServerChannelType()).newChannel();
     channel.pipeline().addLast(new ConnectionLimiter(connectionLimit));
     return channel;
+  }
+
+  /** Closes the connections of {@code loops}. */
+  static void stopLoops(EventLoopGroup loops) {
+    loops
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   /** After {@link #stopScheduler}, new tasks are dropped. */

@@ -49,6 +49,10 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     host.getCoreLoop().execute(() -> intake.onStatusChanged(host.getStatus()));
   }
 
+  Intake getIntake() {
+    return intake;
+  }
+
   static StatusRuntimeException convertFailure(RuntimeException exception) {
     Throwable cause =
         exception instanceof CompletionException && exception.getCause() != null
@@ -74,10 +78,14 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
       StreamObserver<Wire.SubmitResponse> responses) {
     try {
       Principal principal = Caller.getCurrent().requirePrincipal();
+      ServerCallStreamObserver<Wire.SubmitResponse> observer =
+          (ServerCallStreamObserver<Wire.SubmitResponse>) responses;
       SubmitSession session =
-          new SubmitSession(
-              principal, (ServerCallStreamObserver<Wire.SubmitResponse>) responses, intake);
-      intake.openSession(session);
+          new SubmitSession(principal, new ResponseStream.Observed(observer), intake);
+      observer.disableAutoRequest();
+      observer.setOnReadyHandler(session::resumeReading);
+      observer.setOnCancelHandler(() -> intake.closeSession(session));
+      session.start();
       return session;
     } catch (RuntimeException exception) {
       responses.onError(convertFailure(exception));

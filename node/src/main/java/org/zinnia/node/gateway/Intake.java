@@ -1,10 +1,13 @@
 package org.zinnia.node.gateway;
 
 import io.grpc.Status;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.client.grpc.NettyTransport;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.ChainHead;
 import org.zinnia.consensus.ChainReader;
@@ -24,9 +28,9 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.hash.MerkleTree;
 
 /**
- * The thread that owns the submit streams and their pending entries. Requests wait in a queue that
- * it drains once for each batch interval, and each of its tasks ends with one message for each
- * stream that has news.
+ * The thread that owns the submit streams and their pending entries. Requests wait in their
+ * sockets, or in a queue if they come through the general gRPC server, until it drains them once
+ * for each batch interval. Each of its tasks ends with one message for each stream that has news.
  */
 final class Intake implements ReplicaListener, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Intake.class);
@@ -43,8 +47,7 @@ final class Intake implements ReplicaListener, AutoCloseable {
 
   private final ReplicaHost host;
   private final ReplicaViews views;
-  private final ScheduledThreadPoolExecutor thread =
-      GatewayServer.createScheduler("zinnia-gateway", 1);
+  private final EventLoop thread;
   private final ScheduledThreadPoolExecutor lookupThread =
       GatewayServer.createScheduler("zinnia-gateway-lookup", 1);
   private final Queue<QueuedRequest> requests = new ConcurrentLinkedQueue<>();
@@ -64,6 +67,13 @@ final class Intake implements ReplicaListener, AutoCloseable {
   Intake(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
     this.host = host;
     this.views = views;
+    thread =
+        NettyTransport.createDeferringLoops(
+                "zinnia-gateway",
+                1,
+                Duration.ofMillis(host.getConfig().batchIntervalMillis()),
+                false)
+            .next();
     sessions = new SessionTable(views);
     responder = new Responder(host, pending, sessions);
     ReceiptLookup lookup =
@@ -72,6 +82,10 @@ final class Intake implements ReplicaListener, AutoCloseable {
     announcedState = host.getStatus().state();
     announcedEpoch = host.getStatus().epoch();
     thread.scheduleWithFixedDelay(() -> runTask(this::enforceLimits), 1, 1, TimeUnit.SECONDS);
+  }
+
+  EventLoop getLoop() {
+    return thread;
   }
 
   void openSession(SubmitSession session) {
@@ -120,12 +134,16 @@ final class Intake implements ReplicaListener, AutoCloseable {
 
   @Override
   public void close() {
-    GatewayServer.stopScheduler(thread);
+    GatewayServer.stopLoops(thread.parent());
     GatewayServer.stopScheduler(lookupThread);
   }
 
   private void executeTask(Runnable task) {
-    thread.execute(() -> runTask(task));
+    try {
+      thread.execute(() -> runTask(task));
+    } catch (RejectedExecutionException exception) {
+      LOGGER.debug("dropped a task because the gateway server is closed");
+    }
   }
 
   private void runTask(Runnable task) {

@@ -1,7 +1,6 @@
 package org.zinnia.node.gateway;
 
 import io.grpc.Status;
-import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,8 +9,8 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
- * One SubmitTransfers stream. Its callbacks run on an I/O loop and only pass requests to the
- * intake; everything else runs on the intake thread. It stops reading while the caller does not
+ * One SubmitTransfers stream. Its callbacks run on the connection's loop and only pass requests to
+ * the intake; everything else runs on the intake thread. It stops reading while the caller does not
  * read.
  */
 final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
@@ -24,7 +23,7 @@ final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private static final int NOT_WRITABLE_RETRY_AFTER_MILLIS = 1_000;
 
   private final Principal principal;
-  private final ServerCallStreamObserver<Wire.SubmitResponse> responses;
+  private final ResponseStream responses;
   private final Intake intake;
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private final AtomicBoolean isReadPaused = new AtomicBoolean();
@@ -41,15 +40,15 @@ final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private boolean isInputEnded;
   private boolean isClosed;
 
-  SubmitSession(
-      Principal principal, ServerCallStreamObserver<Wire.SubmitResponse> responses, Intake intake) {
+  SubmitSession(Principal principal, ResponseStream responses, Intake intake) {
     this.principal = principal;
     this.responses = responses;
     this.intake = intake;
-    responses.disableAutoRequest();
-    responses.setOnReadyHandler(this::resumeReading);
-    responses.setOnCancelHandler(() -> intake.closeSession(this));
-    responses.request(1);
+  }
+
+  void start() {
+    intake.openSession(this);
+    responses.requestMessages(1);
   }
 
   static int computeWeight(Wire.SubmitRequest request) {
@@ -168,7 +167,7 @@ final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     }
     Wire.SubmitResponse message = builder.build();
     unreadBytes = getUnreadBytes() + message.getSerializedSize();
-    responses.onNext(message);
+    responses.sendResponse(message);
   }
 
   /** Returns an upper bound on the bytes that wait for the caller to read. */
@@ -182,11 +181,7 @@ final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   void close(Status status) {
     if (!isClosed) {
       isClosed = true;
-      if (status.isOk()) {
-        responses.onCompleted();
-      } else {
-        responses.onError(status.asRuntimeException());
-      }
+      responses.closeStream(status);
     }
   }
 
@@ -198,12 +193,12 @@ final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     }
   }
 
-  private void resumeReading() {
+  void resumeReading() {
     if (isReadPaused.get()
         && queuedBytes.get() < MAXIMUM_QUEUED_BYTES
         && responses.isReady()
         && isReadPaused.compareAndSet(true, false)) {
-      responses.request(1);
+      responses.requestMessages(1);
     }
   }
 }

@@ -27,6 +27,7 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.NettyTransport;
+import org.zinnia.client.tls.TlsIdentity;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 
@@ -70,7 +71,7 @@ class GatewayLimitsTest {
       List<ManagedChannel> channels = new ArrayList<>();
       for (int index = 0; index <= CallLimiter.MAXIMUM_CALL_COUNT; index++) {
         if (index % 100 == 0) {
-          channels.add(RawStream.createChannel(bank));
+          channels.add(RawStream.createChannel(bank, TlsIdentity.SERVER_NAME));
         }
         var call = channels.getLast().newCall(method, CallOptions.DEFAULT);
         call.start(

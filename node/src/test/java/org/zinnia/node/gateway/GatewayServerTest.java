@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -20,16 +21,21 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.SingleStreamConnection;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.Wire.Refusal.Reason;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.client.tls.TlsIdentity;
 import org.zinnia.node.NodeHooks;
 import org.zinnia.node.TestCluster;
 import org.zinnia.protocol.chain.BlockProof;
@@ -198,10 +204,11 @@ class GatewayServerTest {
     }
   }
 
-  @Test
-  void batchesARepeatedEntryOnceAndEndsAHalfClosedStream() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {TlsIdentity.SERVER_NAME, SingleStreamConnection.SERVER_NAME})
+  void batchesARepeatedEntryOnceAndEndsAHalfClosedStream(String serverName) throws Exception {
     Entry entry = signEntry(0, 0, createTransfer(0, 1, 1));
-    try (var stream = openStream(0)) {
+    try (var stream = openStream(0, serverName)) {
       stream.sendEntries(List.of(entry, entry, entry));
       stream.call.halfClose();
 
@@ -217,8 +224,9 @@ class GatewayServerTest {
     }
   }
 
-  @Test
-  void refusesEntriesThatTheLedgerWouldSkip() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {TlsIdentity.SERVER_NAME, SingleStreamConnection.SERVER_NAME})
+  void refusesEntriesThatTheLedgerWouldSkip(String serverName) throws Exception {
     var transfer = createTransfer(0, 1, 1);
     Entry valid = signEntry(0, 0, transfer);
     Entry ofOtherGateway =
@@ -226,7 +234,7 @@ class GatewayServerTest {
             0,
             new EntryContent(gateways.getGateway(1).gatewayId(), 0, transfer),
             valid.signature());
-    try (var stream = openStream(1)) {
+    try (var stream = openStream(1, serverName)) {
       assertRefusal(stream, signEntry(1, 0, transfer), Reason.REASON_WRONG_EPOCH, true);
       assertRefusal(stream, signEntry(0, 100_000, transfer), Reason.REASON_SEQUENCE_GAP, true);
       assertRefusal(stream, signEntry(0, -1, transfer), Reason.REASON_SEQUENCE_GAP, true);
@@ -244,6 +252,48 @@ class GatewayServerTest {
       assertThatThrownBy(stream::readAnswer)
           .hasMessageContaining("INVALID_ARGUMENT")
           .hasMessageContaining("5 entry bytes");
+    }
+  }
+
+  @Test
+  void readsRequestsAboveTheWindowAndRejectsOneAboveTheLimit() throws Exception {
+    var entries =
+        Collections.nCopies(
+            Limits.MAXIMUM_REQUEST_ENTRY_COUNT, signEntry(1, 300, new Operation.Cancel()));
+    try (var stream = openStream(0, SingleStreamConnection.SERVER_NAME)) {
+      for (int round = 0; round < 3; round++) {
+        stream.sendEntries(entries);
+        assertThat(stream.readAnswer().getRefusals(0).getSequencesCount())
+            .isEqualTo(entries.size());
+      }
+      stream.call.write(
+          Wire.SubmitRequest.newBuilder()
+              .setEntries(ByteString.copyFrom(new byte[Limits.MAXIMUM_REQUEST_BYTES]))
+              .build());
+      assertThatThrownBy(stream::readAnswer).hasMessageContaining("RESOURCE_EXHAUSTED");
+    }
+  }
+
+  @Test
+  void servesOnlyAnAuthenticatedSubmitCallUnderTheSubmitServerName() throws Exception {
+    var wrongKey =
+        new Credentials(gateways.getGateway(0).gatewayId(), SoftwareSigningKey.generate());
+    cluster.waitUntilActive(0);
+    var channel =
+        RawStream.createChannel(
+            cluster.network.banks().getFirst(), SingleStreamConnection.SERVER_NAME);
+    try (var stream =
+        new RawStream(cluster.network, 0, wrongKey, SingleStreamConnection.SERVER_NAME)) {
+      assertThatThrownBy(stream::readAnswer)
+          .hasMessageContaining("UNAUTHENTICATED")
+          .hasMessageContaining("not signed");
+      assertThatThrownBy(
+              () ->
+                  GatewayServiceGrpc.newBlockingV2Stub(channel)
+                      .getStatus(Wire.GetStatusRequest.getDefaultInstance()))
+          .hasMessageContaining("UNIMPLEMENTED");
+    } finally {
+      channel.shutdownNow();
     }
   }
 
@@ -345,7 +395,11 @@ class GatewayServerTest {
   }
 
   private RawStream openStream(int bank) {
-    return new RawStream(cluster.network, bank, gateways.getGateway(0));
+    return openStream(bank, TlsIdentity.SERVER_NAME);
+  }
+
+  private RawStream openStream(int bank, String serverName) {
+    return new RawStream(cluster.network, bank, gateways.getGateway(0), serverName);
   }
 
   private Entry signEntry(int epoch, long sequence, Operation operation) {

@@ -25,13 +25,20 @@ import org.zinnia.protocol.entry.Entry;
  * A SubmitTransfers stream without the client library, as a program in another language opens it.
  */
 final class RawStream implements AutoCloseable {
+  /** Small, so that responses wait for window updates. */
+  private static final int FLOW_CONTROL_WINDOW = 4096;
+
   final BlockingClientCall<Wire.SubmitRequest, Wire.SubmitResponse> call;
 
   private final ManagedChannel channel;
 
   RawStream(TestNetwork network, int bank, Credentials credentials) {
+    this(network, bank, credentials, TlsIdentity.SERVER_NAME);
+  }
+
+  RawStream(TestNetwork network, int bank, Credentials credentials, String serverName) {
     PublicKey transportKey = network.banks().get(bank).transportKey().getPublicKey();
-    channel = createChannel(network.banks().get(bank));
+    channel = createChannel(network.banks().get(bank), serverName);
     var token =
         AccessToken.sign(
             network.genesis().computeChainId(),
@@ -47,8 +54,10 @@ final class RawStream implements AutoCloseable {
             .submitTransfers();
   }
 
-  static ManagedChannel createChannel(TestNetwork.Bank bank) {
+  static ManagedChannel createChannel(TestNetwork.Bank bank, String serverName) {
     return NettyChannelBuilder.forAddress(SocketAddresses.resolveAddress(bank.gatewayAddress()))
+        .overrideAuthority(serverName)
+        .flowControlWindow(FLOW_CONTROL_WINDOW)
         .sslContext(TlsIdentity.createGrpcClientContext(bank.transportKey().getPublicKey()))
         .build();
   }
