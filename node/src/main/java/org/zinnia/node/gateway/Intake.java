@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +59,7 @@ final class Intake implements ReplicaListener, AutoCloseable {
   private final Responder responder;
   private final Batcher batcher;
 
-  /** Core thread only: the blocks that the next head will prove. */
+  /** Core thread only: the committed blocks that no head has proven yet. */
   private final List<CommittedBlock> committedBlocks = new ArrayList<>();
 
   private ReplicaState announcedState;
@@ -114,17 +115,20 @@ final class Intake implements ReplicaListener, AutoCloseable {
 
   @Override
   public void onHeadChanged(ChainHead head) {
-    if (!committedBlocks.isEmpty()) {
-      List<CommittedBlock> blocks = List.copyOf(committedBlocks);
-      committedBlocks.clear();
-      executeTask(
-          () -> {
-            ChainReader reader = new ChainReader(host.getStore(), head);
+    if (committedBlocks.isEmpty()) {
+      return;
+    }
+    ChainReader reader = new ChainReader(host.getStore(), head);
+    // A replica that catches up commits a certified block's ancestors before it has their proof.
+    long endHeight = head.isStale() ? Long.MAX_VALUE : reader.getReadableHeight();
+    Predicate<CommittedBlock> isDue = entry -> entry.block.getHeader().height() <= endHeight;
+    List<CommittedBlock> blocks = committedBlocks.stream().filter(isDue).toList();
+    committedBlocks.removeIf(isDue);
+    executeTask(
+        () ->
             blocks.forEach(
                 committed ->
-                    responder.addBlockReceipts(committed.block, committed.results, reader));
-          });
-    }
+                    responder.addBlockReceipts(committed.block, committed.results, reader)));
   }
 
   @Override
