@@ -54,6 +54,16 @@ public final class BatchPool {
     return pooled == null ? null : pooled.batch;
   }
 
+  /** Returns the age of the oldest batch of {@code origin}, or 0 if there is none. */
+  public long getWaitMillis(int origin) {
+    for (PooledBatch pooled : batches.values()) {
+      if (pooled.batch.getOrigin() == origin) {
+        return context.getTimeMillis() - pooled.arrivalMillis;
+      }
+    }
+    return 0;
+  }
+
   /** Removes the batches of an executed block. */
   public void markOrdered(List<Digest> digests) {
     for (Digest digest : digests) {

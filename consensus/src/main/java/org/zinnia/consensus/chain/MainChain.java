@@ -205,6 +205,11 @@ public final class MainChain implements InstanceChain {
     return dissemination.isLeaderCensoring(viewStartMillis);
   }
 
+  @Override
+  public long getOwnBatchWaitMillis() {
+    return pool.getWaitMillis(context.getPeers().getOwnBank());
+  }
+
   /** Makes a stored block the executor's head. */
   private Validity moveHead(BlockId id) {
     if (executor.isExecuted(id)) {

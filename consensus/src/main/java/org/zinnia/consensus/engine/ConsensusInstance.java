@@ -35,6 +35,7 @@ public final class ConsensusInstance {
   private final Consumer<Certificate> onForeignCertificate;
   private final VotePool votes;
   private final Pacemaker pacemaker;
+  private final ViewDurationPolicy durationPolicy;
   private final Voter voter;
   private final Map<Statement, Certificate> certificates = new BoundedMap<>(CERTIFICATE_CACHE_SIZE);
   private InstanceRules rules;
@@ -61,6 +62,7 @@ public final class ConsensusInstance {
     epoch = context.getEpoch();
     votes = new VotePool(context.getVerifier());
     pacemaker = new Pacemaker(context);
+    durationPolicy = new ViewDurationPolicy(context);
     voter =
         new Voter(
             context,
@@ -68,7 +70,7 @@ public final class ConsensusInstance {
             signer,
             pacemaker,
             vote -> publishVote(vote, new Message.VoteMessage(vote)));
-    proposer = new Proposer(context, chain, pacemaker);
+    proposer = new Proposer(context, chain, pacemaker, durationPolicy);
     if (signer.getState().epoch() == epoch) {
       VotingState voting = signer.getState().getVoting(instance);
       highestPrepare = voting.lock();
@@ -126,6 +128,11 @@ public final class ConsensusInstance {
     }
     block.verifyStructure();
     Certificate justify = block.justify() == null ? null : verifyAndApply(block.justify());
+    if (block.justify() != null
+        && block.justify().getRank().view() == getView()
+        && header.view() == getView()) {
+      durationPolicy.recordJustify(block.justify());
+    }
     voter.addProposal(
         vote.statement().getBlockId(), new Block(header, block.payload(), justify), sender);
     onVote(vote);
@@ -133,6 +140,7 @@ public final class ConsensusInstance {
 
   /** {@code vote} is a PREPARE, COMMIT or TIMEOUT vote from its signer's link. */
   public void onVote(Vote vote) {
+    durationPolicy.recordVote(vote);
     if (isUseful(vote.statement())) {
       Certificate certificate = votes.addVote(vote, rules.signerRule());
       if (certificate != null) {
@@ -258,7 +266,8 @@ public final class ConsensusInstance {
     if (entry.statement().getProvenView() > getView()) {
       signer.enterView(entry);
       pacemaker.enterView(entry, rules);
-      proposer = new Proposer(context, chain, pacemaker);
+      durationPolicy.enterView(entry);
+      proposer = new Proposer(context, chain, pacemaker, durationPolicy);
     }
   }
 

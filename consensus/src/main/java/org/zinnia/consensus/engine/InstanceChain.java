@@ -64,4 +64,9 @@ public interface InstanceChain extends Ancestry {
   default boolean isLeaderCensoring(long viewStartMillis) {
     return false;
   }
+
+  /** Returns how long this replica's oldest unordered batch has waited, or 0 if it has none. */
+  default long getOwnBatchWaitMillis() {
+    return 0;
+  }
 }

@@ -1,6 +1,7 @@
 package org.zinnia.consensus.engine;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.ReplicaConfig;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.chain.Certificate;
@@ -89,12 +90,23 @@ final class Pacemaker {
     hasTimedOut =
         hasTimedOut
             || nowMillis - lastProgressMillis > getTimeoutMillis()
-            || nowMillis - viewStartMillis
-                > context.getConfig().viewDurationMillis() + 2 * getTimeoutMillis()
+            || hasOutlivedBound(nowMillis, chain)
             || !isLeaderAvailable(rules)
             || timeoutSenders.intersect(rules.activeSeats()).size() >= rules.joinCount()
             || chain.isLeaderCensoring(viewStartMillis);
     return hasTimedOut && resendTimer.tryRestart(nowMillis);
+  }
+
+  /**
+   * A view may last beyond the normal duration only while its leader orders this replica's batches
+   * promptly. Other origins' batches do not count, because an origin can withhold them.
+   */
+  private boolean hasOutlivedBound(long nowMillis, InstanceChain chain) {
+    ReplicaConfig config = context.getConfig();
+    long excessMillis = nowMillis - viewStartMillis - 2 * getTimeoutMillis();
+    return excessMillis > config.viewDurationMillis()
+        && (excessMillis > config.getExtendedViewMillis()
+            || chain.getOwnBatchWaitMillis() > config.progressTimeoutMillis() / 2);
   }
 
   private boolean isLeaderAvailable(InstanceRules rules) {

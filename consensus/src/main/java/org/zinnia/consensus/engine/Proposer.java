@@ -1,5 +1,6 @@
 package org.zinnia.consensus.engine;
 
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ReplicaConfig;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -16,6 +17,11 @@ final class Proposer {
   private final ReplicaContext context;
   private final InstanceChain chain;
   private final Pacemaker pacemaker;
+  private final ViewDurationPolicy durationPolicy;
+
+  /** The times of the proposals above the justify block, oldest first. */
+  private final ArrayDeque<Long> uncertifiedMillis = new ArrayDeque<>();
+
   private BankSet newViewSenders = BankSet.EMPTY;
   private long graceEndMillis = Long.MAX_VALUE;
   private @Nullable BlockId tip;
@@ -23,7 +29,12 @@ final class Proposer {
   private long lastProposalMillis;
   private boolean isFinished;
 
-  Proposer(ReplicaContext context, InstanceChain chain, Pacemaker pacemaker) {
+  Proposer(
+      ReplicaContext context,
+      InstanceChain chain,
+      Pacemaker pacemaker,
+      ViewDurationPolicy durationPolicy) {
+    this.durationPolicy = durationPolicy;
     this.context = context;
     this.chain = chain;
     this.pacemaker = pacemaker;
@@ -57,7 +68,10 @@ final class Proposer {
     if (parentId == null) {
       return null;
     }
-    boolean isLast = nowMillis - pacemaker.getViewStartMillis() >= config.viewDurationMillis();
+    boolean isLast =
+        durationPolicy.isLastBlockDue(
+            nowMillis - pacemaker.getViewStartMillis(),
+            uncertifiedMillis.isEmpty() ? 0 : nowMillis - uncertifiedMillis.getFirst());
     boolean isDue =
         tip == null || isLast || nowMillis - lastProposalMillis >= config.idleBlockIntervalMillis();
     long timestampMillis = context.getEnvironment().getWallClockMillis();
@@ -74,6 +88,7 @@ final class Proposer {
     if (block != null) {
       tip = block.header().computeId();
       lastProposalMillis = nowMillis;
+      uncertifiedMillis.addLast(nowMillis);
       isFinished = isLast;
     }
     return block;
@@ -109,6 +124,9 @@ final class Proposer {
       justify = highestPrepare;
     }
     long justifyHeight = (justify == null ? chain.getStartId() : justify.getBlockId()).height();
+    while (uncertifiedMillis.size() > currentTip.height() - justifyHeight) {
+      uncertifiedMillis.removeFirst();
+    }
     return currentTip.height() - justifyHeight < BlockSlot.PIPELINE_WINDOW ? currentTip : null;
   }
 

@@ -68,6 +68,7 @@ final class RandomScenario {
             isLarge ? 400 : RandomChoices.selectElement(random, List.of(40, 150, 300)),
             isLarge ? 600 : base.idleBlockIntervalMillis(),
             RandomChoices.selectElement(random, List.of(0, 700, 1_500, 3_000)),
+            seed % 7 == 6 ? 1 : 3,
             base.progressTimeoutMillis(),
             RandomChoices.selectElement(random, List.of(1_000, 3_000)),
             isLarge ? 500 : base.gossipIntervalMillis(),

@@ -45,7 +45,7 @@ class MisbehaviorModeTest {
 
   @Test
   void syncsAnEmptyReplicaDespiteCorruptAnswers() {
-    var config = new ReplicaConfig(150, 400, 1_500, 1_500, 1_000, 400, 4, 1 << 20);
+    var config = new ReplicaConfig(150, 400, 1_500, 1, 1_500, 1_000, 400, 4, 1 << 20);
     var simulation = Clusters.startCluster(new ClusterOptions(1, 7, MALICIOUS).withConfig(config));
     Clusters.setMode(simulation, MisbehaviorMode.CORRUPT_SYNC);
     simulation.runFor(6_000);

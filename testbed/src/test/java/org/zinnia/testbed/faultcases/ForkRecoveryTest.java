@@ -84,7 +84,7 @@ class ForkRecoveryTest {
     var script =
         new ScriptedCluster(
             options.withConfig(
-                new ReplicaConfig(10, 10, 1_500, 1_500, 2_000, 400, 4_096, 1 << 20)));
+                new ReplicaConfig(10, 10, 1_500, 1, 1_500, 2_000, 400, 4_096, 1 << 20)));
     script.simulation.runUntilCommitted(1_000);
     TwinFork.startFork(script);
     script.healNetwork();

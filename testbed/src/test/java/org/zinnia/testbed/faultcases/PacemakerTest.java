@@ -285,7 +285,7 @@ class PacemakerTest {
 
   @Test
   void keepsItsMessageRateAndResumesAfterADayWithoutAQuorum() {
-    var config = new ReplicaConfig(150, 400, 1_500, 8_000, 2_000, 4_000, 4_096, 1 << 20);
+    var config = new ReplicaConfig(150, 400, 1_500, 1, 8_000, 2_000, 4_000, 4_096, 1 << 20);
     var script =
         new ScriptedCluster(ScriptedCluster.createOptions(4, BankSet.EMPTY).withConfig(config));
     script.simulation.runUntilCommitted(3);
