@@ -121,7 +121,8 @@ public record NodeConfig(
         options.readInteger(
             "idle_block_interval_ms", defaults.idleBlockIntervalMillis(), 1, MAXIMUM_MILLIS),
         options.readInteger("view_duration_ms", defaults.viewDurationMillis(), 0, MAXIMUM_MILLIS),
-        (int) options.readInteger("view_extension_factor", defaults.viewExtensionFactor(), 1, 1_000),
+        (int)
+            options.readInteger("view_extension_factor", defaults.viewExtensionFactor(), 1, 1_000),
         options.readInteger(
             "progress_timeout_ms", defaults.progressTimeoutMillis(), 1, MAXIMUM_MILLIS),
         options.readInteger(

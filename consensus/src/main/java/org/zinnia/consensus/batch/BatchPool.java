@@ -40,7 +40,7 @@ public final class BatchPool {
   private final ReplicaContext context;
   private final Map<Digest, PooledBatch> batches = new LinkedHashMap<>();
   private final Set<Digest> orderedDigests = BoundedMap.createSet(ORDERED_DIGEST_COUNT);
-  private Consumer<Digest> onRestored = _ -> {};
+  private Consumer<Digest> onObtained = _ -> {};
 
   /** Relayed batches have their own quota, so that they cannot displace their sender's own. */
   private final long[] quotaBytes = new long[2 * Ids.MAXIMUM_BANK_COUNT];
@@ -69,6 +69,7 @@ public final class BatchPool {
     for (Digest digest : digests) {
       removeBatch(digest);
       orderedDigests.add(digest);
+      onObtained.accept(digest);
     }
   }
 
@@ -79,7 +80,7 @@ public final class BatchPool {
       if (batch.getEpoch() == context.getEpoch() && batch.getOrigin() != Batch.REPLAY_ORIGIN) {
         batches.putIfAbsent(
             batch.getDigest(), new PooledBatch(batch, NO_SENDER, context.getTimeMillis()));
-        onRestored.accept(batch.getDigest());
+        onObtained.accept(batch.getDigest());
       }
     }
   }
@@ -89,8 +90,9 @@ public final class BatchPool {
     Arrays.fill(quotaBytes, 0);
   }
 
-  void setRestoreListener(Consumer<Digest> listener) {
-    onRestored = listener;
+  /** {@code listener} sees the batches that come from an executed or undone block. */
+  void setBlockBatchListener(Consumer<Digest> listener) {
+    onObtained = listener;
   }
 
   /** Returns false if {@code sender} would exceed {@code limitBytes}. */

@@ -56,8 +56,9 @@ public final class Dissemination {
     this.pool = pool;
     penalties = new OriginPenalties(context);
     fetcher = new BatchFetcher(context);
-    // A view's first proposal names the batches of abandoned blocks before those are undone.
-    pool.setRestoreListener(fetcher::completeBatch);
+    // A view's first proposal names the batches of abandoned blocks before those are undone. A
+    // batch that a fetched block has ordered must not enter the pool when its own message arrives.
+    pool.setBlockBatchListener(fetcher::completeBatch);
     acknowledgementTimer = new IntervalTimer(context.getConfig().progressTimeoutMillis() / 4);
   }
 

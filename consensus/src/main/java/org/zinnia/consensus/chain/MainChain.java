@@ -102,7 +102,11 @@ public final class MainChain implements InstanceChain {
 
   @Override
   public void prefetchProposal(Block block, Peer leader) {
-    if (!block.header().hasFlag(BlockHeader.REPLAY) && isReady()) {
+    // A late proposal's block may have been fetched. Its batches must not enter the pool again.
+    if (!block.header().hasFlag(BlockHeader.REPLAY)
+        && isReady()
+        && block.header().height() > getCommittedHeight()
+        && !executor.isExecuted(block.header().computeId())) {
       dissemination.fetchBatches(block.getEntryPayload().batchDigests(), leader);
     }
   }

@@ -2,6 +2,7 @@ package org.zinnia.testbed.faultcases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.ReplicaConfig;
@@ -11,6 +12,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.testbed.simulation.world.ClusterOptions;
 import org.zinnia.testbed.simulation.world.Host;
 
@@ -85,6 +87,31 @@ class ViewDurationTest {
 
     assertThat(measureRemainingViewMillis()).isBetween(4_500L, 6_000L);
     script.assertNothingIsDisplaced();
+  }
+
+  /** The next leader fetches the batch's block before the batch arrives. */
+  @Test
+  void doesNotProposeAgainABatchThatArrivesAfterItsFetchedBlock() {
+    script.runUntil(() -> getView() == 2);
+    delayMessages(
+        1_000,
+        (_, receiver, message) ->
+            receiver.getBank() == LEADERS[2] && message instanceof Message.BatchMessage);
+    List<Digest> proposedDigests = new ArrayList<>();
+    script.dropMessages(
+        (_, receiver, message) -> {
+          if (receiver.getBank() == LEADERS[0] && message instanceof Message.Proposal proposal) {
+            proposedDigests.addAll(proposal.block().getEntryPayload().batchDigests());
+          }
+          return false;
+        });
+    Host origin = script.getHost(LEADERS[0]);
+    var content = new EntryContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
+    Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, content)));
+    script.runUntil(() -> getView() == 4);
+
+    assertThat(script.getStatus(LEADERS[2]).fetchedBytes()).isPositive();
+    assertThat(proposedDigests).hasSize(1);
   }
 
   private void startFastView() {
