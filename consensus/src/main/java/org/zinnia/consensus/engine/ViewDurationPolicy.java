@@ -6,6 +6,7 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 
 /**
@@ -19,13 +20,16 @@ final class ViewDurationPolicy {
 
   private static final double SLOW_SHARE = 0.4;
 
+  /** More timeouts than a tenth of the seats end an extension, before they can fail the view. */
+  private static final int TIMEOUT_SENDER_DIVISOR = 10;
+
   private final ReplicaContext context;
   private final QuorumShare quorumShare = new QuorumShare();
   private final long[] lastVoteMillis = new long[Ids.MAXIMUM_BANK_COUNT];
   private double share = SLOW_SHARE;
   private long view = 1;
   private boolean followsTimeout;
-  private boolean hasTimeoutVote;
+  private BankSet timeoutSenders = BankSet.EMPTY;
 
   ViewDurationPolicy(ReplicaContext context) {
     this.context = context;
@@ -41,8 +45,9 @@ final class ViewDurationPolicy {
   void recordVote(Vote vote) {
     if (vote.statement().kind() == StatementKind.PREPARE) {
       lastVoteMillis[vote.bank()] = context.getTimeMillis();
-    } else if (vote.statement().kind() == StatementKind.TIMEOUT) {
-      hasTimeoutVote |= vote.statement().getView() == view;
+    } else if (vote.statement().kind() == StatementKind.TIMEOUT
+        && vote.statement().getView() == view) {
+      timeoutSenders = timeoutSenders.add(vote.bank());
     }
   }
 
@@ -51,7 +56,7 @@ final class ViewDurationPolicy {
     share = quorumShare.computeShare(SLOW_SHARE);
     view = entry.statement().getProvenView();
     followsTimeout = entry.statement().kind() == StatementKind.TIMEOUT;
-    hasTimeoutVote = false;
+    timeoutSenders = BankSet.EMPTY;
   }
 
   /**
@@ -67,7 +72,7 @@ final class ViewDurationPolicy {
     }
     return viewAgeMillis >= config.getExtendedViewMillis()
         || share < FAST_SHARE
-        || hasTimeoutVote
+        || timeoutSenders.size() > context.getCommittee().getSize() / TIMEOUT_SENDER_DIVISOR
         || certificateWaitMillis > config.progressTimeoutMillis() / 2
         || hasNonVotingPeer();
   }

@@ -66,7 +66,7 @@ class ViewDurationTest {
   }
 
   @Test
-  void endsAnExtendedViewAfterOneTimeoutVote() {
+  void endsAnExtendedViewBeforeTimeoutVotesCanFailIt() {
     startFastView();
     delayBatchesToLeader(BankSet.of(LEADERS[0]));
 
