@@ -89,3 +89,22 @@ Five more tests were corrected without an entry here, and each is as strict as b
 its 2% and adds the rate after the ramp. `GatewayServerTest` (`a6b83d0`) allows further responses only without receipts and
 refusals, and still requires the end of the stream. `BackfillTest` (`a6b83d0`) and `GatewayClientTest` (`450ac90`) only
 force their preconditions. `SyncTest` (`a5181e5`) now requires the same block to be requested exactly twice.
+
+## `WRITES_RESUME` allows a waiver when unproven seats block a reduced committee
+
+Seven of 100,200 simulator seeds stalled in an epoch change, all with 4 malicious replicas of 7. The invariant required
+writes to resume once three keys were proven, counted over all epochs.
+
+**Cause.** The traces of all seven agree. Two keys were proven and excluded by epoch changes whose reports showed no fork,
+and the third was proven only afterwards. That leaves five seats, whose epoch change needs all five: three honest, one proven, and
+one malicious that does not sign. The protocol promises no progress there: an epoch change waits while more than `n - s` seats
+neither sign nor are proven, and `n - s` is 0. The count "honest plus `f + 1` proven make `s`" holds only within one committee. At 31 the same happens with
+17 malicious, of which 4 are excluded first (14 + 7 < 22). The guarantees now say so.
+
+**Change.** After the usual 180 s without writes, the audit submits an empty committee change and a waiver for the honest seats,
+and then requires every final invariant within another 180 s. It does so only if all of these hold (`FinalAudit.findWaiverSeats`):
+the committee has shrunk; no decision displaced a commit-certified block; the newest epoch has not forked; the honest seats are
+fewer than its quorum; and honest and proven seats together are fewer than its supermajority. Every other stall fails as before.
+
+**Strictness.** No run is exempt, and the summary counts these runs as `waived`. On the unchanged product all seven seeds took this path and passed.
+`EpochChangeCaseTest` scripts the case, and `PlantedFaultTest` shows that a stalled recovery of a fork gets no waiver.

@@ -153,6 +153,10 @@ final class RandomScenario {
       faults.injectFault();
     }
     settleCluster();
+    if (getMaliciousSeats().isEmpty()) {
+      // An epoch change during the faults has excluded the last malicious seat.
+      return;
+    }
     List<Host> twins = List.of();
     if (random.nextInt(8) == 0) {
       runAdaptiveAttack(random.nextInt(4_000, 16_000));

@@ -44,6 +44,7 @@ public final class Simulation {
   private final Cluster cluster;
   private final Governor governor;
   private long statusCheckMillis;
+  private int waivedEpoch = -1;
 
   /** Starts every replica, with no load and no trace. */
   public Simulation(ClusterOptions options) {
@@ -68,6 +69,11 @@ public final class Simulation {
 
   public Governor getGovernor() {
     return governor;
+  }
+
+  /** Returns whether {@link #finishRun} had to submit a waiver. */
+  public boolean hasNeededWaiver() {
+    return waivedEpoch >= 0;
   }
 
   public Network getNetwork() {
@@ -244,10 +250,13 @@ public final class Simulation {
       if (isExpired) {
         audit.checkProofs();
         if (audit.isConvergenceRequired()) {
-          throw new InvariantViolation(
-              Invariant.WRITES_RESUME,
-              "%d ms after the last fault, %s".formatted(elapsedMillis, obstacle),
-              null);
+          if (!trySubmitWaiver(audit)) {
+            throw new InvariantViolation(
+                Invariant.WRITES_RESUME,
+                "%d ms after the last fault, %s".formatted(elapsedMillis, obstacle),
+                null);
+          }
+          startMillis = getTimeMillis();
         }
       }
       if (obstacle != null
@@ -285,6 +294,19 @@ public final class Simulation {
       }
       return false;
     }
+  }
+
+  /** Does what the operators must do when unproven seats block an epoch, once for each epoch. */
+  private boolean trySubmitWaiver(FinalAudit audit) {
+    int epoch = cluster.getNewestHistory().getEpoch();
+    BankSet seats = audit.findWaiverSeats();
+    if (seats == null || epoch == waivedEpoch) {
+      return false;
+    }
+    waivedEpoch = epoch;
+    governor.submitChange(epoch, List.of());
+    governor.submitWaiver(epoch, seats);
+    return true;
   }
 
   private void recordHiddenCommits() {

@@ -33,6 +33,7 @@ final class SimulationSummary {
     counts.merge("failed", result.violation() == null ? 0L : 1L, Long::sum);
     counts.merge("forked", result.hasForked() ? 1L : 0L, Long::sum);
     counts.merge("new_epoch", result.epochChangeCount() > 0 ? 1L : 0L, Long::sum);
+    counts.merge("waived", result.hasNeededWaiver() ? 1L : 0L, Long::sum);
     counts.merge("resumed", dispositions == null ? 0L : 1L, Long::sum);
     counts.merge("saved", (long) result.savedCount(), Long::sum);
     for (Disposition disposition : Disposition.values()) {

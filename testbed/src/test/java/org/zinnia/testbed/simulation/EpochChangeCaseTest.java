@@ -202,4 +202,22 @@ class EpochChangeCaseTest {
             simulation.getCluster().getNewestHistory().getRecords().getFirst().decision().reports())
         .noneMatch(report -> report.bank() == 6);
   }
+
+  /** Five seats remain, of which three are honest, one is proven and one is silent. */
+  @Test
+  void needsAWaiverWhenAnUnprovenSeatBlocksAReducedCommittee() {
+    var simulation = Clusters.startCluster(1, 7, BankSet.of(3, 4, 5, 6));
+    var equivocate = new AdversaryCommand.Misbehave(MisbehaviorMode.EQUIVOCATE);
+    simulation.setMisbehavior(BankSet.of(3, 4), equivocate);
+    simulation.runUntil(() -> simulation.getStatus(0).committee().getSize() == 5, 30_000);
+    simulation.runUntilCommitted(3);
+    simulation.setMisbehavior(
+        BankSet.of(6), new AdversaryCommand.Misbehave(MisbehaviorMode.SILENT));
+    simulation.setMisbehavior(BankSet.of(5), equivocate);
+    simulation.runFor(30_000);
+    assertThat(simulation.getStatus(0).recovery().waitingFor()).isEqualTo(BankSet.of(6));
+
+    assertThat(simulation.finishRun()).isEmpty();
+    assertThat(simulation.hasNeededWaiver()).isTrue();
+  }
 }

@@ -1,5 +1,6 @@
 package org.zinnia.testbed.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
@@ -126,5 +127,15 @@ class PlantedFaultTest {
     assertThatThrownBy(action)
         .isInstanceOf(InvariantViolation.class)
         .hasMessageStartingWith(expected.name());
+  }
+
+  @Test
+  void submitsNoWaiverForAStalledRecoveryOfAFork() {
+    var simulation = Clusters.startForkedCluster(1);
+    simulation.getHost(0).replaceDisk(new MemoryDisk(null));
+    simulation.getHost(1).replaceDisk(new MemoryDisk(null));
+
+    assertViolation(Invariant.WRITES_RESUME, simulation::finishRun);
+    assertThat(simulation.hasNeededWaiver()).isFalse();
   }
 }

@@ -20,10 +20,13 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -60,6 +63,34 @@ public final class FinalAudit {
     int faultBound = Thresholds.getFaultBound(options.replicaCount());
     return Invariant.WRITES_RESUME.isPromised(options)
         && (options.malicious().size() <= faultBound || hasVisibleConflict || isForkProven());
+  }
+
+  /**
+   * Returns the honest seats if the protocol requires a waiver for them, and otherwise null. That
+   * is so only in an epoch without a fork, after epoch changes that saw no fork have excluded so
+   * few keys that the remaining malicious seats can block the smaller committee by silence.
+   */
+  public @Nullable BankSet findWaiverSeats() {
+    EpochHistory history = cluster.getNewestHistory();
+    Committee committee = history.getCommittee();
+    BankSet honestSeats =
+        BankSet.of(
+            hosts.stream()
+                .mapToInt(host -> host.getReplica().getBank())
+                .filter(committee.getBanks()::contains)
+                .toArray());
+    int provenCount = committee.getBanks().intersect(monitor.getProvenBanks()).size();
+    boolean hasRecoveredFork =
+        history.getRecords().stream()
+            .flatMap(record -> record.decision().displaced().stream())
+            .anyMatch(DisplacedSegment::isCommitted);
+    boolean isBlocked =
+        committee.getSize() < options.replicaCount()
+            && !hasRecoveredFork
+            && !monitor.hasForked(committee.getEpoch())
+            && honestSeats.size() < committee.getQuorum()
+            && honestSeats.size() + provenCount < committee.getSupermajority();
+    return isBlocked ? honestSeats : null;
   }
 
   /** Returns whether a conflict was visible at the start of the audit and is not proven yet. */
