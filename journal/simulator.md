@@ -74,10 +74,15 @@ long run after a change to the core.
 
 ## What 100,000 seeds found
 
-The first 20,000 seeds had passed, but 12 of 100,905 failed once disk and governance faults were included. Two are fixed;
-[the manual](../docs/simulator.md) lists the other ten.
+The first 20,000 seeds had passed, but 12 of 100,905 failed once disk and governance faults were included. All are explained:
 
 - **85227.** An empty replica waited for ever for the state of a checkpoint that no peer served. It now falls back to blocks.
   The first fix gave up after three request timeouts, and `SyncTest` failed: the replica had not yet asked every peer. It now waits two timeouts for each seat.
 - **83773.** A winner block was corrupt before the replay read it. The committer now fetches such blocks before it starts the epoch.
-  That is too shallow, as 57476 shows: a block can go corrupt later. The replay should report a missing block and be retried.
+  That was too shallow, as **57476** showed: a block can go corrupt later, and the check covered only 32,768 blocks and no
+  backfilling replica. The ledger now reads all that a replay block needs before it changes any state, and reports a missing block;
+  the replica fetches it and repeats the step. The repayment index was the obstacle, because it was built in the middle of a block.
+  Building it for every replay with a rejection would read the displaced branch twice more, so a pass over the block decides first.
+- **35139.** A flaw in the protocol; see [the lost report](lost-report.md).
+- **26174, 40658, 42236, 46086, 66462, 89459, 100154.** The invariant demanded too much; see [the test changes](test-changes.md).
+- **81161.** The script started a fork after its last malicious seat had been excluded.

@@ -71,7 +71,7 @@ public final class ReplicaParts {
     batchPool = new BatchPool(context);
     dissemination = new Dissemination(context, batchPool);
     fetcher = new BlockFetcher(context);
-    executor = new Executor(context, batchPool);
+    executor = new Executor(context, batchPool, fetcher);
     checkpointer = new Checkpointer(context, signer, executor, () -> isHeadChanged = true);
     committer = new Committer(context, executor, fetcher, new CommitListener());
     snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);

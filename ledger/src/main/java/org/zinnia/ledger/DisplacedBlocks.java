@@ -50,18 +50,18 @@ final class DisplacedBlocks {
 
   FullBlock readBlock(int blockIndex) {
     BlockId id = references.get(blockIndex).id;
-    return requireStored(source.getBlock(id), "displaced block", id.height());
+    return requireStored(source.getBlock(id), "displaced block", id.height(), id);
   }
 
   FullBlock readCommittedBlock(long height) {
-    return requireStored(source.getCommittedBlock(height), "committed block", height);
+    return requireStored(source.getCommittedBlock(height), "committed block", height, null);
   }
 
   private void addSegment(DisplacedSegment segment) {
     int startIndex = references.size();
     BlockId id = segment.tip();
     while (id.height() > segment.parentHeight()) {
-      BlockHeader header = requireStored(source.getHeader(id), "displaced header", id.height());
+      BlockHeader header = requireStored(source.getHeader(id), "displaced header", id.height(), id);
       if (header.resultCount() > 0) {
         references.add(new Reference(id, segment.forkHeight()));
       }
@@ -70,10 +70,10 @@ final class DisplacedBlocks {
     Collections.reverse(references.subList(startIndex, references.size()));
   }
 
-  private static <T> T requireStored(@Nullable T value, String description, long height) {
+  private static <T> T requireStored(
+      @Nullable T value, String description, long height, @Nullable BlockId displacedId) {
     if (value == null) {
-      throw new IllegalStateException(
-          "the replay needs the " + description + " at height " + height + ", which is not stored");
+      throw new MissingBlockException(description, height, displacedId);
     }
     return value;
   }

@@ -106,9 +106,10 @@ public final class Ledger {
   }
 
   /**
-   * Starts the next epoch at the winner's height and queues the displaced entries. Until the replay
-   * ends, {@code blocks} must serve the displaced blocks and the committed blocks from the lowest
-   * fork to the winner.
+   * Starts the next epoch at the winner's height and queues the displaced entries. The replay reads
+   * the displaced blocks, and the committed blocks from the lowest fork to the winner, from {@code
+   * blocks}. This method and {@link #getReplayBatches} throw {@link MissingBlockException} if one
+   * is not there.
    */
   public void beginEpoch(Decision decision, BlockSource blocks) {
     if (decision.winner().height() != height) {
@@ -129,6 +130,7 @@ public final class Ledger {
 
   /**
    * Returns the next replay block. It is empty if all the entries that it consumes are left out.
+   * Executing the result reads no stored block.
    */
   public List<Batch> getReplayBatches() {
     return replayQueue.getNextBlock(epoch).getBatches();

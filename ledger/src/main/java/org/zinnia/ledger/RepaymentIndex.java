@@ -29,7 +29,7 @@ final class RepaymentIndex {
     }
   }
 
-  private record Identity(int gatewayId, long sequence) {}
+  record Identity(int gatewayId, long sequence) {}
 
   private final Map<Identity, Payment> appliedPayments = new HashMap<>();
   private final Int2ObjectMap<LongSet> unresolvedSequences = new Int2ObjectOpenHashMap<>();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.RepaymentIndex.Payment;
 import org.zinnia.protocol.entry.Batch;
@@ -66,12 +67,18 @@ final class Replay {
     return cursor.pass == 0 ? blocks.getBlockCount() - ReplayBlock.getBlockIndex(cursor.offset) : 1;
   }
 
+  /** Reads every stored block that the result needs, so that its execution cannot fail halfway. */
   ReplayBlock createNextBlock(int epoch) {
     Cursor cursor = cursors.getLast();
-    return cursor.pass == 0
-        ? ReplayBlock.createForFirstPass(epoch, blocks, state, cursor.offset)
-        : ReplayBlock.createForRetryPass(
-            epoch, blocks, state, deferredByPass.get(cursor.pass - 1), (int) cursor.offset);
+    ReplayBlock block =
+        cursor.pass == 0
+            ? ReplayBlock.createForFirstPass(epoch, blocks, state, cursor.offset)
+            : ReplayBlock.createForRetryPass(
+                epoch, blocks, state, deferredByPass.get(cursor.pass - 1), (int) cursor.offset);
+    if (repaymentIndex == null && block.mayTriggerRepaymentRule()) {
+      repaymentIndex = new RepaymentIndex(blocks, state);
+    }
+    return block;
   }
 
   byte[] executeBlock(ReplayBlock block, SignatureVerdicts verdicts) {
@@ -139,10 +146,7 @@ final class Replay {
   }
 
   private void recordPaidPayment(Batch batch, int index) {
-    if (repaymentIndex == null) {
-      repaymentIndex = new RepaymentIndex(blocks, state);
-    }
-    Payment payment = repaymentIndex.findAppliedPayment(batch, index);
+    Payment payment = Objects.requireNonNull(repaymentIndex).findAppliedPayment(batch, index);
     if (payment != null) {
       paidPayments.putIfAbsent(payment, getExecutedBlockCount());
     }

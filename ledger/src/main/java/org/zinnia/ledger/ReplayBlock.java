@@ -4,9 +4,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.RepaymentIndex.Identity;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -119,6 +122,28 @@ final class ReplayBlock {
     Gateway gateway = state.findGateway(batch.getGatewayId(index));
     int position = batches.indexOf(batch) * Batch.MAXIMUM_ENTRY_COUNT + index;
     return gateway != null && needsSignatureCheck(gateway, position) ? gateway.getKey() : null;
+  }
+
+  /**
+   * Returns whether the number of a rejected or cancelled entry is used, or belongs to an earlier
+   * entry of this block too.
+   */
+  boolean mayTriggerRepaymentRule() {
+    Set<Identity> laterUnapplied = new HashSet<>();
+    for (int position = originalOutcomes.size() - 1; position >= 0; position--) {
+      Batch batch = batches.get(position / Batch.MAXIMUM_ENTRY_COUNT);
+      int index = position % Batch.MAXIMUM_ENTRY_COUNT;
+      Identity identity = new Identity(batch.getGatewayId(index), batch.getSequence(index));
+      boolean isTrigger =
+          originalOutcomes.get(position) == Outcome.APPLIED
+              ? !laterUnapplied.isEmpty() && laterUnapplied.contains(identity)
+              : !laterUnapplied.add(identity)
+                  || state.isUsed(identity.gatewayId(), identity.sequence());
+      if (isTrigger) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean hasSameEntries(List<Batch> otherBatches) {

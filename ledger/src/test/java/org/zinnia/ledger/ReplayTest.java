@@ -34,6 +34,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
@@ -86,6 +88,31 @@ class ReplayTest {
     assertThatThrownBy(() -> chain.beginEpoch(displaced))
         .hasMessageContaining("displaced header at height 1");
     assertThat(chain.ledger.getEpoch()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAMissingBlockAndContinuesOnceItIsStored(boolean isWinnerBlock) {
+    var displaced =
+        chain.displaceEntries(
+            createPayment(2, 10), createPayment(0, 150, 7), createPayment(1, 50, 7));
+    chain.executeEntries(createPayment(0, 20, 7));
+    chain.beginEpoch(displaced);
+    var id = isWinnerBlock ? chain.getCommittedId(1) : displaced.tip();
+    var block = chain.blocks.remove(id);
+    long balance = chain.getBalance(PAYER);
+
+    assertThatThrownBy(chain::replayBlock)
+        .isInstanceOfSatisfying(
+            MissingBlockException.class,
+            exception -> assertThat(exception.findBlockId(chain)).isEqualTo(id));
+    assertThat(chain.getBalance(PAYER)).isEqualTo(balance);
+
+    chain.blocks.put(id, block);
+    var batches = chain.ledger.getReplayBatches();
+    chain.blocks.clear();
+    assertThat(Fixtures.decodeOutcomes(chain.ledger.execute(batches)))
+        .containsExactly(APPLIED, SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
   }
 
   @Test

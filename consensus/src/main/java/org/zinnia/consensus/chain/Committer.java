@@ -3,7 +3,6 @@ package org.zinnia.consensus.chain;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.port.CertifiedSnapshot;
@@ -28,9 +27,6 @@ import org.zinnia.protocol.hash.MerkleFrontier;
 public final class Committer {
   public static final String CERTIFICATE_DOCUMENT = "commit-certificate";
   private static final int STEP_ENTRY_COUNT = 65_536;
-
-  /** Keeps the cost of starting an epoch independent of the age of an abandoned block. */
-  private static final int CHECKED_WINNER_BLOCK_COUNT = 32_768;
 
   /** A block costs as much as this many entries. */
   private static final int BLOCK_COST = 64;
@@ -286,32 +282,12 @@ public final class Committer {
       boolean isComplete = true;
       for (DisplacedSegment segment : decision.displaced()) {
         isComplete &= fetcher.getDownload(segment.tip(), BankSet.EMPTY).pollBlocks() != null;
-        isComplete &= pollWinnerBlocks(segment.forkHeight());
       }
-      if (!isComplete) {
+      if (!isComplete || !executor.tryBeginEpoch(decision)) {
         return false;
       }
-      executor.undoAbove(executor.getCommittedId().height());
-      executor.getLedger().beginEpoch(decision, store);
     }
     return true;
-  }
-
-  /**
-   * The replay also reads the winner above the fork. Returns false while a corrupt block is fetched
-   * again.
-   */
-  private boolean pollWinnerBlocks(long forkHeight) {
-    long endHeight =
-        Math.min(executor.getCommittedId().height(), forkHeight + CHECKED_WINNER_BLOCK_COUNT);
-    List<BlockId> unreadableIds =
-        LongStream.rangeClosed(forkHeight + 1, endHeight)
-            .mapToObj(store::getCommittedId)
-            .filter(Objects::nonNull)
-            .filter(id -> !store.hasBlock(id))
-            .toList();
-    fetcher.requestBlocks(unreadableIds, BankSet.EMPTY);
-    return unreadableIds.isEmpty();
   }
 
   private void resetToGenesis() {

@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.hash.MerkleTree;
 
@@ -24,9 +26,11 @@ public final class Executor {
   private final ReplicaContext context;
   private final ChainStore store;
   private final BatchPool pool;
+  private final BlockFetcher fetcher;
   private final ArrayDeque<ExecutedBlock> speculativeBlocks = new ArrayDeque<>();
   private final LedgerSnapshot genesisSnapshot;
   private Ledger ledger;
+  private ReplayGuard replayGuard;
   private BlockId committedId;
   private BlockHeader committedHeader;
   private MerkleFrontier committedHistory;
@@ -34,10 +38,12 @@ public final class Executor {
   private @Nullable String divergence;
 
   /** Starts at the genesis block, without touching the store. */
-  public Executor(ReplicaContext context, BatchPool pool) {
+  public Executor(ReplicaContext context, BatchPool pool, BlockFetcher fetcher) {
     this.context = context;
     this.pool = pool;
     store = context.getStore();
+    this.fetcher = fetcher;
+    replayGuard = new ReplayGuard(store, fetcher);
     ledger = Ledger.fromGenesis(context.getHistory().getGenesis(), context.getVerifier());
     genesisSnapshot = ledger.takeSnapshot();
     committedHeader = context.getHistory().getStartHeader(0);
@@ -117,10 +123,28 @@ public final class Executor {
   /** Restarts from {@code snapshot}, the state after the committed block with {@code header}. */
   void loadSnapshot(LedgerSnapshot snapshot, BlockHeader header) {
     ledger = Ledger.fromSnapshot(snapshot, context.getVerifier(), ledger.getGatewayKeys());
+    replayGuard = new ReplayGuard(store, fetcher);
     speculativeBlocks.clear();
     snapshotHeight = header.height();
     divergence = null;
     setCommittedHeader(header);
+  }
+
+  /**
+   * Starts the epoch after the committed tip, which is the winner of {@code decision}. Returns
+   * false while a block that the replay needs is being fetched.
+   */
+  boolean tryBeginEpoch(Decision decision) {
+    undoAbove(committedId.height());
+    return replayGuard.tryRunStep(() -> ledger.beginEpoch(decision, store));
+  }
+
+  /**
+   * Returns whether the ledger can execute a block on the head. It cannot while a block that the
+   * replay needs is being fetched.
+   */
+  boolean prepareNextBlock() {
+    return !ledger.isReplaying() || replayGuard.tryRunStep(ledger::getReplayBatches);
   }
 
   /** Undoes the speculative blocks above {@code height}. */
@@ -134,7 +158,7 @@ public final class Executor {
 
   /**
    * Executes a stored block on top of its executed parent. Returns false if it is unreadable, is of
-   * another epoch than the ledger, or diverges.
+   * another epoch than the ledger, or diverges, and while {@link #prepareNextBlock} does.
    */
   boolean executeStoredBlock(BlockId id, boolean needsSnapshot) {
     FullBlock block = divergence == null ? store.getBlock(id) : null;
@@ -143,6 +167,9 @@ public final class Executor {
       return false;
     }
     undoAbove(id.height() - 1);
+    if (!prepareNextBlock()) {
+      return false;
+    }
     if (!block.getHeader().historyRoot().equals(getHeadHistory().computeRoot())) {
       divergence = "the certified block at height " + id.height() + " has a wrong history root";
       return false;

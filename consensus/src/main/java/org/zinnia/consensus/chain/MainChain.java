@@ -130,6 +130,9 @@ public final class MainChain implements InstanceChain {
     }
     BlockSlot slot = BlockSlot.of(block);
     slot.verifyPosition(executor.getHeadHeader(), this);
+    if (!executor.prepareNextBlock()) {
+      return Validity.PENDING;
+    }
     List<Batch> batches =
         executor.getLedger().isReplaying()
             ? executor.getLedger().getReplayBatches()
@@ -175,7 +178,7 @@ public final class MainChain implements InstanceChain {
   public @Nullable Block buildBlock(BlockSlot slot, boolean isDue) {
     boolean isOverLimit =
         slot.parentId().height() - getCommittedHeight() >= UNCOMMITTED_BLOCK_LIMIT;
-    if (!isReady() || moveHead(slot.parentId()) != Validity.VALID) {
+    if (!isReady() || moveHead(slot.parentId()) != Validity.VALID || !executor.prepareNextBlock()) {
       return null;
     }
     if (executor.getHeadHeader().getRank(slot.epoch()).view() < slot.view()) {
