@@ -134,6 +134,7 @@ final class EpochManager {
     record.getAllProofs().forEach(parts.proofs::addProof);
     parts.batchPool.clear();
     parts.committer.beginEpoch();
+    parts.frozenSeats.beginEpoch();
     parts.rejoin.beginEpoch();
     parts.lastCommitMillis = context.getTimeMillis();
     parts.areRulesChanged = true;
@@ -170,6 +171,8 @@ final class EpochManager {
     } else if (hasFreezeCause()) {
       main.stop();
       change = new EpochChange(parts, parts.rejoin::observeCertificate);
+      int epoch = context.getEpoch();
+      parts.signer.runAfterSync(() -> parts.frozenSeats.onFreezeSynced(epoch));
     } else {
       main.setRules(InstanceRules.forMainChain(context.getCommittee(), provenSeats));
     }

@@ -29,6 +29,7 @@ final class Gossip {
   private final IntervalTimer statusTimer;
   private final Map<Peer, IntervalTimer> catchUpTimers = new WeakHashMap<>();
   private final Map<Peer, IntervalTimer> answerTimers = new WeakHashMap<>();
+  private int announcedEpoch = -1;
 
   Gossip(ReplicaParts parts, EpochManager epochs) {
     this.parts = parts;
@@ -41,6 +42,15 @@ final class Gossip {
   void runTimers() {
     if (statusTimer.tryRestart(context.getTimeMillis())) {
       context.getPeers().broadcast(createStatus(0, List.of()));
+    }
+  }
+
+  /** Sends the status as soon as a freeze is durable, because the peers' reports wait for it. */
+  void announceFreeze() {
+    if (parts.frozenSeats.isOwnFreezeDurable() && announcedEpoch < context.getEpoch()) {
+      announcedEpoch = context.getEpoch();
+      statusTimer.expire();
+      runTimers();
     }
   }
 
@@ -57,7 +67,9 @@ final class Gossip {
   }
 
   void onHello(Peer peer, long nonce) {
-    if (parts.rejoin.canAnswer() && tryRestart(answerTimers, peer, 1)) {
+    // After a restart, an answer must not deny a freeze that this replica has already announced.
+    boolean isFreezePending = epochs.isFrozen() && !parts.frozenSeats.isOwnFreezeDurable();
+    if (!isFreezePending && parts.rejoin.canAnswer() && tryRestart(answerTimers, peer, 1)) {
       context.getPeers().send(peer, createStatus(nonce, peer.getNewestVotes()));
     }
   }
@@ -126,7 +138,7 @@ final class Gossip {
         context.getEpoch(),
         epochs.getProvenSeats(),
         parts.proofs.countMemberKeys(),
-        change == null ? BankSet.EMPTY : change.getReporters(),
+        change == null ? BankSet.EMPTY : parts.frozenSeats.markOwnSeat(change.getReporters()),
         getChangeNumber(),
         parts.governance.getWaiver() != null,
         certificates.stream().filter(Objects::nonNull).toList(),

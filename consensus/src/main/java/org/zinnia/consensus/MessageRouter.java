@@ -56,6 +56,7 @@ final class MessageRouter {
       case Message.NewView newView -> routeNewView(peer, newView);
       case Message.Hello(long nonce) -> gossip.onHello(peer, nonce);
       case Message.Status status -> {
+        parts.frozenSeats.onStatus(peer, status);
         gossip.sendMissingDocuments(peer, status);
         status.certificates().forEach(this::routeCertificate);
         parts.rejoin.onAnswer(peer, status);

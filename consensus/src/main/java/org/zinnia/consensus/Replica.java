@@ -101,6 +101,7 @@ public final class Replica {
       runTimers();
     }
     epochs.applyPendingChanges();
+    gossip.announceFreeze();
     boolean hasMoreWork = runCommitter();
     long proposalMillis = runConsensus();
     // A commit certificate can have been waiting for the proposal that was just validated.

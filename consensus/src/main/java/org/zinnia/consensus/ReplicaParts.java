@@ -15,6 +15,7 @@ import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.consensus.recovery.DisplacedCommits;
 import org.zinnia.consensus.recovery.Governance;
+import org.zinnia.consensus.signer.FrozenSeats;
 import org.zinnia.consensus.signer.Rejoin;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.SignerState;
@@ -34,6 +35,7 @@ import org.zinnia.protocol.crypto.SigningKey;
 public final class ReplicaParts {
   public final ReplicaContext context;
   public final Signer signer;
+  public final FrozenSeats frozenSeats;
   public final BlockFetcher fetcher;
   public final Executor executor;
   public final Committer committer;
@@ -67,7 +69,8 @@ public final class ReplicaParts {
             context.getHistory().getChainId(),
             state == null ? null : ByteReader.decode(state, SignerState::read),
             setup.environment());
-    rejoin = new Rejoin(context, signer, keys);
+    frozenSeats = new FrozenSeats(context);
+    rejoin = new Rejoin(context, signer, frozenSeats, keys);
     batchPool = new BatchPool(context);
     dissemination = new Dissemination(context, batchPool);
     fetcher = new BlockFetcher(context);

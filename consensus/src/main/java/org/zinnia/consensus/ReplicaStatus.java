@@ -43,7 +43,10 @@ public record ReplicaStatus(
     REPLAYING
   }
 
-  /** {@code signers} have reported; with the proven culprits they must number {@code required}. */
+  /**
+   * {@code signers} have reported, or have frozen while too few have for anyone to report. With the
+   * proven culprits they must number {@code required}.
+   */
   public record Recovery(
       Phase phase, BankSet signers, int required, BankSet waitingFor, long blocksRemaining) {}
 

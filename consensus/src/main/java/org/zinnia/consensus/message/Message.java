@@ -100,7 +100,8 @@ public sealed interface Message extends Encodable {
    * @param nonce the nonce of the answered hello, or 0
    * @param provenSeats the seats of {@code epoch} that the sender has proven
    * @param proofCount how many keys the sender has proven over all epochs
-   * @param reporters the seats whose report the sender holds
+   * @param reporters the other seats whose report the sender holds, and its own seat once its
+   *     freeze is durable
    * @param changeNumber the highest committee change that the sender holds, or -1
    * @param certificates the sender's highest certificates, and the cause of its freeze
    * @param receiverVotes in an answer, the newest votes of the receiver

@@ -14,6 +14,7 @@ import org.zinnia.consensus.engine.InstanceRules;
 import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.evidence.VoteMonitor;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.signer.FrozenSeats;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockId;
@@ -33,6 +34,7 @@ import org.zinnia.protocol.evidence.Proof;
 public final class EpochChange {
   private final ReplicaContext context;
   private final Signer signer;
+  private final FrozenSeats frozenSeats;
   private final Committer committer;
   private final ProofPool proofs;
   private final Governance governance;
@@ -48,6 +50,7 @@ public final class EpochChange {
   public EpochChange(ReplicaParts parts, Consumer<Certificate> onForeignCertificate) {
     context = parts.context;
     signer = parts.signer;
+    frozenSeats = parts.frozenSeats;
     committer = parts.committer;
     proofs = parts.proofs;
     governance = parts.governance;
@@ -89,12 +92,14 @@ public final class EpochChange {
   }
 
   public ReplicaStatus.Recovery getProgress() {
-    BankSet reporters = getReporters().subtract(rule.provenSeats());
+    BankSet frozen = collectFrozenSeats();
+    BankSet signers =
+        (rule.isSufficient(frozen) ? getReporters() : frozen).subtract(rule.provenSeats());
     return new ReplicaStatus.Recovery(
-        rule.isSufficient(reporters) ? ReplicaStatus.Phase.DECIDING : ReplicaStatus.Phase.REPORTING,
-        reporters,
+        rule.isSufficient(signers) ? ReplicaStatus.Phase.DECIDING : ReplicaStatus.Phase.REPORTING,
+        signers,
         rule.committee().getSupermajority(),
-        InstanceRules.forEpochChange(rule).activeSeats().subtract(reporters),
+        InstanceRules.forEpochChange(rule).activeSeats().subtract(signers),
         reports.countRemainingBlocks());
   }
 
@@ -123,7 +128,7 @@ public final class EpochChange {
 
   /** Returns the epoch record once the decision is committed. */
   public @Nullable EpochRecord runTasks() {
-    if (!isReportSigned && committer.isReconciled()) {
+    if (!isReportSigned && committer.isReconciled() && rule.isSufficient(collectFrozenSeats())) {
       signReport();
     }
     consensus.runTasks();
@@ -139,6 +144,10 @@ public final class EpochChange {
             .toList();
     return new EpochRecord(
         decision, proof, countedProofs, governance.getChanges(), governance.getWaiver());
+  }
+
+  private BankSet collectFrozenSeats() {
+    return frozenSeats.getSeats().union(getReporters());
   }
 
   private void signReport() {

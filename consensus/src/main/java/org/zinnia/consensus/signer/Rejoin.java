@@ -24,6 +24,7 @@ import org.zinnia.protocol.crypto.SigningKey;
 public final class Rejoin {
   private final ReplicaContext context;
   private final Signer signer;
+  private final FrozenSeats frozenSeats;
   private final List<PublicKey> ownKeys;
   private final SignerState loadedState;
   private final IntervalTimer helloTimer;
@@ -36,9 +37,11 @@ public final class Rejoin {
   private long provenView = -1;
   private int reportedEpoch = -1;
 
-  public Rejoin(ReplicaContext context, Signer signer, List<SigningKey> keys) {
+  public Rejoin(
+      ReplicaContext context, Signer signer, FrozenSeats frozenSeats, List<SigningKey> keys) {
     this.context = context;
     this.signer = signer;
+    this.frozenSeats = frozenSeats;
     ownKeys = keys.stream().map(SigningKey::getPublicKey).toList();
     loadedState = signer.getState();
     helloTimer = new IntervalTimer(2 * context.getConfig().gossipIntervalMillis());
@@ -111,8 +114,10 @@ public final class Rejoin {
     long nowMillis = context.getTimeMillis();
     boolean isRejoining = signer.getState().isRejoining();
     int ownBank = context.getPeers().getOwnBank();
+    BankSet countedSeats =
+        main == null ? answeredSeats : answeredSeats.subtract(frozenSeats.getSeats());
     boolean hasEnoughAnswers =
-        rule.isSufficient(isRejoining || ownBank < 0 ? answeredSeats : answeredSeats.add(ownBank));
+        rule.isSufficient(isRejoining || ownBank < 0 ? countedSeats : countedSeats.add(ownBank));
     if (!isSynced && hasEnoughAnswers) {
       // A late answer may be the one that shows that the disk is old.
       graceEndMillis =

@@ -182,6 +182,11 @@ public final class Signer {
     }
   }
 
+  /** Runs {@code action} once every earlier store write is durable. */
+  public void runAfterSync(Runnable action) {
+    durableQueue.enqueue(action);
+  }
+
   /** Starts a sync for the signatures made since the last one. */
   public void flush() {
     durableQueue.flush(state);

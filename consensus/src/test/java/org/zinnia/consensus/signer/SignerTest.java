@@ -6,6 +6,7 @@ import static org.zinnia.consensus.signer.BlockTree.ROOT;
 import static org.zinnia.consensus.signer.BlockTree.createPrepared;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,15 @@ class SignerTest {
                         Vote.sign(
                             BlockTree.CHAIN_ID, statement, SignerDriver.BANK, SignerDriver.KEY))
                 .toList());
+  }
+
+  @Test
+  void runsAnActionOnlyAfterTheNextSync() {
+    var hasRun = new AtomicBoolean();
+    driver.signer.runAfterSync(() -> hasRun.set(true));
+    assertThat(hasRun).isFalse();
+    driver.sync();
+    assertThat(hasRun).isTrue();
   }
 
   @Test
