@@ -49,6 +49,19 @@ ordered within a second needs none.
 honest replica that abandons more than 63 commit-voted blocks in one epoch, each with a changed outcome,
 forgets the oldest. A receipt for that block is then handled like any late receipt.
 
+This does weaken the guarantee for 11 to 14 liars. With control of the network they can let seven honest replicas commit-vote a block,
+withhold its certificate, continue with the other ten, and repeat that 63 times with entries that never enter the log. This is an
+argument, not a run. No repair was found that keeps a report bounded:
+
+| Option | Why not |
+|---|---|
+| Evict the newest, or first the blocks whose numbers are all consumed | The attacker chooses the order and the entries. |
+| Stop commit-voting when the list is full | Ten liars can also make replicas abandon blocks, so they could stop writes for good. |
+| Freeze the epoch when the list is full | Ten liars could force an epoch change, and then block it by silence. |
+| A larger limit | Only raises the number of views. One decision holds all reports in one 16 MiB message. |
+
+The [protocol page](../docs/protocol.md#the-limit-on-abandoned-blocks) states the exact conditions.
+
 ## The replay timed itself out
 
 The first 60 s fork at peak took 21.7 s to recover, 12 of them in a replay of 33 blocks that needs under 3 s of CPU. Replicas on the
