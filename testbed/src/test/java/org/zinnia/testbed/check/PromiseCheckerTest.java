@@ -313,6 +313,10 @@ class PromiseCheckerTest {
 
   @Test
   void findsAReceiptThatWasNeverAccountedFor() throws IOException {
+    assertUnaccountedReceiptIsFound();
+  }
+
+  private void assertUnaccountedReceiptIsFound() throws IOException {
     editor.editGatewayRecords(
         record ->
             record instanceof GatewayRecord.Finished
@@ -326,7 +330,7 @@ class PromiseCheckerTest {
     for (int replica : List.of(0, 2)) {
       editor.editSamples(replica, RecordEditor::removeCheckpoint);
     }
-    findsAReceiptThatWasNeverAccountedFor();
+    assertUnaccountedReceiptIsFound();
   }
 
   @Test
