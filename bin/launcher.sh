@@ -110,6 +110,6 @@ exec_java() {
   # shellcheck disable=SC2086
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -XX:+ExitOnOutOfMemoryError \
-    -Dzinnia.home="$ZINNIA_HOME" ${ZINNIA_JAVA_OPTS:-} \
+    -Dio.netty.leakDetection.level=disabled -Dzinnia.home="$ZINNIA_HOME" ${ZINNIA_JAVA_OPTS:-} \
     -cp "$lib_directory/*${ZINNIA_CLASSPATH:+:$ZINNIA_CLASSPATH}" "$@"
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.zinnia.client.grpc.NettyTransport;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -35,6 +36,7 @@ public final class ClientRuntime implements AutoCloseable {
   private final LinkShaper shaper;
   private final BlockCache blocks = new BlockCache();
   private final StatusProbes probes = new StatusProbes();
+  private final AtomicLong lastPresentationRound = new AtomicLong(-1);
   private volatile EpochHistory history;
 
   public ClientRuntime(Genesis genesis) {
@@ -91,6 +93,11 @@ public final class ClientRuntime implements AutoCloseable {
       }
     }
     throw new IllegalArgumentException("bank=" + bank + " has never had a replica");
+  }
+
+  /** Returns true for the first caller in each round, which presents a receipt as a cross-check. */
+  boolean claimPresentation(long round) {
+    return lastPresentationRound.getAndAccumulate(round, Math::max) < round;
   }
 
   ClientLoop selectLoop() {

@@ -4,6 +4,8 @@ import io.grpc.Status;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -13,10 +15,16 @@ import org.zinnia.protocol.epoch.EpochHistory;
  * verified receipt counts as progress, so silence and false refusals both end in a failover.
  */
 final class EntrySender implements ReplicaSelector.Handler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EntrySender.class);
+
   /** How many timeouts one entry may wait while the replica delivers receipts for others. */
   private static final int OMISSION_TIMEOUT_FACTOR = 3;
 
+  /** Under overload every replica is slow, and a failover only adds handshakes and duplicates. */
+  private static final int LATENCY_TIMEOUT_FACTOR = 3;
+
   private static final int LOOKUP_TIMEOUT_FACTOR = 5;
+  private static final int LOOKUP_OMISSION_TIMEOUT_FACTOR = 15;
   private static final int MAXIMUM_INTERRUPTION_COUNT = 2;
 
   private final Caller caller;
@@ -132,10 +140,16 @@ final class EntrySender implements ReplicaSelector.Handler {
 
   private boolean hasTimedOut(SubmitStream current, long nowMillis) {
     long waitMillis = outbox.entries.getWaitMillis(nowMillis);
-    return Math.min(waitMillis, nowMillis - current.lastReceiptMillis)
-            > timeoutMillis * Math.min(1 + consecutiveTimeoutCount, OMISSION_TIMEOUT_FACTOR)
+    long lookupWaitMillis = outbox.lookups.getWaitMillis(nowMillis);
+    long silenceTimeoutMillis =
+        Math.max(
+            timeoutMillis * (1 + consecutiveTimeoutCount),
+            LATENCY_TIMEOUT_FACTOR * current.getLatencyMillis());
+    return Math.min(waitMillis, nowMillis - current.lastReceiptMillis) > silenceTimeoutMillis
         || waitMillis > OMISSION_TIMEOUT_FACTOR * timeoutMillis
-        || outbox.lookups.getWaitMillis(nowMillis) > LOOKUP_TIMEOUT_FACTOR * timeoutMillis;
+        || Math.min(lookupWaitMillis, nowMillis - current.lastLookupAnswerMillis)
+            > LOOKUP_TIMEOUT_FACTOR * timeoutMillis
+        || lookupWaitMillis > LOOKUP_OMISSION_TIMEOUT_FACTOR * timeoutMillis;
   }
 
   private void followEpoch() {
@@ -237,6 +251,7 @@ final class EntrySender implements ReplicaSelector.Handler {
 
   private void abandonReplica(SubmitStream current, String cause) {
     long nowMillis = ClientLoop.getTimeMillis();
+    LOGGER.debug("leaving replica {}: {}", current.bank, cause);
     recordError(current.bank, cause);
     selector.recordFault(current.bank, nowMillis);
     closeStream();

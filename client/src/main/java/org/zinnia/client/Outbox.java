@@ -84,6 +84,11 @@ final class Outbox {
       queue.removeSubmission(sequence);
       submission.entry = null;
       stream.lastReceiptMillis = nowMillis;
+      if (queue == lookups) {
+        stream.lastLookupAnswerMillis = nowMillis;
+      } else if (submission.sentMillis != Submission.NOT_SENT) {
+        stream.recordLatency(nowMillis - submission.sentMillis);
+      }
       stream.interruptionCount = 0;
       stream.window.recordReceipt(queue == entries && entries.hasUnsent());
       handler.onReceipt(submission, receipt, block, stream.bank);

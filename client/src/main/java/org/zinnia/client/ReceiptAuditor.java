@@ -66,6 +66,10 @@ final class ReceiptAuditor {
     this.order = order;
   }
 
+  static long getRound(long nowMillis) {
+    return nowMillis / ROUND_MILLIS;
+  }
+
   void trackReceipt(Submission submission, Receipt receipt, TrackedBlock block) {
     if (groups.isEmpty() || groups.getLast().block != block) {
       groups.add(new Group(block, receipt, ClientLoop.getTimeMillis(), new ArrayList<>(1)));
@@ -105,7 +109,8 @@ final class ReceiptAuditor {
     applyResolutions(maySend);
     if (maySend && !groups.isEmpty() && !isQueryOutstanding) {
       int bank = selectBank(submitBank, nowMillis);
-      if (nowMillis >= nextPresentationMillis && groups.getLast().block.claimPresentation()) {
+      if (nowMillis >= nextPresentationMillis
+          && caller.getRuntime().claimPresentation(getRound(nowMillis))) {
         nextPresentationMillis = nowMillis + PRESENTATION_INTERVAL_MILLIS;
         presentReceipt(bank, groups.getLast().receipt);
       }
@@ -168,7 +173,7 @@ final class ReceiptAuditor {
         index < groups.size() && claimed.size() < Limits.MAXIMUM_RESOLVE_COUNT;
         index++) {
       Group group = groups.get(index);
-      if (group.block.claimQuery(nowMillis / ROUND_MILLIS)) {
+      if (group.block.claimQuery(getRound(nowMillis))) {
         claimed.add(group);
         request.addBlocks(
             Wire.ResolveBlocksRequest.Block.newBuilder()

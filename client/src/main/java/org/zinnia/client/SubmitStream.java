@@ -20,6 +20,10 @@ final class SubmitStream {
   boolean isWritable = true;
 
   long lastReceiptMillis;
+  long lastLookupAnswerMillis;
+
+  /** The recent time from sending an entry to its receipt. */
+  private long latencyMillis;
 
   /** How often the replica has stopped being writable since its last receipt. */
   int interruptionCount;
@@ -40,6 +44,15 @@ final class SubmitStream {
     call.start(caller.createHeaders(replica));
     call.send(
         Wire.SubmitRequest.newBuilder().setKnownEpoch(runtime.getHistory().getEpoch()).build());
+  }
+
+  long getLatencyMillis() {
+    return latencyMillis;
+  }
+
+  /** Follows a rise at once and a fall slowly, as a timeout should. */
+  void recordLatency(long sampleMillis) {
+    latencyMillis = Math.max(sampleMillis, latencyMillis - (latencyMillis - sampleMillis) / 8);
   }
 
   void sendRequest(Wire.SubmitRequest request) {

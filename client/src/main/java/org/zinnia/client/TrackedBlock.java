@@ -23,8 +23,9 @@ final class TrackedBlock {
 
   private final BlockProof proof;
   private final BlockId id;
-  private final AtomicLong lastQueryRound = new AtomicLong(-1);
-  private final AtomicBoolean isPresented = new AtomicBoolean();
+  private final AtomicLong lastQueryRound =
+      new AtomicLong(ReceiptAuditor.getRound(ClientLoop.getTimeMillis()));
+
   private final AtomicBoolean isBroadcast = new AtomicBoolean();
   private volatile @Nullable BlockProof finalProof;
   private volatile @Nullable Displacement displacement;
@@ -81,15 +82,13 @@ final class TrackedBlock {
     displacement = candidate;
   }
 
-  /** Returns true for the first caller in each round, which then asks about this block. */
+  /**
+   * Returns true for the first caller in each round, which then asks about this block. The round in
+   * which the block arrived has no question, because each new block would cause a call of its own.
+   */
   boolean claimQuery(long round) {
     long lastRound = lastQueryRound.get();
     return lastRound < round && lastQueryRound.compareAndSet(lastRound, round);
-  }
-
-  /** Returns true once: that caller presents a receipt as a routine cross-check. */
-  boolean claimPresentation() {
-    return isPresented.compareAndSet(false, true);
   }
 
   /** Returns true once: that caller presents a receipt to every replica. */

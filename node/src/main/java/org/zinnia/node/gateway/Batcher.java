@@ -1,7 +1,9 @@
 package org.zinnia.node.gateway;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +88,30 @@ final class Batcher {
     }
   }
 
+  /**
+   * Adds the queued entries for which there is capacity now. Those of a closed stream are dropped.
+   */
+  void addQueuedEntries(int epoch, long nowMillis) {
+    for (PendingEntry entry = pending.promoteQueuedEntry(nowMillis);
+        entry != null;
+        entry = pending.promoteQueuedEntry(nowMillis)) {
+      if (entry.session.isClosed()) {
+        pending.removeEntry(entry);
+      } else {
+        appendEntry(entry, epoch);
+      }
+    }
+  }
+
+  /**
+   * Admits again the entries whose numbers an uncommitted block had used, because a change of view
+   * may have abandoned that block.
+   */
+  void retryUncommittedEntries(int epoch) {
+    responder.takeUncommittedEntries().forEach(entry -> appendEntry(entry, epoch));
+    flushRequests(epoch);
+  }
+
   /** Passes on the entries and lookups that have been added. */
   void flushRequests(int epoch) {
     if (!lookups.isEmpty()) {
@@ -114,35 +140,45 @@ final class Batcher {
       return Wire.Refusal.Reason.REASON_WRONG_EPOCH;
     }
     int offset = index * Entry.LENGTH;
+    byte[] signedEntry =
+        Arrays.copyOfRange(submitted.getEntryBytes(), offset, offset + Entry.LENGTH);
     ByteString content =
-        ByteString.copyFrom(
-            submitted.getEntryBytes(), offset + CONTENT_OFFSET, EntryContent.LENGTH);
+        UnsafeByteOperations.unsafeWrap(signedEntry, CONTENT_OFFSET, EntryContent.LENGTH);
     boolean isCancel = submitted.getOperationKind(index) == Operation.CANCEL;
     PendingEntry entry = pending.findEntry(gatewayId, submitted.getSequence(index));
-    if (entry != null && !entry.isLookup) {
+    if (entry != null && !entry.isLookup()) {
       moveEntry(entry, session);
       entry.content = content;
-      // The number is in a batch already. Only a cancel may compete with that entry.
+      // The number is queued or in a batch already. Only a cancel may compete with that entry.
       if (!isCancel || entry.hasCancel) {
         return null;
       }
     } else {
-      if (!pending.hasCapacity(gatewayId, false, sessions.getSessionCount())) {
+      PendingEntry.Stage stage = pending.selectStage(gatewayId, sessions.getSessionCount());
+      if (stage == null) {
         return Wire.Refusal.Reason.REASON_OVERLOADED;
       }
       if (entry != null) {
         pending.removeEntry(entry);
       }
-      entry = new PendingEntry(session, submitted.getSequence(index), content, nowMillis);
+      entry = new PendingEntry(session, submitted.getSequence(index), stage, nowMillis);
+      entry.content = content;
       pending.addEntry(entry);
     }
     entry.hasCancel = isCancel;
-    entries.add(entry);
-    entryBytes.writeBytes(submitted.getEntryBytes(), offset, Entry.LENGTH);
-    if (entries.size() == Batch.MAXIMUM_ENTRY_COUNT) {
-      flushRequests(submitted.getEpoch());
+    entry.signedEntry = signedEntry;
+    if (entry.stage == PendingEntry.Stage.BATCHED) {
+      appendEntry(entry, submitted.getEpoch());
     }
     return null;
+  }
+
+  private void appendEntry(PendingEntry entry, int epoch) {
+    entries.add(entry);
+    entryBytes.writeBytes(entry.signedEntry, 0, Entry.LENGTH);
+    if (entries.size() == Batch.MAXIMUM_ENTRY_COUNT) {
+      flushRequests(epoch);
+    }
   }
 
   private Wire.Refusal.@Nullable Reason addLookup(
@@ -151,8 +187,8 @@ final class Batcher {
     PendingEntry entry = pending.findEntry(gatewayId, sequence);
     if (entry != null) {
       moveEntry(entry, session);
-    } else if (pending.hasCapacity(gatewayId, true, sessions.getSessionCount())) {
-      entry = new PendingEntry(session, sequence, ByteString.EMPTY, nowMillis);
+    } else if (pending.hasLookupCapacity(gatewayId)) {
+      entry = new PendingEntry(session, sequence, PendingEntry.Stage.LOOKUP, nowMillis);
       pending.addEntry(entry);
       lookups.add(entry);
     } else {

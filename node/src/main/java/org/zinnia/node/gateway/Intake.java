@@ -36,10 +36,7 @@ import org.zinnia.protocol.hash.MerkleTree;
 final class Intake implements ReplicaListener, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Intake.class);
 
-  /**
-   * An entry can be dropped with its batch, or skipped by its block. A retry is batched after this.
-   */
-  private static final long EXPIRY_MILLIS = 8_000;
+  private static final long RETRY_INTERVAL_MILLIS = 250;
 
   /** {@code request} is null at the end of the caller's input. */
   private record QueuedRequest(SubmitSession session, Wire.@Nullable SubmitRequest request) {}
@@ -83,6 +80,11 @@ final class Intake implements ReplicaListener, AutoCloseable {
     announcedState = host.getStatus().state();
     announcedEpoch = host.getStatus().epoch();
     thread.scheduleWithFixedDelay(() -> runTask(this::enforceLimits), 1, 1, TimeUnit.SECONDS);
+    thread.scheduleWithFixedDelay(
+        () -> runTask(() -> batcher.retryUncommittedEntries(announcedEpoch)),
+        RETRY_INTERVAL_MILLIS,
+        RETRY_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   EventLoop getLoop() {
@@ -162,7 +164,7 @@ final class Intake implements ReplicaListener, AutoCloseable {
   /** The first request after a pause is batched at once; later ones wait for the batch interval. */
   private void drainRequests() {
     int count = queuedCount.getAndSet(0);
-    if (count == 0) {
+    if (count == 0 && !pending.hasQueuedEntries()) {
       isDrainScheduled.set(false);
       if (queuedCount.get() > 0 && isDrainScheduled.compareAndSet(false, true)) {
         executeTask(this::drainRequests);
@@ -176,6 +178,7 @@ final class Intake implements ReplicaListener, AutoCloseable {
     ReplicaStatus status = host.getStatus();
     boolean isWritable = views.isWritable(status);
     long nowMillis = getTimeMillis();
+    batcher.addQueuedEntries(status.epoch(), nowMillis);
     for (; count > 0; count--) {
       handleRequest(requests.remove(), isWritable, status.epoch(), nowMillis);
     }
@@ -216,10 +219,14 @@ final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   private void enforceLimits() {
-    long expiryMillis = getTimeMillis() - EXPIRY_MILLIS;
-    pending
-        .listEntries(entry -> entry.arrivalMillis < expiryMillis)
-        .forEach(entry -> responder.refuseEntry(entry, Wire.Refusal.Reason.REASON_EXPIRED));
+    long nowMillis = getTimeMillis();
+    for (PendingEntry entry : pending.listEntries(entry -> entry.hasExpired(nowMillis))) {
+      responder.refuseEntry(
+          entry,
+          entry.stage == PendingEntry.Stage.QUEUED
+              ? Wire.Refusal.Reason.REASON_OVERLOADED
+              : Wire.Refusal.Reason.REASON_EXPIRED);
+    }
     pending.decayLimit();
     sessions.closeSlowSessions();
   }

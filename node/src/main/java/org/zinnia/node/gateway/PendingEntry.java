@@ -7,26 +7,55 @@ import com.google.protobuf.ByteString;
  * fields.
  */
 final class PendingEntry {
+  /** Each stage has its own limit and timeout. */
+  enum Stage {
+    /** Waits for the number of batched entries to fall below the limit. */
+    QUEUED(2_000),
+    /** An entry can be dropped with its batch, or skipped by its block. A retry is batched then. */
+    BATCHED(8_000),
+    /** After a long fork, the lookup thread reads thousands of blocks in one pass. */
+    LOOKUP(60_000);
+
+    final long timeoutMillis;
+
+    Stage(long timeoutMillis) {
+      this.timeoutMillis = timeoutMillis;
+    }
+  }
+
+  private static final byte[] NO_ENTRY = {};
+
   final int gatewayId;
   final long sequence;
-  final long arrivalMillis;
-  final boolean isLookup;
+
+  Stage stage;
+  long stageStartMillis;
 
   /** The stream that asked last. */
   SubmitSession session;
 
   /** The encoded content that was submitted last; empty for a lookup. */
-  ByteString content;
+  ByteString content = ByteString.EMPTY;
 
-  /** Whether a cancel for this number has been batched. */
+  /** The signed entry that goes into a batch; empty for a lookup. */
+  byte[] signedEntry = NO_ENTRY;
+
+  /** Whether {@link #signedEntry} is a cancel. */
   boolean hasCancel;
 
-  PendingEntry(SubmitSession session, long sequence, ByteString content, long arrivalMillis) {
+  PendingEntry(SubmitSession session, long sequence, Stage stage, long nowMillis) {
     this.gatewayId = session.getPrincipal().gatewayId();
     this.sequence = sequence;
-    this.arrivalMillis = arrivalMillis;
-    this.isLookup = content.isEmpty();
+    this.stage = stage;
+    this.stageStartMillis = nowMillis;
     this.session = session;
-    this.content = content;
+  }
+
+  boolean isLookup() {
+    return stage == Stage.LOOKUP;
+  }
+
+  boolean hasExpired(long nowMillis) {
+    return nowMillis - stageStartMillis > stage.timeoutMillis;
   }
 }

@@ -2,19 +2,26 @@ package org.zinnia.node.gateway;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Limits;
+import org.zinnia.node.gateway.PendingEntry.Stage;
 
 /**
- * The entries and lookups without an answer, and the limits on their number. The limit on entries
- * follows the recent commit rate, so that an overload causes refusals instead of a queue that
- * outlasts the clients' timeouts. Intake thread only.
+ * The entries and lookups without an answer, and the limits on their number. The limit on batched
+ * entries follows the recent commit rate. As many again may wait in a queue, which absorbs a burst
+ * and keeps the batches full. A longer overload causes refusals instead of a queue that outlasts
+ * the clients' timeouts. Intake thread only.
  */
 final class PendingTable {
   /** Every replica verifies what all replicas admit, so the floors count once for each member. */
   private static final int MINIMUM_ENTRY_LIMIT = 256;
+
+  /** What a limit that starts at its floor and doubles admits within the queue's timeout. */
+  private static final int MINIMUM_QUEUE_LIMIT = 2_048;
 
   private static final int MAXIMUM_ENTRY_COUNT = 131_072;
   private static final int MAXIMUM_LOOKUP_COUNT = 262_144;
@@ -22,8 +29,11 @@ final class PendingTable {
 
   private final Int2ObjectOpenHashMap<Long2ObjectOpenHashMap<PendingEntry>> byGateway =
       new Int2ObjectOpenHashMap<>();
-  private int entryCount;
-  private int lookupCount;
+
+  /** In order of arrival. It can still hold entries that have been answered. */
+  private final Queue<PendingEntry> queue = new ArrayDeque<>();
+
+  private final int[] countsByStage = new int[Stage.values().length];
   private int entryLimit = MINIMUM_ENTRY_LIMIT;
   private int receiptCount;
   private int previousReceiptCount;
@@ -40,18 +50,52 @@ final class PendingTable {
     return entries == null ? null : entries.get(sequence);
   }
 
-  /** Above the limit, a gateway still gets its equal share, so that none is starved. */
-  boolean hasCapacity(int gatewayId, boolean isLookup, int sessionCount) {
-    Long2ObjectOpenHashMap<PendingEntry> entries = byGateway.get(gatewayId);
-    int gatewayCount = entries == null ? 0 : entries.size();
-    if (gatewayCount >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT) {
-      return false;
-    }
-    if (isLookup) {
-      return lookupCount < MAXIMUM_LOOKUP_COUNT;
+  boolean isPending(PendingEntry entry) {
+    return findEntry(entry.gatewayId, entry.sequence) == entry;
+  }
+
+  boolean hasQueuedEntries() {
+    return !queue.isEmpty();
+  }
+
+  boolean hasLookupCapacity(int gatewayId) {
+    return countEntries(gatewayId) < Limits.MAXIMUM_GATEWAY_PENDING_COUNT
+        && getCount(Stage.LOOKUP) < MAXIMUM_LOOKUP_COUNT;
+  }
+
+  /**
+   * Returns the stage of a new entry, or null to refuse it. A gateway below its equal share skips
+   * the queue, so that none is starved.
+   */
+  @Nullable Stage selectStage(int gatewayId, int sessionCount) {
+    int gatewayCount = countEntries(gatewayId);
+    if (gatewayCount >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT
+        || getCount(Stage.BATCHED) + getCount(Stage.QUEUED) >= MAXIMUM_ENTRY_COUNT) {
+      return null;
     }
     int share = Math.max(MINIMUM_GATEWAY_SHARE, entryLimit / Math.max(1, sessionCount));
-    return entryCount < MAXIMUM_ENTRY_COUNT && (entryCount < entryLimit || gatewayCount < share);
+    if (gatewayCount < share || (queue.isEmpty() && getCount(Stage.BATCHED) < entryLimit)) {
+      return Stage.BATCHED;
+    }
+    return queue.size() < Math.max(entryLimit, MINIMUM_QUEUE_LIMIT) ? Stage.QUEUED : null;
+  }
+
+  /**
+   * Returns the oldest queued entry, now counted as batched, or null if there is none or no
+   * capacity.
+   */
+  @Nullable PendingEntry promoteQueuedEntry(long nowMillis) {
+    while (!queue.isEmpty() && !isPending(queue.element())) {
+      queue.remove();
+    }
+    PendingEntry entry = getCount(Stage.BATCHED) < entryLimit ? queue.poll() : null;
+    if (entry != null) {
+      updateCounts(entry, -1);
+      entry.stage = Stage.BATCHED;
+      entry.stageStartMillis = nowMillis;
+      updateCounts(entry, 1);
+    }
+    return entry;
   }
 
   /** The sequence number must not be pending. */
@@ -60,6 +104,9 @@ final class PendingTable {
         .computeIfAbsent(entry.gatewayId, _ -> new Long2ObjectOpenHashMap<>())
         .put(entry.sequence, entry);
     updateCounts(entry, 1);
+    if (entry.stage == Stage.QUEUED) {
+      queue.add(entry);
+    }
   }
 
   /** Returns false if {@code entry} has been answered or replaced. */
@@ -97,11 +144,19 @@ final class PendingTable {
 
   private void updateCounts(PendingEntry entry, int difference) {
     entry.session.addPendingCount(difference);
-    if (entry.isLookup) {
-      lookupCount += difference;
-    } else {
-      entryCount += difference;
-      hasEntries = entryCount > 0;
+    countsByStage[entry.stage.ordinal()] += difference;
+    boolean hasAny = getCount(Stage.BATCHED) > 0;
+    if (hasAny != hasEntries) {
+      hasEntries = hasAny;
     }
+  }
+
+  private int getCount(Stage stage) {
+    return countsByStage[stage.ordinal()];
+  }
+
+  private int countEntries(int gatewayId) {
+    Long2ObjectOpenHashMap<PendingEntry> entries = byGateway.get(gatewayId);
+    return entries == null ? 0 : entries.size();
   }
 }

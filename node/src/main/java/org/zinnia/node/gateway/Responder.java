@@ -21,6 +21,7 @@ final class Responder {
   private final ReplicaHost host;
   private final PendingTable pending;
   private final SessionTable sessions;
+  private final List<PendingEntry> uncommittedEntries = new ArrayList<>();
 
   Responder(ReplicaHost host, PendingTable pending, SessionTable sessions) {
     this.host = host;
@@ -42,15 +43,26 @@ final class Responder {
 
   /** A submitted entry stays pending: an uncommitted block has used its number. */
   void reportUnused(PendingEntry entry) {
-    if (entry.isLookup && pending.removeEntry(entry)) {
+    if (!entry.isLookup()) {
+      uncommittedEntries.add(entry);
+    } else if (pending.removeEntry(entry)) {
       sessions.beginResponse(entry.session).getResponse().addUnusedSequences(entry.sequence);
     }
+  }
+
+  /**
+   * Returns and forgets the submitted entries that {@link #reportUnused} left without an answer.
+   */
+  List<PendingEntry> takeUncommittedEntries() {
+    List<PendingEntry> entries = uncommittedEntries.stream().filter(pending::isPending).toList();
+    uncommittedEntries.clear();
+    return entries;
   }
 
   void addReceipt(
       PendingEntry entry, Wire.BlockReceipts blockProof, Wire.EntryResult.Builder result) {
     if (pending.removeEntry(entry)) {
-      if (!entry.isLookup) {
+      if (!entry.isLookup()) {
         pending.recordReceipt();
         result.setConflict(!entry.content.equals(result.getContent()));
       }

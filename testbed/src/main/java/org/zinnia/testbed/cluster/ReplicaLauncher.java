@@ -41,6 +41,7 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
+            "-Dio.netty.leakDetection.level=disabled",
             "-XX:ErrorFile=" + cluster.getLogFile(replica) + ".crash"));
     command.addAll(createSizingOptions(specification.countColocatedReplicas(replica)));
     Arrays.stream(System.getenv().getOrDefault(OPTIONS_VARIABLE, "").split("\\s+"))
