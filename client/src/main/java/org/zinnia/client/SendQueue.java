@@ -1,44 +1,84 @@
 package org.zinnia.client;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Limits;
 
-/** Submissions that wait for an answer, by sequence number: unsent, or in flight on the stream. */
+/**
+ * Submissions that wait for an answer, by sequence number: unsent, or in flight on the stream. A
+ * submission is in at most one queue. Sorted arrays cost fewer cache misses than a tree, and nearly
+ * every insertion is at the end.
+ */
 final class SendQueue {
-  private final NavigableMap<Long, Submission> waiting = new TreeMap<>();
-  private final NavigableMap<Long, Submission> unsent = new TreeMap<>();
+  private static final int MINIMUM_CAPACITY = 32;
+
+  private long[] sequences = {};
+
+  /** A removed submission leaves null and its sequence number. The slot at start is never null. */
+  private @Nullable Submission[] submissions = {};
+
+  private int start;
+  private int end;
+
+  /** No unsent submission has a lower index. */
+  private int unsentStart;
+
+  private int waitingCount;
+  private int unsentCount;
 
   /** Adds {@code submission}, or marks it as unsent. */
   void addSubmission(Submission submission) {
+    int index = findIndex(submission.getSequence());
+    if (index < 0) {
+      index = insertSlot(submission.getSequence());
+    }
+    if (submissions[index] == null) {
+      submissions[index] = submission;
+      waitingCount++;
+    }
     submission.sentMillis = Submission.NOT_SENT;
-    waiting.put(submission.getSequence(), submission);
-    unsent.put(submission.getSequence(), submission);
+    markUnsent(index);
   }
 
   @Nullable Submission findSubmission(long sequence) {
-    return waiting.get(sequence);
+    int index = findIndex(sequence);
+    return index < 0 ? null : submissions[index];
   }
 
   @Nullable Submission removeSubmission(long sequence) {
-    unsent.remove(sequence);
-    return waiting.remove(sequence);
+    int index = findIndex(sequence);
+    Submission submission = index < 0 ? null : submissions[index];
+    if (submission != null) {
+      submissions[index] = null;
+      waitingCount--;
+      unsentCount -= submission.isUnsent ? 1 : 0;
+      submission.isUnsent = false;
+      while (start < end && submissions[start] == null) {
+        start++;
+      }
+    }
+    return submission;
   }
 
   /** Keeps the send time, so that repeated refusals lead to a timeout. */
   void requeueRefused(long sequence) {
-    Submission submission = waiting.get(sequence);
-    if (submission != null) {
-      unsent.put(sequence, submission);
+    int index = findIndex(sequence);
+    if (index >= 0) {
+      markUnsent(index);
     }
   }
 
   void requeueAll() {
-    waiting.values().forEach(submission -> submission.sentMillis = Submission.NOT_SENT);
-    unsent.putAll(waiting);
+    for (int index = start; index < end; index++) {
+      Submission submission = submissions[index];
+      if (submission != null) {
+        submission.sentMillis = Submission.NOT_SENT;
+        markUnsent(index);
+      }
+    }
   }
 
   /**
@@ -50,14 +90,19 @@ final class SendQueue {
   List<Submission> takeUnsent(int window, long gapBound, long nowMillis) {
     int count = Math.min(window - getInFlightCount(), Limits.MAXIMUM_REQUEST_ENTRY_COUNT);
     List<Submission> taken = new ArrayList<>();
+    unsentStart = Math.max(unsentStart, start);
     while (taken.size() < count
-        && !unsent.isEmpty()
-        && unsent.firstKey() - waiting.firstKey() < gapBound) {
-      Submission submission = unsent.pollFirstEntry().getValue();
-      if (submission.sentMillis == Submission.NOT_SENT) {
-        submission.sentMillis = nowMillis;
+        && hasUnsent()
+        && sequences[unsentStart] - sequences[start] < gapBound) {
+      Submission submission = submissions[unsentStart++];
+      if (submission != null && submission.isUnsent) {
+        submission.isUnsent = false;
+        unsentCount--;
+        if (submission.sentMillis == Submission.NOT_SENT) {
+          submission.sentMillis = nowMillis;
+        }
+        taken.add(submission);
       }
-      taken.add(submission);
     }
     return taken;
   }
@@ -65,15 +110,60 @@ final class SendQueue {
   /** Returns how long the lowest sequence number has been without an answer on this stream. */
   long getWaitMillis(long nowMillis) {
     long sentMillis =
-        waiting.isEmpty() ? Submission.NOT_SENT : waiting.firstEntry().getValue().sentMillis;
+        start == end ? Submission.NOT_SENT : Objects.requireNonNull(submissions[start]).sentMillis;
     return sentMillis == Submission.NOT_SENT ? 0 : nowMillis - sentMillis;
   }
 
   int getInFlightCount() {
-    return waiting.size() - unsent.size();
+    return waitingCount - unsentCount;
   }
 
   boolean hasUnsent() {
-    return !unsent.isEmpty();
+    return unsentCount > 0;
+  }
+
+  private int findIndex(long sequence) {
+    return Arrays.binarySearch(sequences, start, end, sequence);
+  }
+
+  private void markUnsent(int index) {
+    Submission submission = submissions[index];
+    if (submission != null && !submission.isUnsent) {
+      submission.isUnsent = true;
+      unsentStart = hasUnsent() ? Math.min(unsentStart, index) : index;
+      unsentCount++;
+    }
+  }
+
+  private int insertSlot(long sequence) {
+    if (end == sequences.length) {
+      compactSlots();
+    }
+    int index = -findIndex(sequence) - 1;
+    System.arraycopy(sequences, index, sequences, index + 1, end - index);
+    System.arraycopy(submissions, index, submissions, index + 1, end - index);
+    sequences[index] = sequence;
+    submissions[index] = null;
+    end++;
+    return index;
+  }
+
+  /** Drops the empty slots, and leaves at least half of the capacity free. */
+  private void compactSlots() {
+    int capacity = Math.max(MINIMUM_CAPACITY, 2 * waitingCount);
+    long[] newSequences = new long[capacity];
+    @Nullable Submission[] newSubmissions = new Submission[capacity];
+    int count = 0;
+    for (int index = start; index < end; index++) {
+      if (submissions[index] != null) {
+        newSequences[count] = sequences[index];
+        newSubmissions[count++] = submissions[index];
+      }
+    }
+    sequences = newSequences;
+    submissions = newSubmissions;
+    start = 0;
+    unsentStart = 0;
+    end = count;
   }
 }

@@ -40,6 +40,9 @@ public final class Submission {
   /** When the current stream first carried this submission. */
   long sentMillis = NOT_SENT;
 
+  /** Whether it is in a {@link SendQueue} and not in flight. */
+  boolean isUnsent;
+
   Submission(@Nullable String idempotencyKey, EntryContent content) {
     this.idempotencyKey = idempotencyKey;
     this.content = content;
