@@ -92,6 +92,7 @@ class ReplayCaseTest {
             base.blockIntervalMillis(),
             base.idleBlockIntervalMillis(),
             base.viewDurationMillis(),
+            base.viewExtensionFactor(),
             base.progressTimeoutMillis(),
             base.checkpointIntervalMillis(),
             base.gossipIntervalMillis(),
