@@ -1,5 +1,6 @@
 package org.zinnia.storage;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Set;
@@ -18,7 +19,7 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.entry.Entry;
 
 /** Finds the blocks of all branches by id, and caches recent ones. */
-final class BlockIndex {
+final class BlockIndex implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockIndex.class);
   private static final int WRITTEN_CACHE_BYTES = 8 << 20;
   private static final int READ_CACHE_BYTES = 8 << 20;
@@ -37,6 +38,7 @@ final class BlockIndex {
     }
   }
 
+  private final BlockPrefetcher prefetcher = new BlockPrefetcher();
   private final MergeTree tree;
   private final SegmentFiles files;
   private final StorageMetrics metrics;
@@ -81,11 +83,33 @@ final class BlockIndex {
     if (block == null) {
       block = readBlocks.getValue(id);
     }
+    if (block == null) {
+      block = prefetcher.takeBlock(id);
+    }
     if (block != null) {
       return block;
     }
     Location location = findLocation(id);
-    return location == null ? null : readBlock(id, location);
+    block = location == null ? null : readBlock(id, location);
+    if (block != null) {
+      readBlocks.putValue(id, block);
+    }
+    return block;
+  }
+
+  void prefetchBlock(BlockId id) {
+    Location location =
+        writtenBlocks.getValue(id) == null && readBlocks.getValue(id) == null
+            ? findLocation(id)
+            : null;
+    if (location != null) {
+      prefetcher.startRead(id, location.length(), () -> readBlock(id, location));
+    }
+  }
+
+  @Override
+  public void close() {
+    prefetcher.close();
   }
 
   private @Nullable Location findLocation(BlockId id) {
@@ -99,9 +123,7 @@ final class BlockIndex {
     if (record != null && record.getType() == LogRecord.Type.BLOCK) {
       ByteReader reader = record.createPayloadReader();
       if (BlockId.read(reader).equals(id)) {
-        FullBlock block = FullBlock.read(reader);
-        readBlocks.putValue(id, block);
-        return block;
+        return FullBlock.read(reader);
       }
     }
     if (corruptPositions.add(location.position())) {

@@ -2,6 +2,7 @@ package org.zinnia.storage;
 
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.FullBlock;
@@ -18,6 +19,7 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  */
 final class ChainIndex {
   private static final byte[] UNKNOWN_NODE = new byte[0];
+  private static final int CACHED_COMMIT_COUNT = 16_384;
 
   /**
    * @param generation the number of rollbacks and resets; a height is committed once in each
@@ -62,7 +64,14 @@ final class ChainIndex {
     }
   }
 
+  /** The commit of a height does not change while the chain state has {@code generation}. */
+  private record CachedCommit(long height, int generation, Commit commit) {}
+
   private final MergeTree tree;
+
+  /** Every receipt lookup and every comparison of branches reads commits. */
+  private final AtomicReferenceArray<@Nullable CachedCommit> cachedCommits =
+      new AtomicReferenceArray<>(CACHED_COMMIT_COUNT);
 
   /** Replaced after the values that it makes current are in the tree. */
   private volatile ChainState state;
@@ -178,9 +187,21 @@ final class ChainIndex {
   }
 
   private @Nullable Commit findCommit(long height) {
-    byte[] value =
-        state.containsHeight(height) ? tree.findValue(IndexKeys.createCommitKey(height)) : null;
-    return value == null ? null : ByteReader.decode(value, Commit::read);
+    ChainState chain = state;
+    if (!chain.containsHeight(height)) {
+      return null;
+    }
+    int slot = (int) (height % CACHED_COMMIT_COUNT);
+    CachedCommit cached = cachedCommits.get(slot);
+    if (cached != null && cached.height == height && cached.generation == chain.generation()) {
+      return cached.commit;
+    }
+    byte[] value = tree.findValue(IndexKeys.createCommitKey(height));
+    Commit commit = value == null ? null : ByteReader.decode(value, Commit::read);
+    if (commit != null) {
+      cachedCommits.set(slot, new CachedCommit(height, chain.generation(), commit));
+    }
+    return commit;
   }
 
   private @Nullable Digest findHistoryNode(ChainState chain, int level, long index) {

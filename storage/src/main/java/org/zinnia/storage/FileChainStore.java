@@ -117,6 +117,7 @@ public final class FileChainStore implements ChainStore, Closeable {
     }
     chain = new ChainIndex(tree);
     blocks = new BlockIndex(tree, segments, disk.getMetrics(), this::findQueuedRecord);
+    resources.add(blocks);
     LogRecovery recovery = new LogRecovery(segments, disk, tree, chain, blocks);
     SegmentScanner scanner =
         recovery.replayLog(TableFiles.countIndexedSegments(tables), chainId, isWritable);
@@ -164,6 +165,13 @@ public final class FileChainStore implements ChainStore, Closeable {
   @Override
   public @Nullable FullBlock getBlock(BlockId id) {
     return blocks.findBlock(id);
+  }
+
+  @Override
+  public void prefetchBlock(@Nullable BlockId id) {
+    if (id != null) {
+      blocks.prefetchBlock(id);
+    }
   }
 
   @Override

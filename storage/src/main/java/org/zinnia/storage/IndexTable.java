@@ -98,11 +98,13 @@ final class IndexTable implements Closeable {
     }
   }
 
+  private record CachedPage(byte[] bytes, int[] entryOffsets) {}
+
   private final Path path;
   private final RandomAccessFile file;
   private final Footer footer;
-  private final BoundedCache<Long, byte[]> pageCache =
-      new BoundedCache<>(CACHE_BYTES, page -> page.length);
+  private final BoundedCache<Long, CachedPage> pageCache =
+      new BoundedCache<>(CACHE_BYTES, page -> page.bytes.length);
   private volatile boolean isCorrupt;
 
   IndexTable(Path path) throws IOException {
@@ -134,16 +136,15 @@ final class IndexTable implements Closeable {
     }
     PageLocation location = footer.root();
     for (int level = footer.rootLevel(); ; level--) {
-      byte[] bytes = pageCache.getValue(location.offset());
-      if (bytes == null) {
-        bytes = readPage(location);
-        pageCache.putValue(location.offset(), bytes);
+      CachedPage cached = pageCache.getValue(location.offset());
+      if (cached == null) {
+        byte[] bytes = readPage(location);
+        cached = new CachedPage(bytes, PageCursor.listOffsets(bytes));
+        pageCache.putValue(location.offset(), cached);
       }
       // The key ranges guarantee that each page on the path has a key that is not smaller.
-      PageCursor page = new PageCursor(bytes);
-      while (page.compareKey(key) < 0) {
-        page.skipEntry();
-      }
+      PageCursor page = new PageCursor(cached.bytes);
+      page.seekKey(key, cached.entryOffsets);
       if (level == 0) {
         return page.compareKey(key) == 0 ? page.getValue() : null;
       }

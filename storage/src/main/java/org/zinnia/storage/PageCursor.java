@@ -1,15 +1,46 @@
 package org.zinnia.storage;
 
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A position within a verified page of an index table. */
 final class PageCursor {
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
   private final byte[] page;
   private int offset;
 
   PageCursor(byte[] page) {
     this.page = page;
+  }
+
+  /** Returns the offset of each entry. */
+  static int[] listOffsets(byte[] page) {
+    IntArrayList offsets = new IntArrayList();
+    for (PageCursor cursor = new PageCursor(page); !cursor.isExhausted(); cursor.skipEntry()) {
+      offsets.add(cursor.offset);
+    }
+    return offsets.toIntArray();
+  }
+
+  /** Moves to the first entry whose key is not below {@code key}, which must exist. */
+  void seekKey(byte[] key, int[] offsets) {
+    int low = 0;
+    int high = offsets.length - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      offset = offsets[middle];
+      if (compareKey(key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    offset = offsets[low];
   }
 
   boolean isExhausted() {
@@ -37,6 +68,6 @@ final class PageCursor {
   }
 
   private int getValueEnd() {
-    return getKeyEnd() + Integer.BYTES + ByteBuffer.wrap(page).getInt(getKeyEnd());
+    return getKeyEnd() + Integer.BYTES + (int) INT_VIEW.get(page, getKeyEnd());
   }
 }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Locates, reads and archives segments. Every segment except the highest is sealed. */
 record SegmentFiles(Path logDirectory, @Nullable Path archiveDirectory) {
   private static final String NAME_PATTERN = "0\\d{9}\\.log";
+  private static final int READ_BUFFER_BYTES = 512 << 10;
+  private static final ThreadLocal<byte[]> READ_BUFFERS =
+      ThreadLocal.withInitial(() -> new byte[READ_BUFFER_BYTES]);
 
   static String createName(int segment) {
     return String.format(Locale.ROOT, "%010d.log", segment);
@@ -83,13 +86,16 @@ record SegmentFiles(Path logDirectory, @Nullable Path archiveDirectory) {
     }
   }
 
-  /** Returns null if the record is corrupt, or its file is truncated or missing. */
+  /**
+   * Returns null if the record is corrupt, or its file is truncated or missing. The result is valid
+   * until the calling thread's next call.
+   */
   @Nullable LogRecord readRecord(long position, int length) throws IOException {
     int segment = LogRecord.getSegment(position);
-    byte[] bytes = new byte[length];
+    byte[] bytes = length <= READ_BUFFER_BYTES ? READ_BUFFERS.get() : new byte[length];
     try (RandomAccessFile file = openSegment(segment)) {
       file.seek(LogRecord.getOffset(position));
-      file.readFully(bytes);
+      file.readFully(bytes, 0, length);
     } catch (EOFException _) {
       return null;
     } catch (FileNotFoundException exception) {
@@ -100,7 +106,9 @@ record SegmentFiles(Path logDirectory, @Nullable Path archiveDirectory) {
       throw exception;
     }
     LogRecord record = LogRecord.parseHeader(position, bytes, 0);
-    return record != null && record.hasValidPayload() ? record : null;
+    return record != null && record.getLength() == length && record.hasValidPayload()
+        ? record
+        : null;
   }
 
   /** Returns the number of segments moved. */

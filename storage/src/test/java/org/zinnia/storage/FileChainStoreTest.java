@@ -84,6 +84,23 @@ class FileChainStoreTest {
   }
 
   @Test
+  void prefetchesStoredBlocksAndIgnoresOthers() throws IOException {
+    try (var store = openStore()) {
+      commitBlocks(store, 100);
+    }
+    try (var store = openStore()) {
+      // More than the prefetcher's queue holds.
+      IntStream.range(0, 101)
+          .forEach(height -> store.prefetchBlock(computeId(createBlock(height))));
+      for (int height = 0; height < 100; height++) {
+        FullBlock expected = createBlock(height);
+        assertThat(store.getBlock(computeId(expected)).encode()).isEqualTo(expected.encode());
+      }
+      assertThat(store.getBlock(computeId(createBlock(100)))).isNull();
+    }
+  }
+
+  @Test
   void rejectsWrongHeightsWithoutWriting() throws IOException {
     try (var store = openStore()) {
       commitBlocks(store, 2);

@@ -22,6 +22,12 @@ public final class BoundedCache<K, V> {
     return values.get(key);
   }
 
+  public synchronized @Nullable V removeValue(K key) {
+    V value = values.remove(key);
+    totalWeight -= value == null ? 0 : weigher.applyAsInt(value);
+    return value;
+  }
+
   public synchronized void putValue(K key, V value) {
     if (values.putIfAbsent(key, value) == null) {
       totalWeight += weigher.applyAsInt(value);
