@@ -106,7 +106,7 @@ public final class Replica {
     long proposalMillis = runConsensus();
     // A commit certificate can have been waiting for the proposal that was just validated.
     hasMoreWork = hasMoreWork || runCommitter();
-    hasMoreWork |= parts.backfill.runTasks();
+    parts.backfill.runTasks();
     epochs.applyPendingChanges();
     parts.signer.flush();
     publishChanges(isTick);

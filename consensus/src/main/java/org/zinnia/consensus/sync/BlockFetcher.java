@@ -32,9 +32,13 @@ import org.zinnia.protocol.epoch.EpochHistory;
  * it adds the fetched headers to the store.
  */
 public final class BlockFetcher implements BlockSource {
-  private static final int MAXIMUM_BLOCK_REQUESTS = 16;
+  /** Answers that await verification count too. */
+  private static final int MAXIMUM_BLOCK_REQUESTS = 40;
+
   private static final int MAXIMUM_HEADER_REQUESTS = 8;
-  private static final int ENTRIES_PER_REQUEST = 8_192;
+
+  /** About 2 MB. Half as much during a backfill, because live batches wait behind an answer. */
+  private static final int ENTRIES_PER_REQUEST = 16_384;
 
   /** About 400 MB. A replica that is further behind takes a checkpoint's state instead. */
   static final int MAXIMUM_HEADER_COUNT = 1 << 20;
@@ -51,6 +55,7 @@ public final class BlockFetcher implements BlockSource {
   private final Map<BlockId, BranchDownload> downloads = new LinkedHashMap<>();
   private long fetchedBytes;
   private long changeCount;
+  private int unverifiedResponseCount;
 
   public BlockFetcher(ReplicaContext context) {
     this.context = context;
@@ -115,13 +120,15 @@ public final class BlockFetcher implements BlockSource {
    */
   public int requestBlocks(List<BlockId> ids, BankSet holders) {
     int index = 0;
-    while (index < ids.size() && !blockRequests.isFull()) {
+    int entryLimit = store.getLowestHeight() > 0 ? ENTRIES_PER_REQUEST / 2 : ENTRIES_PER_REQUEST;
+    while (index < ids.size()
+        && blockRequests.getSize() + unverifiedResponseCount < MAXIMUM_BLOCK_REQUESTS
+        && blockRequests.hasAvailablePeer(holders)) {
       List<BlockId> group = new ArrayList<>();
       int end = index;
-      for (int entryCount = 0;
-          end < ids.size()
-              && entryCount < ENTRIES_PER_REQUEST
-              && group.size() < Message.MAXIMUM_BLOCK_COUNT;
+      int entryCount = 0;
+      for (;
+          end < ids.size() && entryCount < entryLimit && group.size() < Message.MAXIMUM_BLOCK_COUNT;
           end++) {
         BlockId id = ids.get(end);
         if (!requestedBlocks.contains(id) && !store.hasBlock(id)) {
@@ -130,9 +137,14 @@ public final class BlockFetcher implements BlockSource {
           group.add(id);
         }
       }
+      int weight = Math.max(1, (entryCount + ENTRIES_PER_REQUEST / 2) / ENTRIES_PER_REQUEST);
       if (!group.isEmpty()
           && !blockRequests.send(
-              group.getFirst(), group, holders, new Message.BlockRequest(Instance.MAIN, group))) {
+              group.getFirst(),
+              group,
+              weight,
+              holders,
+              new Message.BlockRequest(Instance.MAIN, group))) {
         break;
       }
       requestedBlocks.addAll(group);
@@ -191,6 +203,7 @@ public final class BlockFetcher implements BlockSource {
       return;
     }
     requestedBlocks.addAll(blocks.keySet());
+    unverifiedResponseCount++;
     EpochHistory history = context.getHistory();
     context
         .getEnvironment()
@@ -210,6 +223,15 @@ public final class BlockFetcher implements BlockSource {
           .getVerifier()
           .verifyCertificate(justify, history.getCommittee(block.getHeader().epoch()));
     }
+  }
+
+  Collection<BranchDownload> getDownloads() {
+    return downloads.values();
+  }
+
+  /** Returns whether the block is on its way to the store. */
+  boolean isRequested(BlockId id) {
+    return requestedBlocks.contains(id);
   }
 
   void requestHeaders(BlockId tip, int count, BankSet holders) {
@@ -239,6 +261,7 @@ public final class BlockFetcher implements BlockSource {
   private void storeBlocks(
       Peer peer, Map<BlockId, FullBlock> blocks, Optional<InvalidDataException> defect) {
     blocks.keySet().forEach(requestedBlocks::remove);
+    unverifiedResponseCount--;
     changeCount++;
     if (defect.isPresent()) {
       selector.recordFailure(peer);

@@ -15,6 +15,7 @@ public final class BranchDownload {
   private static final int WINDOW_BLOCK_COUNT = 4_096;
 
   private static final int MINIMUM_HEADER_COUNT = 32;
+  private static final int WALK_STEP_BLOCK_COUNT = 64;
 
   private final ReplicaContext context;
   private final BlockFetcher fetcher;
@@ -48,7 +49,7 @@ public final class BranchDownload {
     if (branch != null) {
       return branch;
     }
-    lowestId = Branch.walkAncestors(fetcher, lowestId, descending, fetcher.ancestors::isKnown);
+    walkAncestors();
     if (Branch.isCommitted(fetcher, lowestId)) {
       // The committed chain may have grown into the part that was already walked.
       while (!descending.isEmpty() && Branch.isCommitted(fetcher, descending.getLast())) {
@@ -62,7 +63,12 @@ public final class BranchDownload {
     } else if (lowestId.height() > 0 && isRequestDue()) {
       long distance =
           lowestId.height() - Objects.requireNonNull(context.getStore().getCommittedTip()).height();
-      long count = Math.max(distance, 4L * descending.size()) + MINIMUM_HEADER_COUNT;
+      // A branch that outlasts the first answer is a fork, and each further request is a round
+      // trip.
+      long count =
+          descending.size() >= MINIMUM_HEADER_COUNT && distance <= 0
+              ? Message.MAXIMUM_HEADER_COUNT
+              : Math.max(distance, 0) + MINIMUM_HEADER_COUNT;
       fetcher.requestHeaders(
           lowestId, (int) Math.min(count, Message.MAXIMUM_HEADER_COUNT), holders);
     }
@@ -96,6 +102,31 @@ public final class BranchDownload {
 
   boolean isIdle() {
     return context.getTimeMillis() - lastPollMillis > context.getConfig().progressTimeoutMillis();
+  }
+
+  /** Reports and receipts cite many tips of one branch, and only one download reads its headers. */
+  private void walkAncestors() {
+    long endHeight;
+    do {
+      fetcher.getDownloads().forEach(this::copyAncestors);
+      long stepEndHeight = lowestId.height() - WALK_STEP_BLOCK_COUNT;
+      lowestId =
+          Branch.walkAncestors(
+              fetcher,
+              lowestId,
+              descending,
+              height -> height > stepEndHeight && fetcher.ancestors.isKnown(height));
+      endHeight = stepEndHeight;
+    } while (lowestId.height() == endHeight);
+  }
+
+  private void copyAncestors(BranchDownload other) {
+    List<BlockId> ids = other.descending;
+    long count = lowestId.height() - other.lowestId.height();
+    if (count > 0 && count <= ids.size() && ids.get(ids.size() - (int) count).equals(lowestId)) {
+      descending.addAll(ids.subList(ids.size() - (int) count, ids.size()));
+      lowestId = other.lowestId;
+    }
   }
 
   private boolean isRequestDue() {

@@ -3,6 +3,7 @@ package org.zinnia.consensus.sync;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Peer;
@@ -12,14 +13,19 @@ import org.zinnia.protocol.committee.BankSet;
 
 /** Outstanding requests, each for one key, with a limit for each peer and a timeout. */
 final class RequestTable<K, V> {
-  private static final int REQUESTS_PER_PEER = 2;
+  /** A window shrinks at a queueing delay of this fraction of the request timeout. */
+  private static final int QUEUEING_DIVISOR = 4;
 
-  record Request<V>(Peer peer, int connectionCount, long deadlineMillis, V value) {}
+  /** The same during a backfill, whose answers share the links with live batches. */
+  private static final int BACKFILL_QUEUEING_DIVISOR = 16;
+
+  record Request<V>(Peer peer, int connectionCount, long sentMillis, int weight, V value) {}
 
   private final ReplicaContext context;
   private final SourceSelector selector;
   private final int capacity;
   private final Map<K, Request<V>> requests = new LinkedHashMap<>();
+  private final Map<Peer, RequestWindow> windows = new WeakHashMap<>();
 
   RequestTable(ReplicaContext context, SourceSelector selector, int capacity) {
     this.context = context;
@@ -27,12 +33,25 @@ final class RequestTable<K, V> {
     this.capacity = capacity;
   }
 
+  int getSize() {
+    return requests.size();
+  }
+
   boolean isFull() {
     return requests.size() >= capacity;
   }
 
+  boolean hasAvailablePeer(BankSet holders) {
+    return !selector.listAvailablePeers(holders, this::hasCapacity).isEmpty();
+  }
+
   /** Sends {@code message} unless a request for {@code key} is outstanding or no peer is free. */
   boolean send(K key, V value, BankSet holders, Message message) {
+    return send(key, value, 1, holders, message);
+  }
+
+  /** The same for a request whose answer is as large as {@code weight} ordinary ones. */
+  boolean send(K key, V value, int weight, BankSet holders, Message message) {
     Peer peer =
         isFull() || requests.containsKey(key)
             ? null
@@ -42,11 +61,7 @@ final class RequestTable<K, V> {
     }
     requests.put(
         key,
-        new Request<>(
-            peer,
-            peer.getConnectionCount(),
-            context.getTimeMillis() + selector.getRequestTimeoutMillis(),
-            value));
+        new Request<>(peer, peer.getConnectionCount(), context.getTimeMillis(), weight, value));
     context.getPeers().send(peer, message);
     return true;
   }
@@ -64,6 +79,12 @@ final class RequestTable<K, V> {
       return null;
     }
     requests.remove(key);
+    int divisor =
+        context.getStore().getLowestHeight() > 0 ? BACKFILL_QUEUEING_DIVISOR : QUEUEING_DIVISOR;
+    getWindow(peer)
+        .recordLatency(
+            context.getTimeMillis() - request.sentMillis,
+            selector.getRequestTimeoutMillis() / divisor);
     return request.value;
   }
 
@@ -72,11 +93,13 @@ final class RequestTable<K, V> {
     long nowMillis = context.getTimeMillis();
     for (Iterator<Request<V>> iterator = requests.values().iterator(); iterator.hasNext(); ) {
       Request<V> request = iterator.next();
-      if (request.deadlineMillis <= nowMillis || !context.getPeers().isReachable(request.peer)) {
+      if (nowMillis - request.sentMillis >= selector.getRequestTimeoutMillis()) {
         iterator.remove();
         selector.recordFailure(request.peer);
+        windows.remove(request.peer);
         onExpired.accept(request.value);
-      } else if (request.connectionCount != request.peer.getConnectionCount()) {
+      } else if (request.connectionCount != request.peer.getConnectionCount()
+          || !context.getPeers().isReachable(request.peer)) {
         // When a partition heals, both ends dial, and one connection soon replaces the other.
         iterator.remove();
         selector.recordMiss(request.peer);
@@ -86,7 +109,14 @@ final class RequestTable<K, V> {
   }
 
   private boolean hasCapacity(Peer peer) {
-    return requests.values().stream().filter(request -> request.peer.equals(peer)).count()
-        < REQUESTS_PER_PEER;
+    int freeCount = getWindow(peer).getSize();
+    for (Request<V> request : requests.values()) {
+      freeCount -= request.peer.equals(peer) ? request.weight : 0;
+    }
+    return freeCount > 0;
+  }
+
+  private RequestWindow getWindow(Peer peer) {
+    return windows.computeIfAbsent(peer, _ -> new RequestWindow());
   }
 }

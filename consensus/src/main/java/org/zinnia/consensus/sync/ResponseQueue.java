@@ -12,7 +12,7 @@ import org.zinnia.consensus.message.Message;
 
 /** Creates the answers to each peer's requests in the background, at the rate of its budget. */
 final class ResponseQueue {
-  private static final int JOBS_PER_PEER = 8;
+  static final int JOBS_PER_PEER = 8;
 
   /** Reading one header from the store costs about as much as sending this many bytes. */
   private static final int HEADER_COST_BYTES = 1 << 10;

@@ -23,6 +23,11 @@ final class SourceSelector {
 
   /** Returns an available peer, one of {@code holders} if possible, or null. */
   @Nullable Peer selectPeer(BankSet holders, Predicate<Peer> hasCapacity) {
+    List<Peer> available = listAvailablePeers(holders, hasCapacity);
+    return available.isEmpty() ? null : available.get(Math.floorMod(rotation++, available.size()));
+  }
+
+  List<Peer> listAvailablePeers(BankSet holders, Predicate<Peer> hasCapacity) {
     long nowMillis = context.getTimeMillis();
     List<Peer> candidates =
         context.getPeers().getReachablePeers().stream()
@@ -30,9 +35,7 @@ final class SourceSelector {
             .toList();
     List<Peer> preferred =
         candidates.stream().filter(peer -> holders.contains(peer.getBank())).toList();
-    List<Peer> available =
-        (preferred.isEmpty() ? candidates : preferred).stream().filter(hasCapacity).toList();
-    return available.isEmpty() ? null : available.get(Math.floorMod(rotation++, available.size()));
+    return (preferred.isEmpty() ? candidates : preferred).stream().filter(hasCapacity).toList();
   }
 
   /** The peer answered promptly that it lacks the data. */
