@@ -132,6 +132,11 @@ public final class ReplicaParts {
     }
 
     @Override
+    public @Nullable CertifiedSnapshot getCheckpoint() {
+      return checkpointer.getCheckpoint();
+    }
+
+    @Override
     public void onCommitCertified() {
       isHeadChanged = true;
     }

@@ -19,12 +19,12 @@ final class DisplacedBlocks {
   private final BlockSource source;
   private final List<Reference> references = new ArrayList<>();
   private final long winnerHeight;
-  private final int segmentCount;
+  private @Nullable BlockId lastTip;
+  private boolean isSingleChain = true;
 
   DisplacedBlocks(Decision decision, BlockSource source) {
     this.source = source;
     winnerHeight = decision.winner().height();
-    segmentCount = decision.displaced().size();
     decision.displaced().forEach(this::addSegment);
   }
 
@@ -32,8 +32,9 @@ final class DisplacedBlocks {
     return references.size();
   }
 
-  boolean hasSeveralSegments() {
-    return segmentCount > 1;
+  /** Returns whether each segment extends the one before it. */
+  boolean isSingleChain() {
+    return isSingleChain;
   }
 
   long getWinnerHeight() {
@@ -48,12 +49,23 @@ final class DisplacedBlocks {
     return references.stream().mapToLong(Reference::forkHeight).min().orElse(winnerHeight);
   }
 
+  /** Reads a block of a scan in ascending order. */
+  FullBlock scanBlock(int blockIndex) {
+    if (blockIndex + BlockSource.PREFETCH_DISTANCE < references.size()) {
+      source.prefetchBlock(references.get(blockIndex + BlockSource.PREFETCH_DISTANCE).id);
+    }
+    return readBlock(blockIndex);
+  }
+
   FullBlock readBlock(int blockIndex) {
     BlockId id = references.get(blockIndex).id;
     return requireStored(source.getBlock(id), "displaced block", id.height(), id);
   }
 
-  FullBlock readCommittedBlock(long height) {
+  FullBlock scanCommittedBlock(long height) {
+    if (height + BlockSource.PREFETCH_DISTANCE <= winnerHeight) {
+      source.prefetchBlock(source.getCommittedId(height + BlockSource.PREFETCH_DISTANCE));
+    }
     return requireStored(source.getCommittedBlock(height), "committed block", height, null);
   }
 
@@ -67,6 +79,8 @@ final class DisplacedBlocks {
       }
       id = header.getParentId();
     }
+    isSingleChain &= lastTip == null || lastTip.equals(id);
+    lastTip = segment.tip();
     Collections.reverse(references.subList(startIndex, references.size()));
   }
 

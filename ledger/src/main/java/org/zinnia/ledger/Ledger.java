@@ -128,6 +128,19 @@ public final class Ledger {
     return !replayQueue.isEmpty();
   }
 
+  /** Returns false while {@link #getReplayBatches} would first read both branches of the fork. */
+  public boolean isReplayPrepared() {
+    return replayQueue.isPrepared();
+  }
+
+  /**
+   * Does that reading for about {@code entryCount} entries, so that a caller can spread it over
+   * time. Throws {@link MissingBlockException} like {@link #getReplayBatches}.
+   */
+  public void prepareReplay(int entryCount) {
+    replayQueue.prepareReplay(entryCount);
+  }
+
   /**
    * Returns the next replay block. It is empty if all the entries that it consumes are left out.
    * Executing the result reads no stored block.

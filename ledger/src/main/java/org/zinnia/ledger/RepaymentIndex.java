@@ -19,17 +19,20 @@ import org.zinnia.protocol.entry.Outcome;
  * executes first. The content depends only on stored blocks, not on when the index is built.
  */
 final class RepaymentIndex {
+  /** A block costs as much as this many entries. */
+  private static final int BLOCK_COST = 64;
+
   /** A payment as its sender identifies it. */
   record Payment(int gatewayId, UUID reference) {
     /** Returns null unless the entry is a transfer. */
     static @Nullable Payment fromEntry(Batch batch, int index) {
-      return batch.getEntry(index).content().operation() instanceof Operation.Transfer transfer
-          ? new Payment(batch.getGatewayId(index), transfer.reference())
+      return batch.getOperationKind(index) == Operation.TRANSFER
+          ? new Payment(batch.getGatewayId(index), batch.getReference(index))
           : null;
     }
   }
 
-  record Identity(int gatewayId, long sequence) {}
+  private record Identity(int gatewayId, long sequence) {}
 
   private final Map<Identity, Payment> appliedPayments = new HashMap<>();
   private final Int2ObjectMap<LongSet> unresolvedSequences = new Int2ObjectOpenHashMap<>();
@@ -37,27 +40,39 @@ final class RepaymentIndex {
   /** The unresolved numbers that are used, and so may be in the winner. */
   private long usedUnresolvedCount;
 
+  private final DisplacedBlocks blocks;
+  private final LedgerState state;
+  private int collectedBlockCount;
+  private long resolvedWinnerHeight;
+  private int resolvedBlockCount;
+  private boolean isComplete;
+
   RepaymentIndex(DisplacedBlocks blocks, LedgerState state) {
-    for (int blockIndex = 0; blockIndex < blocks.getBlockCount(); blockIndex++) {
-      blocks
-          .readBlock(blockIndex)
-          .visitResults(
-              (batch, index, outcome, _) -> {
-                if (outcome != Outcome.APPLIED) {
-                  addUnresolved(batch.getGatewayId(index), batch.getSequence(index), state);
-                }
-              });
+    this.blocks = blocks;
+    this.state = state;
+    resolvedWinnerHeight = blocks.getLowestForkHeight();
+    // One chain uses a number once, so none of its blocks resolves a number that another rejected.
+    resolvedBlockCount = blocks.isSingleChain() ? blocks.getBlockCount() : 0;
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /**
+   * Reads blocks until the index is complete or they cost {@code entryCount} entries. After a
+   * {@link MissingBlockException}, the next call continues at that block.
+   */
+  void indexBlocks(long entryCount) {
+    for (long remainingCount = entryCount; remainingCount > 0 && !isComplete; ) {
+      FullBlock block = indexNextBlock();
+      if (block == null) {
+        unresolvedSequences.clear();
+        isComplete = true;
+      } else {
+        remainingCount -= BLOCK_COST + block.getOutcomes().length;
+      }
     }
-    long height = blocks.getLowestForkHeight();
-    while (usedUnresolvedCount > 0 && height < blocks.getWinnerHeight()) {
-      resolveSequences(blocks.readCommittedBlock(++height));
-    }
-    for (int blockIndex = 0;
-        blocks.hasSeveralSegments() && blockIndex < blocks.getBlockCount();
-        blockIndex++) {
-      resolveSequences(blocks.readBlock(blockIndex));
-    }
-    unresolvedSequences.clear();
   }
 
   /**
@@ -73,7 +88,31 @@ final class RepaymentIndex {
     return isSamePayment ? applied : null;
   }
 
-  private void addUnresolved(int gatewayId, long sequence, LedgerState state) {
+  /** Returns the block that it read, or null if none remains. */
+  private @Nullable FullBlock indexNextBlock() {
+    FullBlock block = null;
+    if (collectedBlockCount < blocks.getBlockCount()) {
+      block = blocks.scanBlock(collectedBlockCount);
+      collectedBlockCount++;
+      block.visitResults(
+          (batch, index, outcome, _) -> {
+            if (outcome != Outcome.APPLIED) {
+              addUnresolved(batch.getGatewayId(index), batch.getSequence(index));
+            }
+          });
+    } else if (usedUnresolvedCount > 0 && resolvedWinnerHeight < blocks.getWinnerHeight()) {
+      block = blocks.scanCommittedBlock(resolvedWinnerHeight + 1);
+      resolvedWinnerHeight++;
+      resolveSequences(block);
+    } else if (resolvedBlockCount < blocks.getBlockCount()) {
+      block = blocks.scanBlock(resolvedBlockCount);
+      resolvedBlockCount++;
+      resolveSequences(block);
+    }
+    return block;
+  }
+
+  private void addUnresolved(int gatewayId, long sequence) {
     LongSet sequences = unresolvedSequences.get(gatewayId);
     if (sequences == null) {
       sequences = new LongOpenHashSet();

@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.RepaymentIndex.Payment;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
@@ -43,15 +41,21 @@ final class Replay {
   /** Payments that must not be repeated, each with the number of blocks executed before its own. */
   private final Map<Payment, Integer> paidPayments = new HashMap<>();
 
-  private @Nullable RepaymentIndex repaymentIndex;
+  private final DeferredEntryCache deferredEntries = new DeferredEntryCache();
+  private final RepaymentIndex repaymentIndex;
 
   Replay(DisplacedBlocks blocks, LedgerState state, BlockExecutor executor) {
     this.blocks = blocks;
     this.state = state;
     this.executor = executor;
+    repaymentIndex = new RepaymentIndex(blocks, state);
     for (int pass = 0; pass <= LedgerLimits.MAXIMUM_RETRY_PASSES; pass++) {
       deferredByPass.add(new LongArrayList());
     }
+  }
+
+  RepaymentIndex getRepaymentIndex() {
+    return repaymentIndex;
   }
 
   boolean isFinished() {
@@ -69,16 +73,17 @@ final class Replay {
 
   /** Reads every stored block that the result needs, so that its execution cannot fail halfway. */
   ReplayBlock createNextBlock(int epoch) {
+    repaymentIndex.indexBlocks(Long.MAX_VALUE);
     Cursor cursor = cursors.getLast();
-    ReplayBlock block =
-        cursor.pass == 0
-            ? ReplayBlock.createForFirstPass(epoch, blocks, state, cursor.offset)
-            : ReplayBlock.createForRetryPass(
-                epoch, blocks, state, deferredByPass.get(cursor.pass - 1), (int) cursor.offset);
-    if (repaymentIndex == null && block.mayTriggerRepaymentRule()) {
-      repaymentIndex = new RepaymentIndex(blocks, state);
-    }
-    return block;
+    return cursor.pass == 0
+        ? ReplayBlock.createForFirstPass(epoch, blocks, state, cursor.offset)
+        : ReplayBlock.createForRetryPass(
+            epoch,
+            blocks,
+            state,
+            deferredByPass.get(cursor.pass - 1),
+            deferredEntries,
+            (int) cursor.offset);
   }
 
   byte[] executeBlock(ReplayBlock block, SignatureVerdicts verdicts) {
@@ -122,7 +127,9 @@ final class Replay {
     }
     // A rejected or cancelled entry keeps its outcome, because its sender may have paid again.
     Outcome outcome = original == Outcome.APPLIED ? reapplyEntry(gateway, batch, index) : original;
-    if (outcome != Outcome.SKIPPED_DEFERRED) {
+    if (outcome == Outcome.SKIPPED_DEFERRED) {
+      deferredEntries.addEntry(block.getAddress(position), batch, index);
+    } else {
       gateway.consumeSequence(sequence);
     }
     return outcome;
@@ -146,7 +153,7 @@ final class Replay {
   }
 
   private void recordPaidPayment(Batch batch, int index) {
-    Payment payment = Objects.requireNonNull(repaymentIndex).findAppliedPayment(batch, index);
+    Payment payment = repaymentIndex.findAppliedPayment(batch, index);
     if (payment != null) {
       paidPayments.putIfAbsent(payment, getExecutedBlockCount());
     }
@@ -160,12 +167,17 @@ final class Replay {
       hasProgress |= outcomes[position] == Outcome.APPLIED.getCode();
       if (outcomes[position] == Outcome.SKIPPED_DEFERRED.getCode()) {
         deferred.add(block.getAddress(position));
+      } else if (cursor.pass > 0) {
+        deferredEntries.removeEntry(block.getAddress(position));
       }
     }
     if (block.isEndOfPass()) {
       int nextPass = cursor.pass + 1;
       boolean isFinalPass = !hasProgress || nextPass == LedgerLimits.MAXIMUM_RETRY_PASSES;
       cursors.add(new Cursor(nextPass, 0, false, isFinalPass, 0, deferred.isEmpty()));
+      if (deferred.isEmpty()) {
+        deferredEntries.clear();
+      }
     } else {
       cursors.add(
           new Cursor(

@@ -4,12 +4,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.ledger.RepaymentIndex.Identity;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -48,7 +45,7 @@ final class ReplayBlock {
     ReplayBlock result = new ReplayBlock(epoch, blocks, state);
     long address = startAddress;
     while (getBlockIndex(address) < blocks.getBlockCount() && !result.isFull()) {
-      BlockScanner scanner = new BlockScanner(blocks.readBlock(getBlockIndex(address)));
+      BlockScanner scanner = new BlockScanner(blocks.scanBlock(getBlockIndex(address)));
       while ((int) address < scanner.outcomes.length && !result.isFull()) {
         result.addEntry(scanner, address++);
       }
@@ -67,17 +64,24 @@ final class ReplayBlock {
       DisplacedBlocks blocks,
       LedgerState state,
       LongArrayList deferred,
+      DeferredEntryCache cache,
       int startIndex) {
     ReplayBlock result = new ReplayBlock(epoch, blocks, state);
     int index = startIndex;
+    BlockScanner scanner = null;
+    int scannedBlockIndex = -1;
     while (index < deferred.size() && !result.isFull()) {
-      int blockIndex = getBlockIndex(deferred.getLong(index));
-      BlockScanner scanner = new BlockScanner(blocks.readBlock(blockIndex));
-      while (index < deferred.size()
-          && getBlockIndex(deferred.getLong(index)) == blockIndex
-          && !result.isFull()) {
-        result.addEntry(scanner, deferred.getLong(index++));
+      long address = deferred.getLong(index++);
+      Batch cached = cache.findEntry(address);
+      if (cached != null) {
+        result.addEntry(cached, 0, Outcome.APPLIED, address);
+        continue;
       }
+      if (scanner == null || scannedBlockIndex != getBlockIndex(address)) {
+        scannedBlockIndex = getBlockIndex(address);
+        scanner = new BlockScanner(blocks.readBlock(scannedBlockIndex));
+      }
+      result.addEntry(scanner, address);
     }
     return result.finishBlock(index, index == deferred.size());
   }
@@ -124,28 +128,6 @@ final class ReplayBlock {
     return gateway != null && needsSignatureCheck(gateway, position) ? gateway.getKey() : null;
   }
 
-  /**
-   * Returns whether the number of a rejected or cancelled entry is used, or belongs to an earlier
-   * entry of this block too.
-   */
-  boolean mayTriggerRepaymentRule() {
-    Set<Identity> laterUnapplied = new HashSet<>();
-    for (int position = originalOutcomes.size() - 1; position >= 0; position--) {
-      Batch batch = batches.get(position / Batch.MAXIMUM_ENTRY_COUNT);
-      int index = position % Batch.MAXIMUM_ENTRY_COUNT;
-      Identity identity = new Identity(batch.getGatewayId(index), batch.getSequence(index));
-      boolean isTrigger =
-          originalOutcomes.get(position) == Outcome.APPLIED
-              ? !laterUnapplied.isEmpty() && laterUnapplied.contains(identity)
-              : !laterUnapplied.add(identity)
-                  || state.isUsed(identity.gatewayId(), identity.sequence());
-      if (isTrigger) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   boolean hasSameEntries(List<Batch> otherBatches) {
     return otherBatches.size() == batches.size()
         && IntStream.range(0, batches.size())
@@ -161,13 +143,16 @@ final class ReplayBlock {
         || scannedCount == LedgerLimits.MAXIMUM_REPLAY_BLOCK_SCAN;
   }
 
-  /** A duplicate that was rejected or cancelled stays in, as the trigger of the repayment rule. */
   private void addEntry(BlockScanner scanner, long address) {
-    scannedCount++;
     int position = (int) address;
     Batch batch = scanner.seekBatch(position);
-    int index = position - scanner.batchStart;
     Outcome outcome = Outcome.fromCode(scanner.outcomes[position]);
+    addEntry(batch, position - scanner.batchStart, outcome, address);
+  }
+
+  /** A duplicate that was rejected or cancelled stays in, as the trigger of the repayment rule. */
+  private void addEntry(Batch batch, int index, Outcome outcome, long address) {
+    scannedCount++;
     if (outcome.isSkipped()
         || (outcome == Outcome.APPLIED
             && state.isUsed(batch.getGatewayId(index), batch.getSequence(index)))) {

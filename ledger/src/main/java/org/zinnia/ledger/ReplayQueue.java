@@ -35,6 +35,14 @@ final class ReplayQueue {
     return replays.stream().mapToLong(Replay::getBlocksRemaining).sum();
   }
 
+  boolean isPrepared() {
+    return isEmpty() || getCurrentReplay().getRepaymentIndex().isComplete();
+  }
+
+  void prepareReplay(int entryCount) {
+    getCurrentReplay().getRepaymentIndex().indexBlocks(entryCount);
+  }
+
   ReplayBlock getNextBlock(int epoch) {
     if (nextBlock == null) {
       nextBlock = getCurrentReplay().createNextBlock(epoch);

@@ -143,6 +143,35 @@ class ReplayTest {
   }
 
   @Test
+  void retriesWithoutReadingTheDisplacedBlocksAgain() {
+    var displaced = chain.displaceEntries(createPayment(0, 60), createRefund(0, 70));
+    chain.executeEntries(createPayment(1, 100));
+    chain.beginEpoch(displaced);
+    assertThat(chain.replayBlock()).containsExactly(SKIPPED_DEFERRED, APPLIED);
+    chain.blocks.remove(displaced.tip());
+    assertThat(chain.finishReplay()).containsExactly(APPLIED);
+  }
+
+  @Test
+  void preparesInStepsAndContinuesAtAMissingBlock() {
+    chain.executeEntries(createPayment(0, 1));
+    chain.executeEntries(createPayment(1, 1));
+    var displaced = chain.rollBackTo(0);
+    chain.beginEpoch(displaced);
+    FullBlock missing = chain.blocks.remove(displaced.tip());
+
+    chain.ledger.prepareReplay(1);
+    assertThatThrownBy(() -> chain.ledger.prepareReplay(1))
+        .isInstanceOf(MissingBlockException.class);
+    assertThat(chain.ledger.isReplayPrepared()).isFalse();
+
+    chain.blocks.put(displaced.tip(), missing);
+    chain.ledger.prepareReplay(1_000);
+    assertThat(chain.ledger.isReplayPrepared()).isTrue();
+    assertThat(chain.finishReplay()).containsExactly(APPLIED, APPLIED);
+  }
+
+  @Test
   void boundsTheRetryPasses() {
     long first = Ids.createAccountId(0, 100);
     int linkCount = 12;

@@ -10,6 +10,7 @@ import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.Branch;
 import org.zinnia.consensus.sync.BranchDownload;
+import org.zinnia.ledger.BlockSource;
 import org.zinnia.ledger.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -40,6 +41,9 @@ public final class Committer {
 
     /** Returns whether the state after {@code id} is needed however far below the tip it is. */
     boolean isHighestCheckpoint(BlockId id);
+
+    /** Returns the highest certified checkpoint whose state this replica holds. */
+    @Nullable CertifiedSnapshot getCheckpoint();
 
     /** The commit certificate changed. */
     void onCommitCertified();
@@ -89,6 +93,7 @@ public final class Committer {
     while ((id = store.getCommittedId(executor.getCommittedId().height() + 1)) != null
         && beginEpochs()
         && executor.executeStoredBlock(id, id.height() == checkpointHeight)) {
+      store.prefetchBlock(store.getCommittedId(id.height() + BlockSource.PREFETCH_DISTANCE));
       onCheckpointBlock.accept(executor.commitLowestBlock());
     }
     if (id != null) {
@@ -146,6 +151,9 @@ public final class Committer {
     remainingWork = STEP_ENTRY_COUNT;
     if (!isReconciled()) {
       reconcile();
+    }
+    if (executor.prepareReplay(STEP_ENTRY_COUNT)) {
+      remainingWork = 0;
     }
     while (isReconciled() && !isFrozen && (target != null || highestTarget != null)) {
       // Headers are fetched backward, so the target stays fixed until it is reached.
@@ -219,6 +227,7 @@ public final class Committer {
       if (remainingWork <= 0 || !beginEpochs()) {
         return false;
       }
+      store.prefetchBlock(branch.getId(id.height() + BlockSource.PREFETCH_DISTANCE));
       boolean needsSnapshot =
           branch.getHeight() - id.height() < SNAPSHOT_DISTANCE || listener.isHighestCheckpoint(id);
       if (!executor.isExecuted(id) && !executor.executeStoredBlock(id, needsSnapshot)) {
@@ -246,7 +255,15 @@ public final class Committer {
       return false;
     }
     long oldHeight = executor.getCommittedId().height();
+    CertifiedSnapshot checkpoint = listener.getCheckpoint();
+    BlockId targetId = store.getCommittedId(height);
+    BlockHeader targetHeader = targetId == null ? null : store.getHeader(targetId);
+    if (checkpoint != null && targetHeader != null) {
+      executor.rewindFromCheckpoint(checkpoint, targetHeader);
+    }
     while (executor.getCommittedId().height() > height && remainingWork > 0) {
+      store.prefetchBlock(
+          store.getCommittedId(executor.getCommittedId().height() - BlockSource.PREFETCH_DISTANCE));
       FullBlock block = store.getBlock(executor.getCommittedId());
       BlockHeader parent = store.getHeader(executor.getCommittedHeader().getParentId());
       if (block == null || parent == null) {

@@ -1,14 +1,18 @@
 package org.zinnia.consensus.chain;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.Branch;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -23,6 +27,11 @@ import org.zinnia.protocol.hash.MerkleTree;
  * blocks. Switching branches undoes the stack down to the shared block.
  */
 public final class Executor {
+  /** A rewind holds its blocks in memory and executes them in one step: about 70 MB and 0.4 s. */
+  private static final int REWIND_ENTRY_COUNT = 600_000;
+
+  private static final int REWIND_BLOCK_COUNT = 1_024;
+
   private final ReplicaContext context;
   private final ChainStore store;
   private final BatchPool pool;
@@ -147,6 +156,12 @@ public final class Executor {
     return !ledger.isReplaying() || replayGuard.tryRunStep(ledger::getReplayBatches);
   }
 
+  /** Returns whether it took a step of {@link Ledger#prepareReplay}. */
+  boolean prepareReplay(int entryCount) {
+    return !ledger.isReplayPrepared()
+        && replayGuard.tryRunStep(() -> ledger.prepareReplay(entryCount));
+  }
+
   /** Undoes the speculative blocks above {@code height}. */
   void undoAbove(long height) {
     while (!speculativeBlocks.isEmpty() && getHeadId().height() > height) {
@@ -208,6 +223,38 @@ public final class Executor {
     undoAbove(committedId.height());
     ledger.undo(block.batches(), block.getOutcomes());
     setCommittedHeader(parent);
+  }
+
+  /**
+   * Makes the committed block {@code target} the tip by executing forward from {@code checkpoint},
+   * which after a long fork costs less than undoing. Does nothing if it does not, or if a block is
+   * unreadable.
+   */
+  void rewindFromCheckpoint(CertifiedSnapshot checkpoint, BlockHeader target) {
+    BlockId checkpointId = checkpoint.checkpoint().getBlockId();
+    BlockHeader start =
+        Branch.isCommitted(store, checkpointId) ? store.getHeader(checkpointId) : null;
+    if (start == null
+        || divergence != null
+        || start.epoch() != ledger.getEpoch()
+        || start.height() > target.height()
+        || target.height() - start.height() > REWIND_BLOCK_COUNT
+        || target.entryCount() - start.entryCount()
+            >= Math.min(REWIND_ENTRY_COUNT, committedHeader.entryCount() - target.entryCount())) {
+      return;
+    }
+    List<FullBlock> blocks = new ArrayList<>();
+    for (long height = start.height() + 1; height <= target.height(); height++) {
+      FullBlock block = store.getCommittedBlock(height);
+      if (block == null) {
+        return;
+      }
+      blocks.add(block);
+    }
+    undoAbove(committedId.height());
+    loadSnapshot(checkpoint.snapshot(), target);
+    blocks.forEach(block -> ledger.executeCertified(block.batches(), block.getOutcomes()));
+    snapshotHeight = start.height();
   }
 
   private void setCommittedHeader(BlockHeader header) {

@@ -25,6 +25,8 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleTree;
 
@@ -38,6 +40,14 @@ public final class MainChain implements InstanceChain {
   /** Beyond this many uncommitted blocks a leader adds only an empty one to start its view. */
   private static final int UNCOMMITTED_BLOCK_LIMIT = 4 * BlockSlot.PIPELINE_WINDOW;
 
+  /** Each replica holds 6 MB for a replay block until it commits. */
+  private static final int UNCOMMITTED_REPLAY_BLOCK_LIMIT = 16;
+
+  /** An epoch's first view lasts one more progress timeout for this many entries to reconcile. */
+  private static final long ENTRIES_PER_GRACE_TIMEOUT = 1_000_000;
+
+  private static final long MAXIMUM_GRACE_TIMEOUT_COUNT = 30;
+
   private record BuiltBlock(FullBlock block, MerkleTree results) {}
 
   private final ReplicaContext context;
@@ -48,6 +58,8 @@ public final class MainChain implements InstanceChain {
   private final Dissemination dissemination;
   private final Consumer<Certificate> onConflict;
   private final BlockId startId;
+  private final long creationMillis;
+  private long graceMillis = -1;
   private long lastCheckpointMillis;
 
   /**
@@ -69,7 +81,8 @@ public final class MainChain implements InstanceChain {
     this.dissemination = dissemination;
     this.onConflict = onConflict;
     startId = context.getHistory().getStartHeader(context.getEpoch()).computeId();
-    lastCheckpointMillis = context.getTimeMillis();
+    creationMillis = context.getTimeMillis();
+    lastCheckpointMillis = creationMillis;
   }
 
   @Override
@@ -85,7 +98,21 @@ public final class MainChain implements InstanceChain {
   /** False while catching up, when only the committer fetches and executes. */
   @Override
   public boolean isReady() {
-    return committer.isReconciled() && committer.getRemainingCount() <= BlockSlot.PIPELINE_WINDOW;
+    return committer.isReconciled()
+        && committer.getRemainingCount() <= BlockSlot.PIPELINE_WINDOW
+        && executor.getLedger().isReplayPrepared();
+  }
+
+  /** The replicas of the losing side must first execute the winner from the fork on. */
+  @Override
+  public boolean isAwaitingPeers() {
+    if (context.getEpoch() == 0 || getCommittedHeight() != startId.height()) {
+      return false;
+    }
+    if (graceMillis < 0) {
+      graceMillis = computeGraceMillis(context.getHistory().getRecords().getLast().decision());
+    }
+    return context.getTimeMillis() - creationMillis < graceMillis;
   }
 
   @Override
@@ -177,7 +204,10 @@ public final class MainChain implements InstanceChain {
   @Override
   public @Nullable Block buildBlock(BlockSlot slot, boolean isDue) {
     boolean isOverLimit =
-        slot.parentId().height() - getCommittedHeight() >= UNCOMMITTED_BLOCK_LIMIT;
+        slot.parentId().height() - getCommittedHeight()
+            >= (executor.getLedger().isReplaying()
+                ? UNCOMMITTED_REPLAY_BLOCK_LIMIT
+                : UNCOMMITTED_BLOCK_LIMIT);
     if (!isReady() || moveHead(slot.parentId()) != Validity.VALID || !executor.prepareNextBlock()) {
       return null;
     }
@@ -215,6 +245,20 @@ public final class MainChain implements InstanceChain {
   @Override
   public long getOwnBatchWaitMillis() {
     return pool.getWaitMillis(context.getPeers().getOwnBank());
+  }
+
+  private long computeGraceMillis(Decision decision) {
+    long entryCount = 0;
+    for (DisplacedSegment segment : decision.displaced()) {
+      BlockId forkId = context.getStore().getCommittedId(segment.forkHeight());
+      BlockHeader fork = forkId == null ? null : context.getStore().getHeader(forkId);
+      if (fork != null && segment.isCommitted()) {
+        entryCount = Math.max(entryCount, decision.winner().entryCount() - fork.entryCount());
+      }
+    }
+    return Math.min(entryCount, MAXIMUM_GRACE_TIMEOUT_COUNT * ENTRIES_PER_GRACE_TIMEOUT)
+        * context.getConfig().progressTimeoutMillis()
+        / ENTRIES_PER_GRACE_TIMEOUT;
   }
 
   /** Makes a stored block the executor's head. */

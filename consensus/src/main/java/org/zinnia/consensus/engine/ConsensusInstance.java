@@ -183,7 +183,7 @@ public final class ConsensusInstance {
       chain.holdBlock(highestPrepare);
     }
     boolean canSign = signer.canSign(epoch, instance);
-    if (!canSign || !chain.isReady()) {
+    if (!canSign || !chain.isReady() || chain.isAwaitingPeers()) {
       pacemaker.restartTimers();
     }
     long workMillis = voter.hasMoreWork() ? context.getTimeMillis() : Long.MAX_VALUE;

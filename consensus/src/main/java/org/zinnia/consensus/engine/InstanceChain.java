@@ -57,6 +57,11 @@ public interface InstanceChain extends Ancestry {
    */
   void commitBlock(Certificate committed);
 
+  /** Returns whether correct peers can still be unready, so that no timer should run. */
+  default boolean isAwaitingPeers() {
+    return false;
+  }
+
   /**
    * Returns whether the leader of the view that began at that time keeps omitting available
    * batches.

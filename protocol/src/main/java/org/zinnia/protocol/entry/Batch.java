@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
@@ -134,6 +135,12 @@ public final class Batch implements Encodable {
 
   public long getAmount(int index) {
     return (long) LONG_VIEW.get(entries, index * Entry.LENGTH + OPERATION_OFFSET + 17);
+  }
+
+  public UUID getReference(int index) {
+    int offset = index * Entry.LENGTH + OPERATION_OFFSET + 25;
+    return new UUID(
+        (long) LONG_VIEW.get(entries, offset), (long) LONG_VIEW.get(entries, offset + 8));
   }
 
   public void copyContent(int index, byte[] target, int offset) {
