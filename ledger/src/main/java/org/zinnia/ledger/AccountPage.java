@@ -14,14 +14,13 @@ import org.zinnia.protocol.receipt.AccountProof.Run;
 
 /**
  * The accounts of {@link #SIZE} consecutive ids. A frozen page is immutable and may be shared with
- * snapshots and other ledgers; the writer replaces it with a copy. The copy shares each row of
- * balances until it changes it: between two checkpoints at full load nearly every page changes, but
- * only a quarter of the rows.
+ * snapshots and other ledgers; the writer replaces it with a copy. Between two checkpoints at full
+ * load nearly every page changes in a few slots, so the copy shares the {@link BalanceArrays
+ * balances}.
  */
 final class AccountPage {
   static final int SIZE = AccountProof.Page.SIZE;
 
-  private static final int ROW_SIZE = 16;
   private static final ThreadLocal<ByteWriter> CHUNK_WRITERS =
       ThreadLocal.withInitial(ByteWriter::new);
 
@@ -29,33 +28,36 @@ final class AccountPage {
       ThreadLocal.withInitial(() -> new long[SIZE]);
 
   private final long firstAccountId;
-  private final long[][] rows;
+  private long[] balances;
 
-  /** One bit for each row that no other page shares. */
-  private int ownedRows;
+  /** Where this version of {@link #balances} ends in their undo log, and its number. */
+  private int logPosition = BalanceArrays.NEWEST;
+
+  private long version;
 
   private AccountTerms uniformTerms;
 
   /** Null while all slots have {@link #uniformTerms}. */
   private AccountTerms @Nullable [] slotTerms;
 
-  private boolean isFrozen;
+  /** False while a frozen page has the same {@link #slotTerms}. */
+  private boolean ownsSlotTerms = true;
 
   /** A race only repeats the computation: Digest is immutable. */
   private @Nullable Digest chunkHash;
 
-  /** Every slot starts with {@code balance}. */
-  AccountPage(long firstAccountId, long balance, AccountTerms uniformTerms) {
-    this(firstAccountId, new long[SIZE / ROW_SIZE][], uniformTerms);
-    long[] row = new long[ROW_SIZE];
-    Arrays.fill(row, balance);
-    Arrays.fill(rows, row);
+  /** {@code balances} is a {@link BalanceArrays} array, which only frozen pages may share. */
+  AccountPage(long firstAccountId, long[] balances, AccountTerms uniformTerms) {
+    this.firstAccountId = firstAccountId;
+    this.balances = balances;
+    this.uniformTerms = uniformTerms;
   }
 
-  private AccountPage(long firstAccountId, long[][] rows, AccountTerms uniformTerms) {
-    this.firstAccountId = firstAccountId;
-    this.rows = rows;
-    this.uniformTerms = uniformTerms;
+  /** Returns an array in which every slot has {@code balance}. */
+  static long[] createBalances(long balance) {
+    long[] values = new long[SIZE];
+    Arrays.fill(values, balance);
+    return BalanceArrays.createArray(values);
   }
 
   static int getSlot(long accountId) {
@@ -68,10 +70,11 @@ final class AccountPage {
 
   /** Returns a frozen page, or throws if {@code chunk} is empty or exceeds a credit limit. */
   static AccountPage fromChunk(AccountProof.Page chunk) {
-    AccountPage page = new AccountPage(chunk.firstAccountId(), 0, AccountTerms.NOT_OPEN);
-    Arrays.setAll(
-        page.rows,
-        row -> Arrays.copyOfRange(chunk.balances(), row * ROW_SIZE, (row + 1) * ROW_SIZE));
+    AccountPage page =
+        new AccountPage(
+            chunk.firstAccountId(),
+            BalanceArrays.createArray(chunk.balances()),
+            AccountTerms.NOT_OPEN);
     int start = 0;
     for (Run run : chunk.runs()) {
       page.setTerms(
@@ -95,7 +98,11 @@ final class AccountPage {
   }
 
   long getBalance(int slot) {
-    return rows[slot / ROW_SIZE][slot % ROW_SIZE];
+    return BalanceArrays.getBalance(balances, logPosition, slot);
+  }
+
+  long prefetchBalance(int slot) {
+    return BalanceArrays.prefetchBalance(balances, slot);
   }
 
   AccountTerms getTerms(int slot) {
@@ -124,33 +131,41 @@ final class AccountPage {
   }
 
   boolean isFrozen() {
-    return isFrozen;
+    return logPosition != BalanceArrays.NEWEST;
   }
 
   void freeze() {
-    if (isFrozen) {
+    if (isFrozen()) {
       return;
     }
     if (slotTerms != null && findRunEnd(0) == SIZE) {
       setTerms(0, SIZE, slotTerms[0]);
     }
-    isFrozen = true;
+    logPosition = BalanceArrays.getRecordCount(balances);
+    version = BalanceArrays.getVersion(balances);
   }
 
   AccountPage createWritableCopy() {
-    AccountPage copy = new AccountPage(firstAccountId, rows.clone(), uniformTerms);
-    copy.slotTerms = slotTerms == null ? null : slotTerms.clone();
+    AccountPage copy =
+        new AccountPage(
+            firstAccountId,
+            BalanceArrays.tryStartVersion(balances, version)
+                ? balances
+                : BalanceArrays.copyArray(balances, logPosition),
+            uniformTerms);
+    copy.slotTerms = slotTerms;
+    copy.ownsSlotTerms = false;
     return copy;
   }
 
   void addToBalance(int slot, long amount) {
-    getWritableRow(slot)[slot % ROW_SIZE] += amount;
+    setBalance(slot, getBalance(slot) + amount);
   }
 
   void setAccounts(int startSlot, int endSlot, AccountTerms terms, long balance) {
     setTerms(startSlot, endSlot, terms);
     for (int slot = startSlot; slot < endSlot; slot++) {
-      getWritableRow(slot)[slot % ROW_SIZE] = balance;
+      setBalance(slot, balance);
     }
   }
 
@@ -158,11 +173,9 @@ final class AccountPage {
     return toChunk(new long[SIZE]);
   }
 
-  /** The result holds {@code balances}, which this fills. */
-  private AccountProof.Page toChunk(long[] balances) {
-    for (int row = 0; row < rows.length; row++) {
-      System.arraycopy(rows[row], 0, balances, row * ROW_SIZE, ROW_SIZE);
-    }
+  /** The result holds {@code values}, which this fills. */
+  private AccountProof.Page toChunk(long[] values) {
+    BalanceArrays.copyBalances(balances, logPosition, values, 0);
     List<Run> runs = new ArrayList<>();
     int start = 0;
     while (start < SIZE) {
@@ -171,7 +184,7 @@ final class AccountPage {
       runs.add(new Run(end - start, terms.currency(), terms.creditLimit()));
       start = end;
     }
-    return new AccountProof.Page(firstAccountId, runs, balances);
+    return new AccountProof.Page(firstAccountId, runs, values);
   }
 
   /** The page must be frozen. */
@@ -186,13 +199,10 @@ final class AccountPage {
     return result;
   }
 
-  private long[] getWritableRow(int slot) {
-    int row = slot / ROW_SIZE;
-    if ((ownedRows >>> row & 1) == 0) {
-      rows[row] = rows[row].clone();
-      ownedRows |= 1 << row;
+  private void setBalance(int slot, long balance) {
+    while (!BalanceArrays.trySetBalance(balances, slot, balance)) {
+      balances = BalanceArrays.copyArray(balances, logPosition);
     }
-    return rows[row];
   }
 
   private void setTerms(int startSlot, int endSlot, AccountTerms terms) {
@@ -204,7 +214,10 @@ final class AccountPage {
     if (slotTerms == null) {
       slotTerms = new AccountTerms[SIZE];
       Arrays.fill(slotTerms, uniformTerms);
+    } else if (!ownsSlotTerms) {
+      slotTerms = slotTerms.clone();
     }
+    ownsSlotTerms = true;
     Arrays.fill(slotTerms, startSlot, endSlot, terms);
   }
 

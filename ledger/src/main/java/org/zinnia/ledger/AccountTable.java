@@ -57,7 +57,10 @@ final class AccountTable {
       page =
           page != null
               ? page.createWritableCopy()
-              : new AccountPage(AccountPage.getFirstAccountId(accountId), 0, AccountTerms.NOT_OPEN);
+              : new AccountPage(
+                  AccountPage.getFirstAccountId(accountId),
+                  AccountPage.createBalances(0),
+                  AccountTerms.NOT_OPEN);
       putPage(page);
     }
     return page;
@@ -136,7 +139,7 @@ final class AccountTable {
 
   private long loadBalance(long accountId) {
     AccountPage page = findPage(accountId);
-    return page == null ? 0 : page.getBalance(AccountPage.getSlot(accountId));
+    return page == null ? 0 : page.prefetchBalance(AccountPage.getSlot(accountId));
   }
 
   private SparseArray<AccountPage> getPages(long accountId) {

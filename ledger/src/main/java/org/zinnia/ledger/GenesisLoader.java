@@ -53,6 +53,7 @@ final class GenesisLoader {
     requireRange(
         range.balance() >= -range.creditLimit(), range, "has a balance beyond its credit limit");
 
+    long[] sharedBalances = null;
     long accountId = range.firstAccountId();
     while (accountId < endAccountId) {
       int startSlot = AccountPage.getSlot(accountId);
@@ -65,7 +66,10 @@ final class GenesisLoader {
           range,
           "overlaps an earlier range");
       if (count == AccountPage.SIZE) {
-        page = new AccountPage(accountId, range.balance(), terms);
+        if (sharedBalances == null) {
+          sharedBalances = AccountPage.createBalances(range.balance());
+        }
+        page = new AccountPage(accountId, sharedBalances, terms);
         page.freeze();
         accounts.putPage(page);
       } else {
