@@ -24,3 +24,5 @@ Views of 5 s. The gain of 20 s views is within the spread of repeated runs (21 m
 A slow leader would keep its view four times as long.
 
 Not measured: rotation at higher rates, and any of the options with a faulty leader.
+
+Traces on real machines later showed that changes of leader and distant leaders were most of the tail, and [the length now depends on the leader](view-duration.md).

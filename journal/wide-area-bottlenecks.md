@@ -45,3 +45,9 @@ Several settings changed between most rows, and the hosts' noise is as large as 
   on the bulk lane. Proposals at 400,000 a second need 450 kB/s, which that window does not carry over 300 ms. Sending large proposals on the bulk lane
   did not help; they then wait behind batches. Larger receive buffers were not measured alone. A shorter encoding of the outcomes is untried.
 - **The load generator gave up on starting replicas after 15 s**, and the checker cannot know that a shard is missing. It now waits two minutes.
+
+## Transfers that took 10 s
+
+In several runs a few transfers took 10 s while all others took under 2 s. The cause was found by reading the code, not reproduced in a test. A replica that catches up
+commits a certified block's ancestors before the certified block. If its head changed in between, the gateway server could not prove those
+blocks and dropped their receipts, so the entries waited for their 8 s expiry and a retry. It now keeps a block until a head proves it.
