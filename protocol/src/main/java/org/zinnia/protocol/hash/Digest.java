@@ -1,6 +1,8 @@
 package org.zinnia.protocol.hash;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -15,6 +17,8 @@ public record Digest(long word0, long word1, long word2, long word3)
   public static final int LENGTH = 32;
   public static final Digest ZERO = new Digest(0, 0, 0, 0);
 
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final ThreadLocal<MessageDigest> HASHERS =
       ThreadLocal.withInitial(Digest::createHasher);
 
@@ -34,8 +38,11 @@ public record Digest(long word0, long word1, long word2, long word3)
   }
 
   public static Digest fromBytes(byte[] bytes, int offset) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, LENGTH);
-    return new Digest(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
+    return new Digest(
+        (long) WORDS.get(bytes, offset),
+        (long) WORDS.get(bytes, offset + 8),
+        (long) WORDS.get(bytes, offset + 16),
+        (long) WORDS.get(bytes, offset + 24));
   }
 
   public static Digest fromHex(String hex) {
@@ -52,11 +59,10 @@ public record Digest(long word0, long word1, long word2, long word3)
   }
 
   public void copyTo(byte[] target, int offset) {
-    ByteBuffer.wrap(target, offset, LENGTH)
-        .putLong(word0)
-        .putLong(word1)
-        .putLong(word2)
-        .putLong(word3);
+    WORDS.set(target, offset, word0);
+    WORDS.set(target, offset + 8, word1);
+    WORDS.set(target, offset + 16, word2);
+    WORDS.set(target, offset + 24, word3);
   }
 
   public String toHex() {

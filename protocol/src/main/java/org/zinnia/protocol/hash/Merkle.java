@@ -63,18 +63,24 @@ public final class Merkle {
     if (leafIndex < 0 || leafIndex >= treeSize) {
       throw new InvalidDataException("leafIndex=" + leafIndex + " is outside treeSize=" + treeSize);
     }
-    Digest node = leaf;
+    MessageDigest hasher = Digest.getHasher();
+    byte[] input = new byte[1 + 2 * Digest.LENGTH];
+    input[0] = NODE_PREFIX;
+    byte[] node = new byte[Digest.LENGTH];
+    leaf.copyTo(node, 0);
     int pathIndex = 0;
     for (int level = 0; 1L << level < treeSize; level++) {
       long nodeIndex = leafIndex >> level;
       if ((nodeIndex ^ 1) << level < treeSize) {
         InvalidDataException.require(pathIndex < path.size(), "Merkle path is too short");
-        Digest sibling = path.get(pathIndex++);
-        node = (nodeIndex & 1) == 0 ? hashNode(node, sibling) : hashNode(sibling, node);
+        int side = (int) (nodeIndex & 1);
+        System.arraycopy(node, 0, input, 1 + side * Digest.LENGTH, Digest.LENGTH);
+        path.get(pathIndex++).copyTo(input, 1 + (1 - side) * Digest.LENGTH);
+        MerkleTree.hashInto(hasher, input, node, 0);
       }
     }
     InvalidDataException.require(pathIndex == path.size(), "Merkle path is too long");
-    return node;
+    return Digest.fromBytes(node, 0);
   }
 
   static Digest computeRangeRoot(NodeSource nodes, long start, long leafCount) {

@@ -87,7 +87,7 @@ public final class MerkleTree {
     return path;
   }
 
-  private static void hashInto(MessageDigest hasher, byte[] input, byte[] nodes, int nodeIndex) {
+  static void hashInto(MessageDigest hasher, byte[] input, byte[] nodes, int nodeIndex) {
     hasher.update(input);
     try {
       hasher.digest(nodes, nodeIndex * Digest.LENGTH, Digest.LENGTH);

@@ -99,6 +99,7 @@ public final class LoadGenerator implements Closeable {
             : Math.min(
                 2 + (int) (scenario.load().rate() / shard.count() / RATE_PER_THREAD),
                 Runtime.getRuntime().availableProcessors());
+    LoadHeap.prepareHeap(scenario.load().rate() / shard.count(), !scenario.listForks().isEmpty());
     links = new GatewayLinks(specification.wan());
     samples = new ReceiptSamples(shard);
     FixedKeyVerifier verifier = FixedKeyVerifier.create();
@@ -249,6 +250,7 @@ public final class LoadGenerator implements Closeable {
     clients.values().forEach(GatewayClient::close);
     clients.clear();
     pool.close();
+    LoadHeap.removeLimit();
     if (session != null) {
       session.player.close();
       session.recorder.close();
