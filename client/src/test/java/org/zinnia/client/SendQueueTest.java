@@ -36,7 +36,7 @@ class SendQueueTest {
     var waiting = new TreeMap<Long, Submission>();
     var unsent = new TreeSet<Long>();
     for (int step = 0; step < 100_000; step++) {
-      long sequence = step / 20 + random.nextInt(60) - (random.nextInt(50) == 0 ? step / 40 : 0);
+      long sequence = step / 20L + random.nextInt(60) - (random.nextInt(50) == 0 ? step / 40 : 0);
       switch (random.nextInt(6)) {
         case 0, 1 -> {
           queue.addSubmission(
