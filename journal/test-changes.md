@@ -108,3 +108,9 @@ fewer than its quorum; and honest and proven seats together are fewer than its s
 
 **Strictness.** No run is exempt, and the summary counts these runs as `waived`. On the unchanged product all seven seeds took this path and passed.
 `EpochChangeCaseTest` scripts the case, and `PlantedFaultTest` shows that a stalled recovery of a fork gets no waiver.
+
+## `ReplayCaseTest` corrupts the winner's block earlier
+
+A replay now reads the winner as its first step, before any proposal. The test corrupted that block after this step, so nothing
+needed it again and it stayed corrupt. It is now corrupted just before the epoch record, after the last peer has fetched it. The test also
+asserts that the block is still missing when the replay has begun. The final assertions and the case of a displaced block are unchanged.

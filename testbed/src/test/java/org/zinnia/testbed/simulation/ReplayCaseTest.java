@@ -52,14 +52,24 @@ class ReplayCaseTest {
                         && proposal.block().header().epoch() > 0
                     ? Verdict.HOLD
                     : Verdict.DELIVER);
+    var disk = simulation.getHost(1).getDisk();
+    // A replay reads the winner as its first step. No peer asks for it after replica 2 has it.
+    if (isWinnerBlock) {
+      simulation.runUntil(() -> simulation.getHost(2).getDisk().hasBlock(winnerId), 30_000);
+      assertThat(simulation.getStatus(1).epoch()).isZero();
+      disk.corruptBlock(winnerId);
+    }
     simulation.runUntil(() -> isReplaying(1), 30_000);
     assertThat(simulation.getStatus(1).leader()).isNotEqualTo(1);
     BlockId corruptId = isWinnerBlock ? winnerId : displacedId;
-    simulation.getHost(1).getDisk().corruptBlock(corruptId);
+    if (!isWinnerBlock) {
+      disk.corruptBlock(displacedId);
+    }
+    assertThat(disk.hasBlock(corruptId)).isFalse();
     simulation.healNetwork();
 
     simulation.runUntilCommitted(3);
-    assertThat(simulation.getHost(1).getDisk().hasBlock(corruptId)).isTrue();
+    assertThat(disk.hasBlock(corruptId)).isTrue();
     assertThat(simulation.finishRun()).containsKey(Disposition.REPLAYED);
   }
 
