@@ -22,7 +22,7 @@ displaced entries in bounded memory. The target was 150 ns for each transfer.
 - **A replay always verifies admin signatures.** Verifying only after a rotation above the fork is
   not enough. If the displaced branch rotated the key and the winner used that sequence number for
   something else, the surviving history has no rotation, yet later displaced entries carry the other key.
-- **The repayment index is built once, when first needed.** Searching the winner for each replay
+- **The repayment index is built once, [before the first replay block](recovery-speed.md).** Searching the winner for each replay
   block would be quadratic when both branches rejected many of the same transfers. It costs one more
   read of the displaced blocks (two with several segments), and memory for each rejected or
   cancelled entry in them.
@@ -61,3 +61,31 @@ Variants, in consecutive runs with a checkpoint every 300,000 transfers:
 
 Only the first difference exceeds the noise. A run with transparent huge pages at load average 14
 gave 416 to 530 ns, which says nothing about huge pages; they are worth measuring on an idle machine.
+
+## Balances are written in place
+
+**Problem.** With pages that share rows of 16 balances ([checkpoints](checkpoint-bursts.md)), each checkpoint at peak load left 30 MB in 200,000 new rows
+for the collector to promote. Young pauses took 50 to 100 ms, and every replica needed a full collection within two minutes.
+
+| Option | Promoted for each checkpoint | Verdict |
+|---|---|---|
+| Rows of 16 | 30 MB, measured | Replaced. |
+| An immutable page and an overlay of changed slots | about 20 MB, estimated | Too little gain, and slower reads. |
+| Write in place, with a linked undo log that the collector frees | about 4 MB, estimated | A snapshot that stays, such as the checkpoint during a fork, retains the log without a bound. |
+| Write in place, with 252 undo records in the page's array; copy the page when they are used up | about 8 MB, estimated | Chosen (`BalanceArrays`). A changed page takes 6.5 KB instead of 4.8 KB. |
+
+With 31 replicas at 60,000 a second on one machine, during the same 60 s fork, one run each:
+
+| | Young pause, median / 90th percentile | All young pauses | Full collections | A full collection |
+|---|---|---|---|---|
+| Rows | 81 / 119 ms | 32.8 s | 9 | 330 to 1,120 ms |
+| In place | 53 / 81 ms | 21.5 s | 2 | 170 to 590 ms |
+
+The last column is from the recovery that followed. Other modules also changed between these two builds.
+
+**No gain.** Two changes were measured with `LedgerBenchmark` in three alternating runs on an idle machine, and dropped.
+
+- Prefetching pages, rows and balances in three separate loops: 256 to 415 ns for each transfer, against 251 to 388 ns.
+- Encoding a page's balances with one bulk copy: a state root in 72 to 107 ms, against 77 to 119 ms.
+
+Half of a state root and most of a results tree is SHA-256 itself. Only hashing several messages at once with vectors would cut that; it was not built.
