@@ -16,6 +16,7 @@ import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.EpochHistory;
 
@@ -33,6 +34,8 @@ class FormatTest {
         .withEqualsForType(
             (Batch first, Batch second) -> first.getDigest().equals(second.getDigest()),
             Batch.class)
+        // A key also caches the location of its table once it has verified a signature.
+        .withEqualsForType(PublicKey::equals, PublicKey.class)
         .isEqualTo(format.sample());
     assertThatCode(() -> format.verifyBytes(bytes, HISTORY)).doesNotThrowAnyException();
   }
