@@ -86,3 +86,6 @@ The first 20,000 seeds had passed, but 12 of 100,905 failed once disk and govern
 - **35139.** A flaw in the protocol; see [the lost report](lost-report.md).
 - **26174, 40658, 42236, 46086, 66462, 89459, 100154.** The invariant demanded too much; see [the test changes](test-changes.md).
 - **81161.** The script started a fork after its last malicious seat had been excluded.
+
+After these fixes, 300,200 seeds at `5d019d5` had one failure, **296189**, again in the script: it submitted a committee change to a replica that had
+entered the next epoch in the same instant, and took the correct refusal for an exception. The script now reads the status, not the published head.

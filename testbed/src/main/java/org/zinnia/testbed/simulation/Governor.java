@@ -93,10 +93,7 @@ public final class Governor {
   private void submitUntilClosed(int epoch, Consumer<Replica> submission) {
     List<Host> hosts =
         cluster.getHonestHosts().stream()
-            .filter(
-                host ->
-                    host.isResponsive()
-                        && host.getReplica().getHead().history().getEpoch() == epoch)
+            .filter(host -> host.isResponsive() && host.getReplica().getStatus().epoch() == epoch)
             .toList();
     if (!hosts.isEmpty()) {
       RandomChoices.selectElement(cluster.getRandom(), hosts).callReplica(submission);
