@@ -91,7 +91,8 @@ final class Outbox {
       }
       stream.interruptionCount = 0;
       stream.window.recordReceipt(queue == entries && entries.hasUnsent());
-      handler.onReceipt(submission, receipt, block, stream.bank);
+      handler.onReceipt(
+          submission, shareContent(receipt, submission.getContent()), block, stream.bank);
     }
   }
 
@@ -108,6 +109,18 @@ final class Outbox {
     return displaced == null
         || receipt.getEpoch() > displaced.getEpoch()
         || receipt.blockProof().isFinal();
+  }
+
+  /** A receipt stays in memory until it is final, and each of its objects costs collection time. */
+  private static Receipt shareContent(Receipt receipt, EntryContent content) {
+    return receipt.content().equals(content)
+        ? new Receipt(
+            content,
+            receipt.outcome(),
+            receipt.leafIndex(),
+            receipt.resultsPath(),
+            receipt.blockProof())
+        : receipt;
   }
 
   private Entry signEntry(Submission submission, int epoch) {

@@ -39,16 +39,23 @@ final class ReceiptAuditor {
     void onDisplaced(Submission submission, TrackedBlock.Displacement displacement);
   }
 
-  /** The submissions of one block; {@code receipt} stands for all of them. */
-  private record Group(
-      TrackedBlock block, Receipt receipt, long savedMillis, List<Submission> submissions) {}
+  /** A block to ask about; {@code receipt} stands for all of its submissions. */
+  private record Claim(TrackedBlock block, Receipt receipt) {}
 
   private final Caller caller;
   private final Handler handler;
   private final List<Integer> order;
-  private final List<Group> groups = new ArrayList<>();
+
+  /** In the order of their receipts. */
+  private final List<Submission> submissions = new ArrayList<>();
+
+  /**
+   * The block of each submission. Blocks are shared and so in the CPU cache; submissions are not.
+   */
+  private final List<TrackedBlock> blocks = new ArrayList<>();
+
   private int cursor;
-  private int submissionCount;
+
   private int unaccountedCount;
   private int accountedEpoch;
   private boolean isQueryOutstanding;
@@ -70,12 +77,9 @@ final class ReceiptAuditor {
     return nowMillis / ROUND_MILLIS;
   }
 
-  void trackReceipt(Submission submission, Receipt receipt, TrackedBlock block) {
-    if (groups.isEmpty() || groups.getLast().block != block) {
-      groups.add(new Group(block, receipt, ClientLoop.getTimeMillis(), new ArrayList<>(1)));
-    }
-    groups.getLast().submissions.add(submission);
-    submissionCount++;
+  void trackReceipt(Submission submission, TrackedBlock block) {
+    submissions.add(submission);
+    blocks.add(block);
     unaccountedCount += block.getCertificateEpoch() < accountedEpoch ? 1 : 0;
   }
 
@@ -84,7 +88,7 @@ final class ReceiptAuditor {
   }
 
   int getSubmissionCount() {
-    return submissionCount;
+    return submissions.size();
   }
 
   /** Returns how many tracked receipts were certified in an epoch before {@code epoch}. */
@@ -92,51 +96,56 @@ final class ReceiptAuditor {
     if (epoch != accountedEpoch) {
       accountedEpoch = epoch;
       unaccountedCount =
-          groups.stream()
-              .filter(group -> group.block.getCertificateEpoch() < epoch)
-              .mapToInt(group -> group.submissions.size())
-              .sum();
+          (int) blocks.stream().filter(block -> block.getCertificateEpoch() < epoch).count();
     }
     return unaccountedCount;
   }
 
   /** With {@code maySend} false, it only applies what other clients of the runtime have learned. */
   void runTasks(long nowMillis, int submitBank, boolean maySend) {
-    if (nowMillis < nextRoundMillis || groups.isEmpty()) {
+    if (nowMillis < nextRoundMillis || blocks.isEmpty()) {
       return;
     }
     nextRoundMillis = nowMillis + ROUND_MILLIS;
     applyResolutions(maySend);
-    if (maySend && !groups.isEmpty() && !isQueryOutstanding) {
+    if (maySend && !blocks.isEmpty() && !isQueryOutstanding) {
       int bank = selectBank(submitBank, nowMillis);
       if (nowMillis >= nextPresentationMillis
           && caller.getRuntime().claimPresentation(getRound(nowMillis))) {
         nextPresentationMillis = nowMillis + PRESENTATION_INTERVAL_MILLIS;
-        presentReceipt(bank, groups.getLast().receipt);
+        presentReceipt(bank, getReceipt(submissions.getLast()));
       }
       queryBlocks(bank, nowMillis);
     }
   }
 
   private void applyResolutions(boolean maySend) {
-    List<Group> resolved = new ArrayList<>();
-    groups.removeIf(
-        group ->
-            (group.block.getFinalProof() != null || group.block.getDisplacement() != null)
-                && resolved.add(group));
-    Group highestDisplaced = null;
-    for (Group group : resolved) {
-      submissionCount -= group.submissions.size();
-      unaccountedCount -=
-          group.block.getCertificateEpoch() < accountedEpoch ? group.submissions.size() : 0;
-      BlockProof finalProof = group.block.getFinalProof();
+    List<Submission> resolved = new ArrayList<>();
+    List<TrackedBlock> resolvedBlocks = new ArrayList<>();
+    int keptCount = 0;
+    for (int index = 0; index < blocks.size(); index++) {
+      TrackedBlock block = blocks.get(index);
+      if (block.isResolved()) {
+        resolved.add(submissions.get(index));
+        resolvedBlocks.add(block);
+      } else if (keptCount++ < index) {
+        submissions.set(keptCount - 1, submissions.get(index));
+        blocks.set(keptCount - 1, block);
+      }
+    }
+    submissions.subList(keptCount, submissions.size()).clear();
+    blocks.subList(keptCount, blocks.size()).clear();
+    Claim highestDisplaced = null;
+    for (int index = 0; index < resolved.size(); index++) {
+      Submission submission = resolved.get(index);
+      TrackedBlock block = resolvedBlocks.get(index);
+      unaccountedCount -= block.getCertificateEpoch() < accountedEpoch ? 1 : 0;
+      BlockProof finalProof = block.getFinalProof();
       if (finalProof != null) {
-        group.submissions.forEach(submission -> handler.onFinal(submission, finalProof));
+        handler.onFinal(submission, finalProof);
       } else {
-        TrackedBlock.Displacement displacement =
-            Objects.requireNonNull(group.block.getDisplacement());
-        group.submissions.forEach(submission -> handler.onDisplaced(submission, displacement));
-        highestDisplaced = selectHigher(highestDisplaced, group);
+        highestDisplaced = selectHigher(highestDisplaced, new Claim(block, getReceipt(submission)));
+        handler.onDisplaced(submission, Objects.requireNonNull(block.getDisplacement()));
       }
     }
     // The payee's replica publishes reversals only under a commit certificate that it knows.
@@ -166,19 +175,20 @@ final class ReceiptAuditor {
   }
 
   private void queryBlocks(int bank, long nowMillis) {
-    List<Group> claimed = new ArrayList<>();
+    List<Claim> claimed = new ArrayList<>();
+    long round = getRound(nowMillis);
     Wire.ResolveBlocksRequest.Builder request =
         Wire.ResolveBlocksRequest.newBuilder().setKnownEpoch(getHistory().getEpoch());
     for (int index = 0;
-        index < groups.size() && claimed.size() < Limits.MAXIMUM_RESOLVE_COUNT;
+        index < blocks.size() && claimed.size() < Limits.MAXIMUM_RESOLVE_COUNT;
         index++) {
-      Group group = groups.get(index);
-      if (group.block.claimQuery(getRound(nowMillis))) {
-        claimed.add(group);
+      TrackedBlock block = blocks.get(index);
+      if (block.claimQuery(round)) {
+        claimed.add(new Claim(block, getReceipt(submissions.get(index))));
         request.addBlocks(
             Wire.ResolveBlocksRequest.Block.newBuilder()
-                .setBlockId(WireCodec.encodeValue(group.block.getId()))
-                .setCertificateEpoch(group.block.getCertificateEpoch()));
+                .setBlockId(WireCodec.encodeValue(block.getId()))
+                .setCertificateEpoch(block.getCertificateEpoch()));
       }
     }
     if (claimed.isEmpty()) {
@@ -200,8 +210,8 @@ final class ReceiptAuditor {
   }
 
   /** Runs on a worker. Returns the highest block that the replica reports as conflicting. */
-  private @Nullable Group verifyResolutions(
-      List<Group> claimed, Wire.ResolveBlocksResponse response) {
+  private @Nullable Claim verifyResolutions(
+      List<Claim> claimed, Wire.ResolveBlocksResponse response) {
     caller.getRuntime().acceptEpochRecords(response.getView());
     InvalidDataException.require(
         response.getResolutionsCount() == claimed.size(),
@@ -216,29 +226,29 @@ final class ReceiptAuditor {
       getHistory().verifyBlockProof(checkpoint);
     }
     List<Proof> proofs = WireCodec.decodeProofs(response.getProofsList());
-    Group highestConflicting = null;
+    Claim highestConflicting = null;
     for (int index = 0; index < claimed.size(); index++) {
-      Group group = claimed.get(index);
+      Claim claim = claimed.get(index);
       Wire.BlockResolution resolution = response.getResolutions(index);
       Wire.BlockResolution.Status status = resolution.getStatus();
       if (status == Wire.BlockResolution.Status.STATUS_FINAL && checkpoint != null) {
-        group.block.acceptFinalPath(checkpoint, WireCodec.decodePath(resolution.getHistoryPath()));
+        claim.block.acceptFinalPath(checkpoint, WireCodec.decodePath(resolution.getHistoryPath()));
       } else if (status == Wire.BlockResolution.Status.STATUS_DISPLACED
-          && group.block.getDisplacement() == null) {
-        group.block.acceptDisplacement(
-            group.receipt,
+          && claim.block.getDisplacement() == null) {
+        claim.block.acceptDisplacement(
+            claim.receipt,
             new TrackedBlock.Displacement(
                 WireCodec.decodeDisplacement(resolution.getDisplacement()), proofs),
             getHistory());
       } else if (status == Wire.BlockResolution.Status.STATUS_CONFLICTING) {
-        highestConflicting = selectHigher(highestConflicting, group);
+        highestConflicting = selectHigher(highestConflicting, claim);
       }
     }
     return highestConflicting;
   }
 
   private void finishQuery(
-      int bank, List<Group> claimed, @Nullable Group conflicting, @Nullable Throwable failure) {
+      int bank, List<Claim> claimed, @Nullable Claim conflicting, @Nullable Throwable failure) {
     if (isClosed) {
       return;
     }
@@ -251,10 +261,8 @@ final class ReceiptAuditor {
     boolean isOverdue =
         claimed.stream()
             .anyMatch(
-                group ->
-                    group.savedMillis < overdueMillis
-                        && group.block.getFinalProof() == null
-                        && group.block.getDisplacement() == null);
+                claim ->
+                    claim.block.getVerifiedMillis() < overdueMillis && !claim.block.isResolved());
     if (failure != null) {
       LOGGER.debug("replica {} did not resolve blocks: {}", bank, Caller.describeFailure(failure));
     }
@@ -280,7 +288,11 @@ final class ReceiptAuditor {
     return caller.getRuntime().getHistory();
   }
 
-  private static Group selectHigher(@Nullable Group first, Group second) {
+  private static Receipt getReceipt(Submission submission) {
+    return Objects.requireNonNull(submission.result.receipt());
+  }
+
+  private static Claim selectHigher(@Nullable Claim first, Claim second) {
     return first != null && first.block.getId().height() > second.block.getId().height()
         ? first
         : second;

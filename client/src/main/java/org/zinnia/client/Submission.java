@@ -34,6 +34,9 @@ public final class Submission {
 
   TrackedBlock.@Nullable Displacement displacement;
 
+  /** Whether the newest published receipt is for another entry. */
+  boolean hasConflict;
+
   /** The signed entry, kept for retries. */
   @Nullable Entry entry;
 

@@ -195,11 +195,12 @@ final class SubmissionTracker implements Outbox.ReceiptHandler, ReceiptAuditor.H
   }
 
   private void publishSaved(Submission submission, Receipt receipt, TrackedBlock block) {
+    submission.hasConflict = submission.conflictsWith(receipt);
     completeFuture(submission.getSaved(), submission, receipt);
     if (receipt.blockProof().isFinal()) {
       onFinal(submission, receipt.blockProof());
     } else {
-      auditor.trackReceipt(submission, receipt, block);
+      auditor.trackReceipt(submission, block);
     }
   }
 
@@ -227,7 +228,7 @@ final class SubmissionTracker implements Outbox.ReceiptHandler, ReceiptAuditor.H
 
   private static void completeFuture(
       CompletableFuture<SubmissionResult> future, Submission submission, Receipt receipt) {
-    if (submission.conflictsWith(receipt)) {
+    if (submission.hasConflict) {
       future.completeExceptionally(new SequenceConflictException(receipt));
     } else {
       future.complete(submission.result);

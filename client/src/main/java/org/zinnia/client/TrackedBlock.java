@@ -23,8 +23,9 @@ final class TrackedBlock {
 
   private final BlockProof proof;
   private final BlockId id;
-  private final AtomicLong lastQueryRound =
-      new AtomicLong(ReceiptAuditor.getRound(ClientLoop.getTimeMillis()));
+  private final int certificateEpoch;
+  private final long verifiedMillis = ClientLoop.getTimeMillis();
+  private final AtomicLong lastQueryRound = new AtomicLong(ReceiptAuditor.getRound(verifiedMillis));
 
   private final AtomicBoolean isBroadcast = new AtomicBoolean();
   private volatile @Nullable BlockProof finalProof;
@@ -33,6 +34,7 @@ final class TrackedBlock {
   TrackedBlock(BlockProof proof) {
     this.proof = proof;
     id = proof.header().computeId();
+    certificateEpoch = proof.certificate().statement().epoch();
     finalProof = proof.isFinal() ? proof : null;
   }
 
@@ -45,7 +47,15 @@ final class TrackedBlock {
   }
 
   int getCertificateEpoch() {
-    return proof.certificate().statement().epoch();
+    return certificateEpoch;
+  }
+
+  long getVerifiedMillis() {
+    return verifiedMillis;
+  }
+
+  boolean isResolved() {
+    return finalProof != null || displacement != null;
   }
 
   @Nullable BlockProof getFinalProof() {

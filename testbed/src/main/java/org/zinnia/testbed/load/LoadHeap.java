@@ -16,25 +16,25 @@ final class LoadHeap {
   private static final int CHUNK_BYTES = 64 << 10;
 
   /** A receipt stays reachable until it is final, and a collection every few seconds is cheap. */
-  private static final long BYTES_PER_RATE = 64 << 10;
+  private static final long BYTES_PER_RATE = 128 << 10;
 
   /** No receipt becomes final during a fork. */
-  private static final long FORK_FACTOR = 3;
+  private static final long FORK_FACTOR = 2;
 
   private LoadHeap() {}
 
   /** {@code rate} is in transfers a second. */
   static void prepareHeap(double rate, boolean hasFork) {
     long maximumBytes = Runtime.getRuntime().maxMemory();
-    long steadyBytes = Math.min((long) (rate * BYTES_PER_RATE), maximumBytes / 2);
+    long byteCount =
+        Math.min((long) (rate * BYTES_PER_RATE) * (hasFork ? FORK_FACTOR : 1), maximumBytes / 2);
     List<byte[]> chunks =
-        LongStream.range(0, steadyBytes / CHUNK_BYTES)
+        LongStream.range(0, byteCount / CHUNK_BYTES)
             .parallel()
             .mapToObj(_ -> new byte[CHUNK_BYTES])
             .toList();
     Reference.reachabilityFence(chunks);
-    setSoftLimit(
-        Math.min(Math.max(MINIMUM_BYTES, steadyBytes) * (hasFork ? FORK_FACTOR : 1), maximumBytes));
+    setSoftLimit(Math.min(MINIMUM_BYTES + byteCount, maximumBytes));
   }
 
   /** Leaves the whole heap to the checker. */
