@@ -114,3 +114,10 @@ fewer than its quorum; and honest and proven seats together are fewer than its s
 A replay now reads the winner as its first step, before any proposal. The test corrupted that block after this step, so nothing
 needed it again and it stayed corrupt. It is now corrupted just before the epoch record, after the last peer has fetched it. The test also
 asserts that the block is still missing when the replay has begun. The final assertions and the case of a displaced block are unchanged.
+
+## Tests that the fetch from neighbors changed
+
+- `fetchesNoBatchOfItsOwnAbandonedBlocksAfterAFailedView` required that no batch is ever requested. A replica now asks its neighbors for
+  any batch that a proposal overtakes, which the simulator's random delays cause in healthy views. The test now requires that the failed
+  view's batches exist, and that no replica requests one of them after it has left that view.
+- `refusesAnEpochRecordWithMoreProofsThanItCanNeed` waited for a malicious replica and then read an honest replica's record. It now waits for both.

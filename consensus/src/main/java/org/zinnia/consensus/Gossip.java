@@ -42,6 +42,7 @@ final class Gossip {
   void runTimers() {
     if (statusTimer.tryRestart(context.getTimeMillis())) {
       context.getPeers().broadcast(createStatus(0, List.of()));
+      context.getRoundTrips().sendPings();
     }
   }
 

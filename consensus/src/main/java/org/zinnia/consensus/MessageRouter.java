@@ -54,6 +54,8 @@ final class MessageRouter {
         routeVote(peer, timeout.vote());
       }
       case Message.NewView newView -> routeNewView(peer, newView);
+      case Message.Ping(long nonce) -> context.getPeers().send(peer, new Message.Pong(nonce));
+      case Message.Pong(long nonce) -> context.getRoundTrips().onPong(peer, nonce);
       case Message.Hello(long nonce) -> gossip.onHello(peer, nonce);
       case Message.Status status -> {
         parts.frozenSeats.onStatus(peer, status);
@@ -139,7 +141,8 @@ final class MessageRouter {
       case Message.Status status
           when status.certificates().stream().anyMatch(parts.displacedCommits::isNew) ->
           context.admitWork(peer, message, Budget.CERTIFICATES, status.certificates().size());
-      case Message.BatchAcknowledgement _ -> context.admitWork(peer, message, Budget.LISTS, 1);
+      case Message.BatchAcknowledgement _, Message.Ping _ ->
+          context.admitWork(peer, message, Budget.LISTS, 1);
       case Message.BlockRequest request when request.instance() == Instance.EPOCH_CHANGE ->
           context.admitWork(peer, message, Budget.LISTS, 1);
       case Message.BatchRequest _ ->

@@ -107,10 +107,11 @@ public final class Replica {
     // A commit certificate can have been waiting for the proposal that was just validated.
     hasMoreWork = hasMoreWork || runCommitter();
     parts.backfill.runTasks();
+    long dueMillis = Math.min(proposalMillis, parts.dissemination.runTasks());
     epochs.applyPendingChanges();
     parts.signer.flush();
     publishChanges(isTick);
-    return hasMoreWork ? nowMillis : Math.min(nextTickMillis, proposalMillis);
+    return hasMoreWork ? nowMillis : Math.min(nextTickMillis, dueMillis);
   }
 
   /**

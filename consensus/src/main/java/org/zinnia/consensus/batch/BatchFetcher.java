@@ -16,11 +16,19 @@ import org.zinnia.protocol.hash.Digest;
 /**
  * Requests missing batches from the peers that have announced them. Each retry asks three times as
  * many, so the third reaches a correct peer even if the first ten withhold the batch.
+ *
+ * <p>Before that, the nearest peers are asked. A block needs a batch from almost every origin, so
+ * one lost packet on any link would otherwise hold back the vote for that link's round trip;
+ * journal/packet-loss.md has the figures.
  */
 final class BatchFetcher {
   private static final int MISSING_DIGEST_COUNT = 16 * EntryPayload.MAXIMUM_BATCH_COUNT;
   private static final int ATTEMPT_COUNT = 4;
   private static final int FAN_OUT_FACTOR = 3;
+  private static final int NEIGHBOR_COUNT = 3;
+
+  /** The time for a batch that has arrived to pass its signature checks on another thread. */
+  private static final long NEIGHBOR_DELAY_MILLIS = 4;
 
   private static final class MissingBatch {
     /** The least recently asked peer is first. */
@@ -38,15 +46,24 @@ final class BatchFetcher {
   private final ReplicaContext context;
   private final Map<Digest, MissingBatch> missingBatches = new BoundedMap<>(MISSING_DIGEST_COUNT);
 
+  /** When to ask the nearest peers for each missing batch, the earliest first. */
+  private final LinkedHashMap<Digest, Long> neighborRequestMillis =
+      new BoundedMap<>(MISSING_DIGEST_COUNT);
+
   BatchFetcher(ReplicaContext context) {
     this.context = context;
   }
 
   /** The first request waits briefly, because the batch usually arrives from its origin. */
   void addSource(Digest digest, Peer source) {
-    long requestMillis = context.getTimeMillis() + context.getConfig().gossipIntervalMillis() / 2;
-    MissingBatch missing =
-        missingBatches.computeIfAbsent(digest, _ -> new MissingBatch(requestMillis));
+    MissingBatch missing = missingBatches.get(digest);
+    if (missing == null) {
+      missing = new MissingBatch(context.getTimeMillis() + getSourceDelayMillis());
+      missingBatches.put(digest, missing);
+      if (!isBacklogged()) {
+        neighborRequestMillis.put(digest, context.getTimeMillis() + NEIGHBOR_DELAY_MILLIS);
+      }
+    }
     if (missing.sources.add(source)) {
       missing.remainingAttempts = ATTEMPT_COUNT;
     }
@@ -54,7 +71,27 @@ final class BatchFetcher {
 
   /** Returns whether the batch was missing. */
   boolean completeBatch(Digest digest) {
+    neighborRequestMillis.remove(digest);
     return missingBatches.remove(digest) != null;
+  }
+
+  /** Asks the nearest peers for the batches that are due. Returns when the next one is due. */
+  long askNeighbors() {
+    List<Digest> digests = new ArrayList<>();
+    Map.Entry<Digest, Long> next;
+    while ((next = neighborRequestMillis.firstEntry()) != null
+        && next.getValue() <= context.getTimeMillis()) {
+      digests.add(next.getKey());
+      neighborRequestMillis.remove(next.getKey());
+    }
+    if (!digests.isEmpty()) {
+      Message request = new Message.BatchRequest(digests);
+      context
+          .getRoundTrips()
+          .findNearestPeers(NEIGHBOR_COUNT, getSourceDelayMillis())
+          .forEach(peer -> context.getPeers().send(peer, request));
+    }
+    return next == null ? Long.MAX_VALUE : next.getValue();
   }
 
   /** Call this periodically. */
@@ -63,11 +100,8 @@ final class BatchFetcher {
     missingBatches
         .values()
         .removeIf(missing -> missing.requestMillis <= nowMillis && missing.remainingAttempts == 0);
-    // Many missing batches mean that this replica is behind in reading its links. Asking then would
-    // make the leader send everything a second time, to every replica that is short of CPU.
-    boolean isBacklogged = missingBatches.size() > 2 * context.getCommittee().getSize();
     long dueMillis =
-        nowMillis - (isBacklogged ? context.getConfig().progressTimeoutMillis() / 5 : 0);
+        nowMillis - (isBacklogged() ? context.getConfig().progressTimeoutMillis() / 5 : 0);
     Map<Peer, List<Digest>> requests = new LinkedHashMap<>();
     missingBatches.forEach(
         (digest, missing) -> {
@@ -97,5 +131,17 @@ final class BatchFetcher {
     missing.remainingAttempts--;
     missing.fanOut = Math.min(FAN_OUT_FACTOR * missing.fanOut, Ids.MAXIMUM_BANK_COUNT);
     return selected;
+  }
+
+  /**
+   * Many missing batches mean that this replica is behind in reading its links. Asking then would
+   * make its peers send everything a second time, to every replica that is short of CPU.
+   */
+  private boolean isBacklogged() {
+    return missingBatches.size() > 2 * context.getCommittee().getSize();
+  }
+
+  private long getSourceDelayMillis() {
+    return context.getConfig().gossipIntervalMillis() / 2;
   }
 }

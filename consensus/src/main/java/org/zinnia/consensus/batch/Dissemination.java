@@ -188,6 +188,11 @@ public final class Dissemination {
                         || countHolders(entry.getKey()) + 1 >= context.getCommittee().getSize()));
   }
 
+  /** Sends the requests that cannot wait for {@link #runTimers}. Returns when more are due. */
+  public long runTasks() {
+    return fetcher.askNeighbors();
+  }
+
   /** Call this periodically. */
   public void runTimers() {
     fetcher.sendRequests();

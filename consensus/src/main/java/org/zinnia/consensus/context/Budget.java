@@ -8,7 +8,7 @@ public enum Budget {
   MESSAGES(10_000, 100_000),
   /** Certificates that are verified although they may tell nothing new. */
   CERTIFICATES(50, 1_024),
-  /** Batch acknowledgements, and block requests of an epoch change. */
+  /** Batch acknowledgements, pings, and block requests of an epoch change. */
   LISTS(50, 256),
   BATCH_BYTES(64 << 20, 128 << 20),
   /** The answers to requests for headers, blocks and state. */

@@ -24,6 +24,7 @@ public final class ReplicaContext {
 
   private final ReplicaSetup setup;
   private final PeerTable peers;
+  private final RoundTripProbe roundTrips = new RoundTripProbe(this);
   private EpochHistory history;
 
   public ReplicaContext(ReplicaSetup setup) {
@@ -102,6 +103,10 @@ public final class ReplicaContext {
 
   public PeerTable getPeers() {
     return peers;
+  }
+
+  public RoundTripProbe getRoundTrips() {
+    return roundTrips;
   }
 
   public EpochHistory getHistory() {

@@ -377,4 +377,19 @@ public sealed interface Message extends Encodable {
       writer.write(request).write(hash).writeList(path);
     }
   }
+
+  /** Asks for a {@link Pong} with {@code nonce} at once, to measure the round trip. */
+  record Ping(long nonce) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(nonce);
+    }
+  }
+
+  record Pong(long nonce) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(nonce);
+    }
+  }
 }

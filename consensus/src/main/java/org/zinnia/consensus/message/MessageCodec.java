@@ -20,6 +20,8 @@ import org.zinnia.consensus.message.Message.Hello;
 import org.zinnia.consensus.message.Message.ManifestRequest;
 import org.zinnia.consensus.message.Message.ManifestResponse;
 import org.zinnia.consensus.message.Message.NewView;
+import org.zinnia.consensus.message.Message.Ping;
+import org.zinnia.consensus.message.Message.Pong;
 import org.zinnia.consensus.message.Message.ProofMessage;
 import org.zinnia.consensus.message.Message.Proposal;
 import org.zinnia.consensus.message.Message.ReportMessage;
@@ -78,6 +80,8 @@ public final class MessageCodec {
     new Type(ChunkResponse.class, ChunkResponse::read),
     new Type(AncestorRequest.class, AncestorRequest::read),
     new Type(AncestorResponse.class, AncestorResponse::read),
+    new Type(Ping.class, reader -> new Ping(reader.readLong())),
+    new Type(Pong.class, reader -> new Pong(reader.readLong())),
   };
 
   private MessageCodec() {}

@@ -69,6 +69,8 @@ final class MessageSamples {
         new Message.ChunkRequest(id.hash(), 4, 2),
         new Message.ChunkResponse(id.hash(), 4, List.of(new byte[] {1, 2}, new byte[0])),
         new Message.AncestorRequest(2, 4),
-        new Message.AncestorResponse(new Message.AncestorRequest(2, 4), id.hash(), digests));
+        new Message.AncestorResponse(new Message.AncestorRequest(2, 4), id.hash(), digests),
+        new Message.Ping(7),
+        new Message.Pong(7));
   }
 }

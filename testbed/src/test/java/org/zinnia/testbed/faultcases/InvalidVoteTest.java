@@ -285,7 +285,7 @@ class InvalidVoteTest {
     script.runUnderLoad(2);
     script.dropMessages((_, receiver, _) -> receiver.getBank() == LEADERS[4]);
     script.proveEquivocation(BankSet.of(LEADERS[5]), LEADERS[0]);
-    script.runUntilWritable(BankSet.of(sender), 1);
+    script.runUntilWritable(BankSet.of(sender, LEADERS[0]), 1);
     EpochRecord record = script.cluster.getNewestHistory().getRecords().getFirst();
     Proof proof = record.decision().proofs().getFirst();
     List<Proof> padding =

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -18,6 +20,7 @@ import org.zinnia.consensus.ReplicaConfig;
 import org.zinnia.consensus.ReplicaState;
 import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
@@ -27,6 +30,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.testbed.adversary.Messages;
 import org.zinnia.testbed.adversary.MisbehaviorMode;
 import org.zinnia.testbed.simulation.Clusters;
@@ -205,10 +209,17 @@ class PacemakerTest {
     var script = new ScriptedCluster(7, BankSet.EMPTY);
     script.runUnderLoad(5);
     long failedView = script.getStatus(0).view() + 1;
-    var requestCount = new AtomicInteger();
+    Set<Digest> abandonedDigests = new HashSet<>();
+    Set<Digest> requestedDigests = new HashSet<>();
     script.dropMessages(
-        (_, _, message) -> {
-          requestCount.addAndGet(message instanceof Message.BatchRequest ? 1 : 0);
+        (sender, _, message) -> {
+          if (message instanceof Message.Proposal(Block block, _)
+              && block.header().view() == failedView) {
+            abandonedDigests.addAll(block.getEntryPayload().batchDigests());
+          } else if (message instanceof Message.BatchRequest(List<Digest> digests)
+              && sender.getReplica().getStatus().view() > failedView) {
+            requestedDigests.addAll(digests);
+          }
           return message instanceof Message.VoteMessage
               && ScriptedCluster.hasVote(
                   message, vote -> vote.kind().isBlockVote() && vote.rank().view() == failedView);
@@ -216,7 +227,8 @@ class PacemakerTest {
     script.runUntilAll(script.getBanks(), status -> status.view() > failedView + 1);
 
     assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT)).isNotEmpty();
-    assertThat(requestCount).hasValue(0);
+    assertThat(abandonedDigests).isNotEmpty();
+    assertThat(requestedDigests).doesNotContainAnyElementsOf(abandonedDigests);
   }
 
   @Test

@@ -1,0 +1,63 @@
+package org.zinnia.testbed.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.committee.BankSet;
+
+class NeighborFetchTest {
+  private static final int REPLICA_COUNT = 7;
+
+  private final ScriptedCluster script = new ScriptedCluster(REPLICA_COUNT, BankSet.EMPTY);
+  private final int[] leaders = ScriptedCluster.listLeaders(REPLICA_COUNT, 0);
+  private final int leader = leaders[0];
+  private final int voter = leaders[5];
+  private final int origin = leaders[6];
+
+  @Test
+  void votesWithBatchesFromNeighborsWhileTheOriginAndTheLeaderSendNone() {
+    script.runUnderLoad(2);
+    List<Message> blockRequests = new ArrayList<>();
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (sender.getBank() == voter && message instanceof Message.BlockRequest) {
+            blockRequests.add(message);
+          }
+          return receiver.getBank() == voter
+              && message.isBulk()
+              && BankSet.of(origin, leader).contains(sender.getBank());
+        });
+    script.runUntilAll(BankSet.of(voter), status -> status.view() > 1);
+
+    assertThat(
+            script.listVotes(
+                BankSet.of(voter),
+                vote -> vote.kind() == StatementKind.PREPARE && vote.isLastInView()))
+        .isNotEmpty();
+    assertThat(blockRequests).isEmpty();
+  }
+
+  @Test
+  void doesNotAskAPeerThatAnswersPingsWithAnotherNonce() {
+    int liar = leaders[4];
+    script.rewriteMessages(
+        BankSet.of(liar),
+        message ->
+            message instanceof Message.Pong(long nonce) ? new Message.Pong(~nonce) : message);
+    List<Integer> askedBanks = new ArrayList<>();
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (message instanceof Message.BatchRequest) {
+            askedBanks.add(receiver.getBank());
+          }
+          return sender.getBank() == origin && message.isBulk() && receiver.getBank() != leader;
+        });
+    script.runUnderLoad(15);
+
+    assertThat(askedBanks).isNotEmpty().doesNotContain(liar);
+  }
+}
