@@ -25,7 +25,7 @@ public record ReplicaConfig(
     long snapshotSyncDistance,
     long maximumPoolBytes) {
   public static final ReplicaConfig DEFAULT =
-      new ReplicaConfig(40, 400, 5_000, 60, 2_000, 5_000, 250, 4_096, 16 << 20);
+      new ReplicaConfig(60, 400, 5_000, 60, 2_000, 5_000, 250, 4_096, 16 << 20);
 
   public long getExtendedViewMillis() {
     return viewExtensionFactor * viewDurationMillis;

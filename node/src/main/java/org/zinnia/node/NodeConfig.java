@@ -38,7 +38,7 @@ public record NodeConfig(
     int retainedSegmentCount,
     ReplicaConfig replica) {
   public static final String DEFAULT_OPERATOR_ADDRESS = "127.0.0.1:7402";
-  public static final long DEFAULT_BATCH_INTERVAL_MILLIS = 20;
+  public static final long DEFAULT_BATCH_INTERVAL_MILLIS = 40;
   public static final long DEFAULT_PEER_TIMEOUT_MILLIS = 5_000;
 
   static final TomlMapper TOML = new TomlMapper();

@@ -3,6 +3,7 @@ package org.zinnia.node;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -26,9 +27,13 @@ record NodeThreads(
     ExecutorService backgroundExecutor,
     ScheduledExecutorService maintenanceExecutor) {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+  private static final Duration MAXIMUM_POLL_DEFERRAL = Duration.ofMillis(3);
 
   static NodeThreads create(int workerCount) {
-    EventLoopGroup coreGroup = NettyTransport.createEventLoops("zinnia-core", 1);
+    EventLoopGroup coreGroup =
+        workerCount == 0
+            ? NettyTransport.createDeferringLoops("zinnia-core", 1, MAXIMUM_POLL_DEFERRAL, false)
+            : NettyTransport.createEventLoops("zinnia-core", 1);
     return new NodeThreads(
         coreGroup.next(),
         workerCount == 0
@@ -36,7 +41,8 @@ record NodeThreads(
             : NettyTransport.createEventLoops("zinnia-worker", workerCount),
         Executors.newSingleThreadExecutor(new DefaultThreadFactory("zinnia-sync", true)),
         Executors.newFixedThreadPool(
-            2 + workerCount / 4, new DefaultThreadFactory("zinnia-background", true)),
+            2 + workerCount / 4,
+            new DefaultThreadFactory("zinnia-background", true, Thread.MIN_PRIORITY)),
         Executors.newScheduledThreadPool(3, new DefaultThreadFactory("zinnia-maintenance", true)));
   }
 

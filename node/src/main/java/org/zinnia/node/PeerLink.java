@@ -29,6 +29,7 @@ final class PeerLink implements TransportListener, PeerAccess, ReplicaListener {
   private final ReplicaRunner runner;
   private final NodeHooks hooks;
   private final SignatureCheckBudget signatureBudget = new SignatureCheckBudget();
+  private final DeferredSignatureChecks deferredChecks;
   private EpochHistory history;
   private List<CommitteeChange> changes = List.of();
 
@@ -36,6 +37,9 @@ final class PeerLink implements TransportListener, PeerAccess, ReplicaListener {
     this.runner = runner;
     this.hooks = hooks;
     history = genesisHistory;
+    deferredChecks =
+        new DeferredSignatureChecks(
+            runner.getCoreLoop(), batches -> runner.getGatewayKeys().checkSignatures(batches));
     NodeConfig config = runner.getConfig();
     transport =
         new PeerTransport(
@@ -129,7 +133,11 @@ final class PeerLink implements TransportListener, PeerAccess, ReplicaListener {
 
   @Override
   public void checkSignatures(List<Batch> batches) {
-    runner.getGatewayKeys().checkSignatures(batches);
+    if (runner.getCoreLoop().inEventLoop()) {
+      deferredChecks.addBatches(batches);
+    } else {
+      runner.getGatewayKeys().checkSignatures(batches);
+    }
   }
 
   @Override

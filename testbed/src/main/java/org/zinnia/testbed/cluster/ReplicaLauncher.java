@@ -25,7 +25,11 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
           "-XX:+AlwaysPreTouch",
           "-XX:MaxInlineLevel=6",
           "-XX:InlineSmallCode=700",
-          "-XX:FreqInlineSize=100");
+          "-XX:FreqInlineSize=100",
+          "-XX:Tier4InvocationThreshold=1500",
+          "-XX:Tier4MinInvocationThreshold=200",
+          "-XX:Tier4CompileThreshold=4000",
+          "-XX:Tier4BackEdgeThreshold=15000");
 
   public Process startProcess(int replica, ReplicaMain.Role role) throws IOException {
     InvalidDataException.require(
