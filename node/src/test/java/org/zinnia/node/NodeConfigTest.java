@@ -32,7 +32,7 @@ class NodeConfigTest {
     assertThat(config.dataDirectory()).isEqualTo(directory.resolve("b"));
     assertThat(config.replica().blockIntervalMillis()).isEqualTo(70);
     assertThat(config.workerThreads()).isZero();
-    assertThat(config.batchIntervalMillis()).isEqualTo(20);
+    assertThat(config.batchIntervalMillis()).isEqualTo(40);
     assertThat(
             SocketAddresses.resolveAddress(config.peerListenAddress())
                 .getAddress()

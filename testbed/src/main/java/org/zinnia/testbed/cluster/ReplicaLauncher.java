@@ -18,7 +18,22 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
   private static final String VECTOR_MODULE_OPTION = "--add-modules=jdk.incubator.vector";
   private static final long MEBIBYTE = 1 << 20;
 
-  /** Less inlining halves the compilation time at the same speed; see journal/jvm-options.md. */
+  /**
+   * Gives the collector precedence over a replica's threads, and those over background work. No
+   * nice value is negative, so this needs no privilege.
+   */
+  private static final List<String> PRIORITY_OPTIONS =
+      List.of(
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority9_To_OSPriority=0",
+          "-XX:JavaPriority5_To_OSPriority=4",
+          "-XX:CompilerThreadPriority=4",
+          "-XX:JavaPriority1_To_OSPriority=12");
+
+  /**
+   * Less inlining halves the compilation time at the same speed, and lower thresholds move it into
+   * the warm-up; see journal/jvm-options.md.
+   */
   private static final List<String> OPTIMIZING_OPTIONS =
       List.of(
           VECTOR_MODULE_OPTION,
@@ -84,6 +99,7 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
                 "-XX:MetaspaceSize=128m",
                 "-XX:+UseTransparentHugePages",
                 "-XX:ActiveProcessorCount=2"));
+    options.addAll(PRIORITY_OPTIONS);
     // The optimizing compiler costs each replica about 10 s of CPU, which a small machine lacks.
     boolean isOversubscribed = colocatedCount >= 2 * Runtime.getRuntime().availableProcessors();
     options.addAll(isOversubscribed ? List.of("-XX:TieredStopAtLevel=1") : OPTIMIZING_OPTIONS);
