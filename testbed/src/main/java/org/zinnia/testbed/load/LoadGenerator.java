@@ -99,7 +99,9 @@ public final class LoadGenerator implements Closeable {
             : Math.min(
                 2 + (int) (scenario.load().rate() / shard.count() / RATE_PER_THREAD),
                 Runtime.getRuntime().availableProcessors());
-    LoadHeap.prepareHeap(scenario.load().rate() / shard.count(), !scenario.listForks().isEmpty());
+    LoadHeap.touchPages(
+        (long) (scenario.load().rate() * (double) scenario.load().getEndMicros() / 1e6)
+            / shard.count());
     links = new GatewayLinks(specification.wan());
     samples = new ReceiptSamples(shard);
     FixedKeyVerifier verifier = FixedKeyVerifier.create();
@@ -250,7 +252,7 @@ public final class LoadGenerator implements Closeable {
     clients.values().forEach(GatewayClient::close);
     clients.clear();
     pool.close();
-    LoadHeap.removeLimit();
+
     if (session != null) {
       session.player.close();
       session.recorder.close();
