@@ -7,12 +7,19 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Thresholds;
 
 /**
  * Tracks the view and decides when to time it out. A timeout never unlocks and is never evidence.
  */
 final class Pacemaker {
   private static final int MAXIMUM_BACKOFF_FACTOR = 8;
+
+  /**
+   * The views after a commit that get the base timeout, at most {@code f + 1}. Faulty leaders in a
+   * row are a likelier cause of so few failures than a slow network; see journal/ten-liars.md.
+   */
+  private static final int BASE_TIMEOUT_VIEW_COUNT = 4;
 
   private final ReplicaContext context;
   private final LeaderSchedule schedule;
@@ -52,13 +59,19 @@ final class Pacemaker {
   }
 
   long getTimeoutMillis() {
-    return context.getConfig().progressTimeoutMillis() * (1 + failedViewCount / 2);
+    int baseViewCount =
+        Math.min(
+            BASE_TIMEOUT_VIEW_COUNT,
+            Thresholds.getFaultBound(context.getCommittee().getSize()) + 1);
+    return context.getConfig().progressTimeoutMillis()
+        * Math.clamp(failedViewCount + 2 - baseViewCount, 1, MAXIMUM_BACKOFF_FACTOR);
   }
 
   void enterView(Certificate entry, InstanceRules rules) {
     // Skipping an absent leader says nothing about the network's delay.
     if (entry.statement().kind() == StatementKind.TIMEOUT && isLeaderAvailable(rules)) {
-      failedViewCount = Math.min(failedViewCount + 1, 2 * (MAXIMUM_BACKOFF_FACTOR - 1));
+      failedViewCount =
+          Math.min(failedViewCount + 1, BASE_TIMEOUT_VIEW_COUNT + MAXIMUM_BACKOFF_FACTOR);
     }
     view = entry.statement().getProvenView();
     viewEntry = entry;
