@@ -21,6 +21,12 @@ public final class BatchPool {
   /** About ten seconds of batches at full load. A later duplicate only costs skipped entries. */
   private static final int ORDERED_DIGEST_COUNT = 32_768;
 
+  /**
+   * Ordered batches that are still served. A quorum can commit a block before the request of a
+   * distant voter arrives, and that voter would then have to fetch whole blocks.
+   */
+  private static final int RECENT_BYTES = 8 << 20;
+
   /** Memory for a batch beyond its entries. */
   private static final int OVERHEAD_BYTES = 256;
 
@@ -40,6 +46,8 @@ public final class BatchPool {
   private final ReplicaContext context;
   private final Map<Digest, PooledBatch> batches = new LinkedHashMap<>();
   private final Set<Digest> orderedDigests = BoundedMap.createSet(ORDERED_DIGEST_COUNT);
+  private final LinkedHashMap<Digest, Batch> recentBatches = new LinkedHashMap<>();
+  private long recentBytes;
   private Consumer<Digest> onObtained = _ -> {};
 
   /** Relayed batches have their own quota, so that they cannot displace their sender's own. */
@@ -67,6 +75,10 @@ public final class BatchPool {
   /** Removes the batches of an executed block. */
   public void markOrdered(List<Digest> digests) {
     for (Digest digest : digests) {
+      Batch batch = getBatch(digest);
+      if (batch != null) {
+        retainBatch(batch);
+      }
       removeBatch(digest);
       orderedDigests.add(digest);
       onObtained.accept(digest);
@@ -115,12 +127,27 @@ public final class BatchPool {
     }
   }
 
+  /** Returns a batch that is unordered or was ordered recently. */
+  @Nullable Batch getServedBatch(Digest digest) {
+    Batch unordered = getBatch(digest);
+    return unordered == null ? recentBatches.get(digest) : unordered;
+  }
+
   boolean isOrdered(Digest digest) {
     return orderedDigests.contains(digest);
   }
 
   Collection<PooledBatch> getBatches() {
     return batches.values();
+  }
+
+  private void retainBatch(Batch batch) {
+    if (recentBatches.putIfAbsent(batch.getDigest(), batch) == null) {
+      recentBytes += getSize(batch);
+    }
+    while (recentBytes > RECENT_BYTES) {
+      recentBytes -= getSize(recentBatches.pollFirstEntry().getValue());
+    }
   }
 
   private static int getQuotaIndex(Batch batch, int sender) {

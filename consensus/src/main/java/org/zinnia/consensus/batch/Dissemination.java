@@ -2,13 +2,11 @@ package org.zinnia.consensus.batch;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.zinnia.consensus.batch.BatchPool.PooledBatch;
@@ -31,6 +29,7 @@ import org.zinnia.protocol.hash.Digest;
  */
 public final class Dissemination {
   private static final int ACKNOWLEDGED_DIGEST_COUNT = 1_024;
+  private static final int AVAILABLE_DIGEST_COUNT = 16 * ACKNOWLEDGED_DIGEST_COUNT;
 
   /** A batch is dropped after this many progress timeouts; its gateways have retried by then. */
   private static final int EXPIRY_TIMEOUT_COUNT = 15;
@@ -45,11 +44,19 @@ public final class Dissemination {
   private final BatchPool pool;
   private final IntervalTimer acknowledgementTimer;
   private final BatchFetcher fetcher;
-  private final Map<Integer, Set<Digest>> acknowledgements = new TreeMap<>();
+  private final Acknowledgements acknowledgements = new Acknowledgements();
   private final OriginPenalties penalties;
   private final Set<Digest> resentDigests = BoundedMap.createSet(ACKNOWLEDGED_DIGEST_COUNT);
+
+  /**
+   * The batches that a quorum has acknowledged at any time. A peer's list omits a batch while an
+   * uncommitted block holds it, and a leader that forgot the quorum would seem to censor.
+   */
+  private final Set<Digest> availableDigests = BoundedMap.createSet(AVAILABLE_DIGEST_COUNT);
+
   private Map<Digest, Long> quorumSinceMillis = Map.of();
   private long spareRoomMillis = Long.MIN_VALUE;
+  private long omissionMillis = Long.MIN_VALUE;
 
   public Dissemination(ReplicaContext context, BatchPool pool) {
     this.context = context;
@@ -87,11 +94,15 @@ public final class Dissemination {
   /** {@code proposedBatches} are those of the executed, uncommitted blocks. */
   public void onBatchRequest(Peer peer, List<Digest> digests, Stream<Batch> proposedBatches) {
     Set<Digest> requested = new LinkedHashSet<>(digests);
-    Stream<Batch> pooledBatches = requested.stream().map(pool::getBatch).filter(Objects::nonNull);
+    Stream<Batch> pooledBatches =
+        requested.stream().map(pool::getServedBatch).filter(Objects::nonNull);
     for (Batch batch :
         Stream.concat(
                 pooledBatches,
-                proposedBatches.filter(batch -> requested.contains(batch.getDigest())))
+                proposedBatches.filter(
+                    batch ->
+                        requested.contains(batch.getDigest())
+                            && pool.getServedBatch(batch.getDigest()) == null))
             .toList()) {
       Message answer = new Message.BatchMessage(batch);
       if (!context.admitWork(peer, answer, Budget.BATCH_BYTES, batch.getEntryBytes().length)) {
@@ -108,7 +119,8 @@ public final class Dissemination {
     if (peer.getBank() < 0) {
       return;
     }
-    acknowledgements.put(peer.getBank(), new HashSet<>(digests));
+    acknowledgements.replaceList(peer.getBank(), digests);
+    digests.stream().filter(this::isHeldByQuorum).forEach(availableDigests::add);
     // Among f + 1 holders is an honest one, and each of them is tried in turn.
     fetchBatches(
         digests.stream()
@@ -146,7 +158,7 @@ public final class Dissemination {
           pooled.isRelayed()
               || penalties.isPenalized(batch.getOrigin())
               || !context.getPeers().isReachable(batch.getOrigin());
-      if (!needsQuorum || isHeldByQuorum(batch.getDigest())) {
+      if (!needsQuorum || availableDigests.contains(batch.getDigest())) {
         selected.add(batch);
         entryCount += batch.getEntryCount();
       }
@@ -159,33 +171,25 @@ public final class Dissemination {
     penalties.clear();
   }
 
-  /** Notes a valid block that was free to carry batches. */
-  public void recordBlock(EntryPayload payload) {
+  /**
+   * Notes a valid block that was free to carry batches. It is judged at {@code receivedMillis},
+   * because a later proposal that still waits for validation may hold what this one omits.
+   */
+  public void recordBlock(EntryPayload payload, long receivedMillis) {
     if (hasSpareRoom(payload.batchDigests().size(), payload.outcomes().length)) {
       spareRoomMillis = context.getTimeMillis();
+      if (hasOverdueBatch(receivedMillis)) {
+        omissionMillis = receivedMillis;
+      }
     }
   }
 
   /**
-   * Returns whether blocks with spare room have omitted, for a while in this view, a batch that a
-   * quorum holds. Unless every seat has acknowledged the batch, the leader may not have seen a
-   * quorum yet, and the others get the time to fetch and acknowledge it.
+   * Returns whether a block with spare room has omitted, a while into this view, a batch that a
+   * quorum holds.
    */
   public boolean isLeaderCensoring(long viewStartMillis) {
-    long graceMillis = context.getConfig().progressTimeoutMillis() / 2;
-    long deadlineMillis = spareRoomMillis - graceMillis;
-    if (quorumSinceMillis.isEmpty()
-        || spareRoomMillis < viewStartMillis
-        || deadlineMillis < viewStartMillis) {
-      return false;
-    }
-    return quorumSinceMillis.entrySet().stream()
-        .anyMatch(
-            entry ->
-                entry.getValue() < deadlineMillis
-                    && pool.getBatch(entry.getKey()) != null
-                    && (entry.getValue() < deadlineMillis - graceMillis
-                        || countHolders(entry.getKey()) + 1 >= context.getCommittee().getSize()));
+    return omissionMillis >= viewStartMillis + getGraceMillis();
   }
 
   /** Sends the requests that cannot wait for {@link #runTimers}. Returns when more are due. */
@@ -199,6 +203,25 @@ public final class Dissemination {
     if (acknowledgementTimer.tryRestart(context.getTimeMillis())) {
       acknowledgeUnorderedBatches();
     }
+  }
+
+  /**
+   * Unless every seat has acknowledged a batch, the leader may not have seen a quorum yet, and the
+   * others get the time to fetch and acknowledge it.
+   */
+  private boolean hasOverdueBatch(long timeMillis) {
+    long deadlineMillis = timeMillis - getGraceMillis();
+    return quorumSinceMillis.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getValue() < deadlineMillis
+                    && pool.getBatch(entry.getKey()) != null
+                    && (entry.getValue() < deadlineMillis - getGraceMillis()
+                        || countHolders(entry.getKey()) + 1 >= context.getCommittee().getSize()));
+  }
+
+  private long getGraceMillis() {
+    return context.getConfig().progressTimeoutMillis() / 2;
   }
 
   private static boolean hasSpareRoom(int batchCount, int entryCount) {
@@ -269,16 +292,14 @@ public final class Dissemination {
           && resentDigests.add(digest)) {
         Message message = new Message.BatchMessage(pooled.batch());
         context.getPeers().getReachablePeers().stream()
-            .filter(
-                peer -> !acknowledgements.getOrDefault(peer.getBank(), Set.of()).contains(digest))
+            .filter(peer -> !acknowledgements.getHolders(digest).contains(peer.getBank()))
             .forEach(peer -> context.getPeers().send(peer, message));
       }
     }
   }
 
   private int countHolders(Digest digest) {
-    return (int)
-        acknowledgements.values().stream().filter(digests -> digests.contains(digest)).count();
+    return acknowledgements.getHolders(digest).size();
   }
 
   private boolean hasCorrectHolder(Digest digest) {

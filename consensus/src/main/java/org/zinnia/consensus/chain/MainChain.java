@@ -139,6 +139,13 @@ public final class MainChain implements InstanceChain {
   }
 
   @Override
+  public void recordProposal(Block block, long receivedMillis) {
+    if (!block.header().hasFlag(BlockHeader.REPLAY)) {
+      dissemination.recordBlock(block.getEntryPayload(), receivedMillis);
+    }
+  }
+
+  @Override
   public Validity acceptProposal(BlockId id, Block block) {
     BlockHeader header = block.header();
     if (committer.isReconciled() && id.height() <= getCommittedHeight()) {
@@ -229,6 +236,7 @@ public final class MainChain implements InstanceChain {
             >= context.getConfig().checkpointIntervalMillis();
     BuiltBlock built = executeBlock(slot, batches, isCheckpointDue);
     storeBlock(built.block.getHeader().computeId(), built);
+    recordProposal(built.block.block(), context.getTimeMillis());
     return built.block.block();
   }
 
@@ -350,9 +358,6 @@ public final class MainChain implements InstanceChain {
     executor.pushBlock(id, built.block, built.results, true);
     if (header.isCheckpoint()) {
       lastCheckpointMillis = context.getTimeMillis();
-    }
-    if (!header.hasFlag(BlockHeader.REPLAY)) {
-      dissemination.recordBlock(built.block.block().getEntryPayload());
     }
   }
 }

@@ -27,6 +27,9 @@ public interface InstanceChain extends Ancestry {
   /** Announces a proposal that will be validated later, so that its data can be fetched early. */
   default void prefetchProposal(Block block, Peer leader) {}
 
+  /** Notes a valid proposal, for {@link #isLeaderCensoring}. */
+  default void recordProposal(Block block, long receivedMillis) {}
+
   /**
    * Validates and stores a proposal whose justify certificate is verified. Throws {@link
    * InvalidDataException} if it is invalid.

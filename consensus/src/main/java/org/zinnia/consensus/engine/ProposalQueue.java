@@ -20,7 +20,7 @@ final class ProposalQueue {
 
   private static final int DECISION_WEIGHT = WEIGHT_PER_LEADER / 2;
 
-  record QueuedProposal(BlockId id, Block block, Peer leader) {
+  record QueuedProposal(BlockId id, Block block, Peer leader, long receivedMillis) {
     Rank getRank() {
       return new Rank(block.header().view(), id.height());
     }

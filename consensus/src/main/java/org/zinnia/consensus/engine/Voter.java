@@ -45,7 +45,7 @@ final class Voter {
   }
 
   void addProposal(BlockId id, Block block, Peer leader) {
-    if (proposals.add(new QueuedProposal(id, block, leader))) {
+    if (proposals.add(new QueuedProposal(id, block, leader, context.getTimeMillis()))) {
       chain.prefetchProposal(block, leader);
     }
   }
@@ -98,6 +98,7 @@ final class Voter {
           return;
         }
         if (validity == InstanceChain.Validity.VALID) {
+          chain.recordProposal(proposal.block(), proposal.receivedMillis());
           signer.signPrepare(proposal.block().header(), chain, publishVote);
           remainingEntryCount -= proposal.block().getEntryPayload().outcomes().length;
         }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -249,6 +250,30 @@ class PacemakerTest {
     script.simulation.runFor(6_000);
 
     assertThat(script.getHeight(6)).isGreaterThan(stalledHeight);
+  }
+
+  @Test
+  void servesTheBatchesOfABlockThatIsAlreadyCommitted() {
+    var script = new ScriptedCluster(7, BankSet.of(6));
+    script.runUnderLoad(20);
+    var disk = script.getHost(0).getDisk();
+    var batch =
+        LongStream.rangeClosed(1, script.getHeight(0))
+            .mapToObj(disk::getCommittedBlock)
+            .flatMap(block -> block.batches().stream())
+            .findFirst()
+            .orElseThrow();
+    var answerCount = new AtomicInteger();
+    script.dropMessages(
+        (_, _, message) ->
+            message instanceof Message.BatchMessage answer
+                && answer.batch().getDigest().equals(batch.getDigest())
+                && answerCount.incrementAndGet() > 0);
+
+    script.injectMessage(6, BankSet.of(0), new Message.BatchRequest(List.of(batch.getDigest())));
+    script.simulation.runFor(500);
+
+    assertThat(answerCount).hasValue(1);
   }
 
   @Test
