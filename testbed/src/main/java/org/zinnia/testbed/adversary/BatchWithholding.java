@@ -7,7 +7,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 
 /** See {@link MisbehaviorMode#WITHHOLD_BATCHES}. */
-final class BatchWithholding extends Misbehavior {
+final class BatchWithholding extends LeaderMisbehavior {
   BatchWithholding(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
     super(MisbehaviorMode.WITHHOLD_BATCHES, context, output);
   }

@@ -6,7 +6,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /** See {@link MisbehaviorMode#CENSOR}. */
-final class Censorship extends Misbehavior {
+final class Censorship extends LeaderMisbehavior {
   Censorship(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
     super(MisbehaviorMode.CENSOR, context, output);
   }

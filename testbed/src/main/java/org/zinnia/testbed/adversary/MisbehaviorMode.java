@@ -26,6 +26,11 @@ public enum MisbehaviorMode {
     return ModeNames.parseName(values(), name);
   }
 
+  /** Returns whether the mode changes nothing until the replica leads a view. */
+  public boolean needsLeadership() {
+    return this == CENSOR || this == SLOW_LEADER;
+  }
+
   public String getName() {
     return ModeNames.formatName(this);
   }

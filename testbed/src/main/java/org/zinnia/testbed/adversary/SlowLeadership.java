@@ -8,7 +8,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /** See {@link MisbehaviorMode#SLOW_LEADER}. The pipeline window bounds the queue. */
-final class SlowLeadership extends Misbehavior {
+final class SlowLeadership extends LeaderMisbehavior {
   private final Deque<DelayedProposal> queue = new ArrayDeque<>();
 
   private record DelayedProposal(long dueMillis, List<PublicKey> peers, Message message) {}
@@ -30,6 +30,7 @@ final class SlowLeadership extends Misbehavior {
 
   @Override
   void runTasks() {
+    super.runTasks();
     while (!queue.isEmpty() && queue.getFirst().dueMillis <= context.getTimeMillis()) {
       DelayedProposal proposal = queue.removeFirst();
       sendAltered(proposal.peers, proposal.message);

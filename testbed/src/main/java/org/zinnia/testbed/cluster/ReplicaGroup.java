@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.adversary.AdversaryCommand;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.replica.ControlMessage;
 import org.zinnia.testbed.replica.ReplicaMain;
 import org.zinnia.testbed.scenario.Event;
@@ -34,6 +35,7 @@ public final class ReplicaGroup implements Closeable {
   private final BankSet replicas;
   private final BankSet maliciousReplicas;
   private volatile BankSet standbys = BankSet.EMPTY;
+  private @Nullable LeadershipWait leadershipWait;
   private NetworkState network = NetworkState.INITIAL;
 
   public ReplicaGroup(ReplicaLauncher launcher, BankSet replicas, BankSet maliciousReplicas) {
@@ -62,6 +64,9 @@ public final class ReplicaGroup implements Closeable {
     if (event instanceof Event.ChangeSeats change) {
       changeSeats(change.replicas());
       return;
+    }
+    if (event instanceof Event.Misbehave misbehave) {
+      prepareMode(misbehave);
     }
     for (int standby : standbys.toArray()) {
       getProcess(standby)
@@ -135,6 +140,19 @@ public final class ReplicaGroup implements Closeable {
       LockSupport.parkNanos(200_000_000);
     }
     ceremony.submitChange();
+  }
+
+  /** Blocks while the mode that {@code next} replaces has had no chance to act. */
+  private void prepareMode(Event.Misbehave next) throws IOException {
+    if (leadershipWait != null && next.replicas().containsAll(leadershipWait.attackers())) {
+      leadershipWait.waitForAttackerView(getRunningReplicas());
+      leadershipWait = null;
+    }
+    if (next.mode().needsLeadership()) {
+      leadershipWait =
+          new LeadershipWait(
+              launcher.cluster().getRecords(), next.replicas(), WallClock.getMicros());
+    }
   }
 
   private @Nullable AdversaryCommand createAttack(Event event, int replica) {
