@@ -130,6 +130,7 @@ final class MessageRouter {
   /** Gossip and the request timeouts repeat whatever a correct peer loses to a budget. */
   private boolean admitMessage(Peer peer, Message message) {
     if (!message.isBulk() && !context.admitWork(peer, message, Budget.MESSAGES, 1)) {
+      context.getPeers().throttlePeer(peer);
       return false;
     }
     return switch (message) {

@@ -68,7 +68,11 @@ public final class Replica {
   /** For a batch, the host should first call {@link GatewayKeys#checkSignatures}, on any thread. */
   public void onMessage(PublicKey key, Message message) {
     Peer peer = context.getPeers().getPeer(key);
-    if (peer == null || !peer.admitMessage(context.getTimeMillis())) {
+    if (peer == null) {
+      return;
+    }
+    if (!peer.admitMessage(context.getTimeMillis())) {
+      context.getPeers().throttlePeer(peer);
       return;
     }
     try {
@@ -120,6 +124,14 @@ public final class Replica {
    */
   public boolean isQuarantined(PublicKey peer) {
     return context.getPeers().isQuarantined(peer);
+  }
+
+  /**
+   * Returns whether the peer is beyond its rate of messages, or of invalid ones. The host should
+   * pause reading, because decoding a flood costs more than dropping it. Any thread.
+   */
+  public boolean isThrottled(PublicKey peer) {
+    return context.getPeers().isThrottled(peer);
   }
 
   /** Returns this replica's seat, or -1. */
@@ -212,6 +224,7 @@ public final class Replica {
   }
 
   private void runTimers() {
+    context.getPeers().endThrottling();
     EpochChange change = epochs.getChange();
     Certificate checkpoint = parts.checkpointer.getHighestCertificate();
     if (checkpoint != null) {

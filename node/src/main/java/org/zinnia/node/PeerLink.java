@@ -127,8 +127,9 @@ final class PeerLink implements TransportListener, PeerAccess, ReplicaListener {
   }
 
   @Override
-  public boolean isQuarantined(PublicKey peer) {
-    return !hooks.readsQuarantinedPeers() && runner.isQuarantined(peer);
+  public boolean isReadingPaused(PublicKey peer) {
+    return runner.isThrottled(peer)
+        || (!hooks.readsQuarantinedPeers() && runner.isQuarantined(peer));
   }
 
   @Override

@@ -38,7 +38,10 @@ final class ReplicaRunner implements ReplicaHost {
 
   /** The thread-safe parts of the most recently loaded replica. */
   private record LoadedReplica(
-      FileChainStore store, GatewayKeys gatewayKeys, Predicate<PublicKey> quarantine) {}
+      FileChainStore store,
+      GatewayKeys gatewayKeys,
+      Predicate<PublicKey> quarantine,
+      Predicate<PublicKey> throttling) {}
 
   final PeerLink link;
   final DiskMonitor diskMonitor;
@@ -94,6 +97,10 @@ final class ReplicaRunner implements ReplicaHost {
     if (session != null) {
       session.handleEvent(event);
     }
+  }
+
+  boolean isThrottled(PublicKey peer) {
+    return Objects.requireNonNull(loaded).throttling.test(peer);
   }
 
   boolean isQuarantined(PublicKey peer) {
@@ -193,7 +200,11 @@ final class ReplicaRunner implements ReplicaHost {
     session = newSession;
     Replica replica = newSession.loadReplica(config.replica(), genesisHistory, keys, events);
     loaded =
-        new LoadedReplica(storage.chainStore(), replica.getGatewayKeys(), replica::isQuarantined);
+        new LoadedReplica(
+            storage.chainStore(),
+            replica.getGatewayKeys(),
+            replica::isQuarantined,
+            replica::isThrottled);
     loadMillis = MonotonicClock.getMillis();
     events.refreshStatus(replica.getStatus());
     events.onHeadChanged(replica.getHead());

@@ -30,6 +30,7 @@ public final class Peer {
   private int connectionCount;
   private boolean isQuarantined;
   private long lastMessageMillis;
+  private long lastIgnoredMillis = Long.MIN_VALUE / 2;
   private long rejectionDebtEndMillis = Long.MIN_VALUE / 2;
 
   Peer(PublicKey key) {
@@ -83,6 +84,7 @@ public final class Peer {
   public boolean admitMessage(long nowMillis) {
     if (isQuarantined
         || rejectionDebtEndMillis - nowMillis > REJECTION_BURST * REJECTION_INTERVAL_MILLIS) {
+      lastIgnoredMillis = isQuarantined ? lastIgnoredMillis : nowMillis;
       return false;
     }
     lastMessageMillis = nowMillis;
@@ -109,6 +111,10 @@ public final class Peer {
 
   long getLastMessageMillis() {
     return lastMessageMillis;
+  }
+
+  long getLastIgnoredMillis() {
+    return lastIgnoredMillis;
   }
 
   void setConnected(boolean connected, long nowMillis) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ReplicaConfig;
 import org.zinnia.consensus.message.Message;
@@ -30,6 +31,7 @@ public final class PeerTable {
   private final Map<PublicKey, Peer> peers = new LinkedHashMap<>();
   private final Map<PublicKey, Integer> banksByKey = new HashMap<>();
   private final Map<Integer, List<Peer>> peersByBank = new HashMap<>();
+  private final Set<PublicKey> throttledKeys = ConcurrentHashMap.newKeySet();
   private List<PublicKey> broadcastKeys = List.of();
   private volatile Set<PublicKey> quarantinedKeys = Set.of();
 
@@ -92,6 +94,22 @@ public final class PeerTable {
     return quarantinedKeys.contains(key);
   }
 
+  /** Thread-safe. */
+  public boolean isThrottled(PublicKey key) {
+    return throttledKeys.contains(key);
+  }
+
+  /** Asks the host not to read from {@code peer} until {@link #endThrottling}. */
+  public void throttlePeer(Peer peer) {
+    if (!peer.isQuarantined()) {
+      throttledKeys.add(peer.getKey());
+    }
+  }
+
+  public void endThrottling() {
+    throttledKeys.clear();
+  }
+
   public PublicKey getOwnKey() {
     return ownKey;
   }
@@ -101,10 +119,16 @@ public final class PeerTable {
     return banksByKey.getOrDefault(ownKey, -1);
   }
 
+  /**
+   * A peer that is ignored for its invalid messages is unreachable too. A few of its messages still
+   * pass, but its views would fail and most replicas lack its batches.
+   */
   public boolean isReachable(Peer peer) {
+    long sinceMillis = environment.getTimeMillis() - silenceMillis;
     return peer.isConnected()
         && !peer.isQuarantined()
-        && environment.getTimeMillis() - peer.getLastMessageMillis() < silenceMillis;
+        && peer.getLastMessageMillis() > sinceMillis
+        && peer.getLastIgnoredMillis() <= sinceMillis;
   }
 
   /** This machine's own seat counts as reachable. */

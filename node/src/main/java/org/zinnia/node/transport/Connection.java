@@ -139,7 +139,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         && !isQueuedForDecoding
         && isDecodingEnabled
         && undeliveredCost.get() < lane.deliveryLimit
-        && !setup.listener().isQuarantined(peer)) {
+        && !setup.listener().isReadingPaused(peer)) {
       receiver.addReadyConnection(this);
     }
   }
@@ -248,7 +248,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       flushFrames();
     }
     hasWrittenSinceTick = false;
-    // A quarantine ends when the seat gets a new replica key.
+    // Throttling ends by itself, and a quarantine when the seat gets a new replica key.
     updateReading();
   }
 

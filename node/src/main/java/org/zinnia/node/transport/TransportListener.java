@@ -14,7 +14,7 @@ public interface TransportListener {
   void onMessage(PublicKey peer, Message message);
 
   /** Returns whether to stop reading from {@code peer}. Called on any thread. */
-  boolean isQuarantined(PublicKey peer);
+  boolean isReadingPaused(PublicKey peer);
 
   /**
    * Returns whether to pass the batches of {@code peer} to {@link #checkSignatures}. Called on any

@@ -107,7 +107,7 @@ class ConnectionTest implements TransportListener {
   public void onMessage(PublicKey peer, Message message) {}
 
   @Override
-  public boolean isQuarantined(PublicKey peer) {
+  public boolean isReadingPaused(PublicKey peer) {
     return false;
   }
 

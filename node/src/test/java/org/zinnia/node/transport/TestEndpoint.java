@@ -121,7 +121,7 @@ final class TestEndpoint implements TransportListener, LinkShaper, AutoCloseable
   }
 
   @Override
-  public boolean isQuarantined(PublicKey peer) {
+  public boolean isReadingPaused(PublicKey peer) {
     return quarantinedPeers.contains(peer);
   }
 

@@ -9,6 +9,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.committee.BankSet;
@@ -62,6 +63,24 @@ class PeerBudgetTest {
 
     assertThat(script.getRejections()).hasSize(rejectionCount).hasSizeBetween(700, 800);
     script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void treatsAPeerAsUnreachableAndThrottlesItWhileItsInvalidMessagesAreIgnored() {
+    script.runUnderLoad(2);
+    var senderKey = Consortium.getTransportKey(SENDER);
+    var invalid = new Message.BlockRequest(Instance.MAIN, List.of());
+    for (int count = 0; count < 300; count++) {
+      script.simulation.runFor(10);
+      deliverMessage(invalid);
+    }
+    deliverMessage(invalid);
+
+    assertThat(script.getStatus(TARGET).unreachable()).isEqualTo(BankSet.of(SENDER));
+    assertThat(script.getHost(TARGET).getReplica().isThrottled(senderKey)).isTrue();
+    script.simulation.runFor(3_000);
+    assertThat(script.getStatus(TARGET).unreachable()).isEqualTo(BankSet.EMPTY);
+    assertThat(script.getHost(TARGET).getReplica().isThrottled(senderKey)).isFalse();
   }
 
   @Test
