@@ -78,7 +78,9 @@ public final class GatewayServer implements AutoCloseable {
             .maxRstFramesPerWindow(MAXIMUM_RESETS_PER_MINUTE, 60)
             .maxConnectionIdle(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             // The last interceptor runs first.
-            .addService(ServerInterceptors.intercept(service, new CallLimiter(), authenticator))
+            .addService(
+                ServerInterceptors.intercept(
+                    service, new RequestLimiter(), new CallLimiter(), authenticator))
             .build();
     try {
       return new GatewayServer(server.start(), service, ioLoop);

@@ -35,7 +35,7 @@ final class ReceiptAccounting {
   private static final int MAXIMUM_CACHED_RESOLUTIONS = 16_384;
 
   /** A proven resolution holds for as long as the checkpoint that it refers to is the newest. */
-  private record ResolutionKey(Wire.ResolveBlocksRequest.Block block, long checkpointHeight) {}
+  private record ResolutionKey(BlockId id, int certificateEpoch, long checkpointHeight) {}
 
   private final ReplicaHost host;
   private final ReplicaViews views;
@@ -68,7 +68,11 @@ final class ReceiptAccounting {
             .setView(views.createView(head, request.getKnownEpoch()));
     Set<Wire.BlockResolution.Status> statuses = new HashSet<>();
     for (Wire.ResolveBlocksRequest.Block block : request.getBlocksList()) {
-      ResolutionKey key = new ResolutionKey(block, checkpointHeight);
+      ResolutionKey key =
+          new ResolutionKey(
+              WireCodec.decodeValue(block.getBlockId(), BlockId::read),
+              block.getCertificateEpoch(),
+              checkpointHeight);
       Wire.BlockResolution resolution = resolutions.getIfPresent(key);
       resolution = resolution != null ? resolution : resolveBlock(head, key);
       statuses.add(resolution.getStatus());
@@ -151,8 +155,8 @@ final class ReceiptAccounting {
   }
 
   private Wire.BlockResolution resolveBlock(ChainHead head, ResolutionKey key) {
-    BlockId id = WireCodec.decodeValue(key.block.getBlockId(), BlockId::read);
-    int epoch = key.block.getCertificateEpoch();
+    BlockId id = key.id;
+    int epoch = key.certificateEpoch;
     BlockId committedId = chain.getStore().getCommittedId(id.height());
     boolean isClosed = epoch >= 0 && epoch < head.history().getEpoch() && chain.isReconciled(head);
     Wire.BlockResolution.Builder resolution = Wire.BlockResolution.newBuilder();

@@ -54,6 +54,7 @@ final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   static int computeWeight(Wire.SubmitRequest request) {
     return REQUEST_OVERHEAD_BYTES
         + request.getEntries().size()
+        + request.getUnknownFields().getSerializedSize()
         + Long.BYTES * request.getLookupSequencesCount();
   }
 

@@ -2,6 +2,8 @@ package org.zinnia.node.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -17,7 +19,9 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -27,6 +31,7 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.NettyTransport;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.tls.TlsIdentity;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
@@ -73,15 +78,7 @@ class GatewayLimitsTest {
         if (index % 100 == 0) {
           channels.add(RawStream.createChannel(bank, TlsIdentity.SERVER_NAME));
         }
-        var call = channels.getLast().newCall(method, CallOptions.DEFAULT);
-        call.start(
-            new ClientCall.Listener<>() {
-              @Override
-              public void onClose(Status status, Metadata trailers) {
-                statuses.add(status);
-              }
-            },
-            new Metadata());
+        startCall(channels.getLast(), method, statuses);
       }
 
       assertThat(statuses.take().getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
@@ -93,6 +90,39 @@ class GatewayLimitsTest {
           .isZero();
       channels.forEach(ManagedChannel::shutdownNow);
       assertThat(statuses).noneMatch(status -> status.getCode() == Status.Code.RESOURCE_EXHAUSTED);
+    }
+  }
+
+  @Test
+  void refusesARequestOfManySmallElementsBeforeQueueingIt(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = new TestCluster(directory, 4)) {
+      cluster.startAllNodes();
+      var channel =
+          RawStream.createChannel(cluster.network.banks().getFirst(), TlsIdentity.SERVER_NAME);
+      var emptyBlocks =
+          Wire.ResolveBlocksRequest.newBuilder()
+              .addAllBlocks(
+                  Collections.nCopies(
+                      400_000, Wire.ResolveBlocksRequest.Block.getDefaultInstance()));
+      var unknownField =
+          UnknownFieldSet.newBuilder()
+              .mergeLengthDelimitedField(
+                  99, ByteString.copyFrom(new byte[RequestLimiter.MAXIMUM_ELEMENT_COUNT]))
+              .build();
+      var unknownFields = Wire.ResolveBlocksRequest.newBuilder();
+      unknownFields.addBlocksBuilder().setUnknownFields(unknownField);
+
+      for (var request : List.of(emptyBlocks, unknownFields)) {
+        var statuses = new LinkedBlockingQueue<Status>();
+        var call = startCall(channel, GatewayServiceGrpc.getResolveBlocksMethod(), statuses);
+        call.sendMessage(request.build());
+        call.halfClose();
+
+        assertThat(statuses.take().toString())
+            .contains("INVALID_ARGUMENT", "more than 8192 elements");
+      }
+      channel.shutdownNow();
     }
   }
 
@@ -111,6 +141,22 @@ class GatewayLimitsTest {
     }
 
     assertThat(order).containsExactly("a", "b", "a", "a");
+  }
+
+  private static <RequestT, ResponseT> ClientCall<RequestT, ResponseT> startCall(
+      ManagedChannel channel,
+      MethodDescriptor<RequestT, ResponseT> method,
+      Queue<Status> statuses) {
+    var call = channel.newCall(method, CallOptions.DEFAULT);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            statuses.add(status);
+          }
+        },
+        new Metadata());
+    return call;
   }
 
   /** An HTTP/2 server sends its settings first. */
