@@ -192,6 +192,10 @@ final class AdminExecutor {
     keys.putKey(admin.getId(), admin.getKey());
   }
 
+  int countSurplusApprovals(ApproveFundingAccount approval) {
+    return countApprovals(approval) - getQuorum();
+  }
+
   private int countApprovals(ApproveFundingAccount approval) {
     return (int)
         state.getBanks().stream().filter(bank -> bank.getApprovals().contains(approval)).count();

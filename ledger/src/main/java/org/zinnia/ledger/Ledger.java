@@ -7,6 +7,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.hash.Digest;
@@ -166,6 +167,11 @@ public final class Ledger {
 
   public @Nullable Account getAccount(long accountId) {
     return state.getAccounts().getAccount(accountId);
+  }
+
+  /** Returns the number of executed approvals minus the quorum that opens the account. */
+  public int countSurplusApprovals(Operation.ApproveFundingAccount approval) {
+    return adminExecutor.countSurplusApprovals(approval);
   }
 
   public @Nullable GatewayState getGateway(int gatewayId) {

@@ -1,6 +1,7 @@
 package org.zinnia.consensus.chain;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.Account;
@@ -30,6 +31,13 @@ public final class AccountReader {
                       }
                     }));
     for (Operation operation : applied) {
+      // Approvals beyond the quorum are applied too, but do not open the account.
+      if (operation instanceof Operation.ApproveFundingAccount approval
+          && approval.accountId() == accountId
+          && Collections.frequency(applied, approval)
+              > executor.getLedger().countSurplusApprovals(approval)) {
+        return null;
+      }
       account = account == null ? null : undoOperation(account, operation);
     }
     return account;
@@ -46,7 +54,7 @@ public final class AccountReader {
             id, account.currency(), account.balance() - change, account.creditLimit());
       }
       case Operation.OpenAccount opening when opening.accountId() == id -> null;
-      case Operation.ApproveFundingAccount approval when approval.accountId() == id -> null;
+
       default -> account;
     };
   }
