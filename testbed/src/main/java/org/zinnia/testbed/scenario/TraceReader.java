@@ -4,7 +4,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import tools.jackson.core.JacksonException;
@@ -22,6 +24,7 @@ public final class TraceReader implements Closeable {
   private final Path file;
   private final ClusterShape shape;
   private final MappingIterator<String[]> rows;
+  private final List<String> columns;
   private long rowNumber;
   private long previousMicros;
 
@@ -34,9 +37,14 @@ public final class TraceReader implements Closeable {
             .readerFor(String[].class)
             .with(CsvReadFeature.WRAP_AS_ARRAY)
             .with(CsvReadFeature.SKIP_EMPTY_LINES)
+            .with(CsvReadFeature.TRIM_SPACES)
             .readValues(Files.newBufferedReader(file));
     String[] header = readRow();
-    if (header == null || !List.of(header).equals(HEADER)) {
+    columns =
+        header == null
+            ? List.of()
+            : Arrays.stream(header).map(name -> name.toLowerCase(Locale.ROOT)).toList();
+    if (!columns.containsAll(HEADER)) {
       rows.close();
       throw new InvalidDataException(
           file + " must start with the header " + String.join(",", HEADER));
@@ -49,8 +57,8 @@ public final class TraceReader implements Closeable {
     if (row == null) {
       return null;
     }
-    if (row.length != HEADER.size()) {
-      throw createError("has " + row.length + " columns, expected " + HEADER.size());
+    if (row.length != columns.size()) {
+      throw createError("has " + row.length + " columns, expected " + columns.size());
     }
     previousMicros = parseColumn(row, 0, previousMicros, 1L << 40);
     return new TransferRequest(
@@ -76,9 +84,10 @@ public final class TraceReader implements Closeable {
   }
 
   private long parseColumn(String[] row, int column, long minimum, long maximum) {
+    String text = row[columns.indexOf(HEADER.get(column))];
     long value;
     try {
-      value = Long.parseLong(row[column]);
+      value = Long.parseLong(text);
     } catch (NumberFormatException exception) {
       value = -1;
     }
@@ -87,7 +96,7 @@ public final class TraceReader implements Closeable {
           "has "
               + HEADER.get(column)
               + "="
-              + row[column]
+              + text
               + "; expected an integer from "
               + minimum
               + " to "
