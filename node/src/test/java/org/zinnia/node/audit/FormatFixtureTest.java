@@ -43,13 +43,16 @@ import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.storage.Backup;
 import org.zinnia.storage.FileChainStore;
 import org.zinnia.storage.FileSignerStore;
 import org.zinnia.storage.RecoveryReport;
 
 /**
  * Opens the files that released format versions wrote for bank 0 of a {@link RecoveredCluster}.
- * Never change an archive; add one with {@link FormatFixtureGenerator} for each new version.
+ * Never change an archive; add one with {@link FormatFixtureGenerator} for each new version. The
+ * exports archive holds the output of {@code backup create} and {@code incident export} for its
+ * data.
  */
 @ParameterizedClass
 @ValueSource(strings = "/fixtures/format-1.zip")
@@ -59,15 +62,19 @@ class FormatFixtureTest {
   private Genesis genesis;
 
   @BeforeEach
-  void extractArchive() throws IOException {
-    try (var archive = new ZipInputStream(getClass().getResourceAsStream(archiveName))) {
+  void extractReplica() throws IOException {
+    extractArchive(archiveName);
+    genesis = Documents.readGenesis(directory.resolve("genesis.json"));
+  }
+
+  private void extractArchive(String name) throws IOException {
+    try (var archive = new ZipInputStream(getClass().getResourceAsStream(name))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
         Path file = directory.resolve(entry.getName());
         Files.createDirectories(file.getParent());
         Files.copy(archive, file);
       }
     }
-    genesis = Documents.readGenesis(directory.resolve("genesis.json"));
   }
 
   @Test
@@ -123,6 +130,19 @@ class FormatFixtureTest {
     assertThat(List.of(summary.keptCount(), summary.replayedCount(), summary.revertedCount()))
         .containsExactly(1L, 2L, 4L);
     assertThat(result.culprits()).map(Culprit::bank).containsExactly(2, 3);
+  }
+
+  @Test
+  void verifiesTheExportedBackupAndBundle() throws IOException {
+    extractArchive(archiveName.replace(".zip", "-exports.zip"));
+
+    assertThat(Backup.verify(directory.resolve("backup")).fileCount()).isPositive();
+    try (var bundle = Files.newInputStream(directory.resolve("incident.bundle"))) {
+      Path scratch = Files.createDirectory(directory.resolve("scratch"));
+      assertThat(BundleVerifier.verifyBundle(bundle, genesis, scratch, _ -> {}, _ -> {}).culprits())
+          .map(Culprit::bank)
+          .containsExactly(2, 3);
+    }
   }
 
   @Test

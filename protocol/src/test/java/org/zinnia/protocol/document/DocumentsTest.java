@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.AdminSignature;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -62,6 +63,27 @@ class DocumentsTest {
     ObjectNode root = Documents.toJson(document);
 
     assertThat(checkAllChanges(root, root, "")).isGreaterThanOrEqualTo(10);
+  }
+
+  /** Never change these files; add a directory for each new format version. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "genesis",
+        "member",
+        "seat",
+        "change-seats",
+        "waive-supermajority",
+        "open-funding-account"
+      })
+  void verifiesADocumentOfTheFirstFormatVersion(String name) throws IOException {
+    Path fixtures = Path.of("src/test/resources/fixtures/format-1");
+
+    assertThat(
+            Documents.verify(
+                Documents.read(fixtures.resolve(name + ".json")),
+                Documents.readGenesis(fixtures.resolve("genesis.json"))))
+        .isNotEmpty();
   }
 
   @Test
