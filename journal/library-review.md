@@ -4,8 +4,20 @@
 after a failed system call. Someone who had not written the node, client and storage modules read them for that, and
 for every collection that a peer or a caller can grow. [Limits](../docs/limits.md) has the result.
 
-No sources jar of the gRPC version in use was available. `NettyServerBuilder`, `ServerCalls` and `BlockingClientCall`
-were read in other revisions of the public repository. The other rows rest on the documented contracts.
+## Sources
+
+Where the version differs from the one in use, no source of that version was available.
+
+| Subject | What was read | What the code relies on |
+|---|---|---|
+| gRPC 1.85.1 | grpc-java at `5fda0c7c35` (1.85.0-SNAPSHOT): `NettyServerBuilder`, `ServerCalls`, `ServerCallImpl`, `CallStreamObserver`, `MessageDeframer`. `BlockingClientCall` in another revision. Unlike that snapshot, 1.85.1 parses a unary request only at the half-close, as a test showed. | `flowControlWindow` turns off automatic tuning. The message limit applies after decompression. A call ends with exactly one of `onComplete` and `onCancel`. `request` is thread-safe. |
+| Netty 4.2.21 | The sources jar of `netty-transport`: `DefaultChannelPipeline.replace0`, `closeForcibly`, `SingleThreadIoEventLoop.run`. Netty at `0bb88a3e06` (4.2.8-SNAPSHOT): `ByteToMessageDecoder`, `SslHandler`. | A removed decoder passes on its remaining bytes. `SslHandler` reads by itself during a handshake, which times out after 10 s. |
+| Amazon Corretto Crypto Provider 2.5.0 | Its repository at `f4169922` (2.6.0): `EvpSignatureRaw`, `verifyRaw`, the provider's constructor. | An invalid signature returns false. A message may have 1 MiB. The Ed25519 key factory is enabled by a property that the constructor reads. |
+| Files | Linux man-pages 6.03: fsync(2), rename(2), open(2), fcntl(2). JDK 25 `UnixFileSystem.move`. | A new name needs an fsync of its directory. Only `ATOMIC_MOVE` is a single rename. `O_DIRECT` needs aligned buffers and offsets. Closing any descriptor of a file releases the process's locks on it. |
+| JDK 25 | `src.zip`: `sun.net.httpserver.ServerConfig`, `EdDSAOperations.generatePrivate`. | The names of the HTTP server's limit properties. An Ed25519 private key is 32 random bytes. |
+| RFC 8032 | Sections 5.1 to 5.1.7. | Decoding, the range of S, and the permitted equation without the cofactor. |
+| RFC 9162 | Section 2.1.3.2 as other projects' source code quotes it. The RFC itself was not available. | Both verifiers follow its steps. |
+| ISO 20022 | The CBPR+ restriction of the pacs.002.001.10 schema, generated bindings of a later version, and a third party's copy of `ExternalStatusReason1Code`. The base schemas were not available. | Field lengths and the meanings of the reason codes. The status report uses the base message. It does not follow CBPR+, which allows one transaction and requires both agents. |
 
 ## Mismatches
 
@@ -13,6 +25,7 @@ were read in other revisions of the public repository. The other rows rest on th
 |---|---|---|---|
 | The read queue bounds the memory of reads. | gRPC calls a unary handler only at the half-close, and buffers an unread response. One connection without a token could hold 128 requests of 1 MiB. | A call counts from its headers to its completion. | `limitsIncompleteCallsWithoutATokenAndStillServesABank` |
 | | gRPC has no connection limit. The sockets could take the storage's file descriptors. | A handler on the server channel. | `closesConnectionsBeyondTheLimitOfAnAddressUntilOneEnds` |
+| A request of 1 MiB occupies 1 MiB. | A parsed request waits for a query thread, and an empty element of two bytes becomes an object. A cache key also kept a request's unknown fields. | A unary request has at most 8,192 elements. The key holds decoded values. | `refusesARequestOfManySmallElementsBeforeQueueingIt` |
 | 128 concurrent calls bound a connection's work. | The limit on stream resets is off by default. | 10,000 a minute. | None |
 | Clients in other languages may use keepalive. | By default the server closes a connection that pings more often than every 5 minutes. The library sent no pings, so a shared channel kept a dead connection until TCP gave up. | Pings are allowed every 10 s, and sent every 30 s. | None |
 | Four threads keep `/livez` responsive. | The JDK's HTTP server reads a request on those threads, without a timeout or a connection limit. | Both are set. A stalled client can still hold a thread for 60 s. | None |
