@@ -42,26 +42,26 @@ class ConventionsTest {
     "key show, 2, FILE",
     "kee, 2, kee",
     "key show @absent.key, 2, absent.key: no such file",
-    "key show @garbage, 1, private key must start with",
-    "key generate @garbage, 1, already exists",
-    "verify @garbage --genesis @garbage, 1, invalid JSON at line 1",
-    "node start --config @garbage, 1, invalid TOML",
-    "node init --dir @node --genesis @garbage --transport-key @garbage, 2, --replica-key",
+    "key show @invalid, 1, private key must start with",
+    "key generate @invalid, 1, already exists",
+    "verify @invalid --genesis @invalid, 1, invalid JSON at line 1",
+    "node start --config @invalid, 1, invalid TOML",
+    "node init --dir @node --genesis @invalid --transport-key @invalid, 2, --replica-key",
     "status --all, 2, requires --genesis",
     "status --operator nonsense, 1, host:port",
-    "account get 7 --genesis @garbage --gateway 0:1 --key @garbage, 1, bank:index",
-    "transfer submit --from 0:0 --to 0:1 --amount -5 --genesis @garbage --gateway 0:1 --key @garbage, 1, not positive"
+    "account get 7 --genesis @invalid --gateway 0:1 --key @invalid, 1, bank:index",
+    "transfer submit --from 0:0 --to 0:1 --amount -5 --genesis @invalid --gateway 0:1 --key @invalid, 1, not positive"
   })
   void reportsAnErrorWithItsCauseAndExitCode(
       String arguments, int expectedExitCode, String expectedMessage) throws IOException {
-    Files.writeString(directory.resolve("garbage"), "not valid");
+    Files.writeString(directory.resolve("invalid"), "not valid");
 
     var run = CommandRun.execute(directory, arguments + " --json");
 
     assertThat(run.exitCode()).isEqualTo(expectedExitCode);
     assertThat(run.errorOutput()).contains(expectedMessage).doesNotContain("\tat ");
     assertThat(run.parseOutput().get("error").asString()).contains(expectedMessage);
-    assertThat(directory.resolve("garbage")).hasContent("not valid");
+    assertThat(directory.resolve("invalid")).hasContent("not valid");
   }
 
   @Test

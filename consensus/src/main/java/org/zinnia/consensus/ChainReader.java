@@ -37,6 +37,12 @@ public final class ChainReader {
     return Math.max(getCheckpointHeight(), committed == null ? 0 : committed.getRank().height());
   }
 
+  /** Returns whether every recovery in the head is applied to the store, with its replay. */
+  public boolean isReconciled() {
+    return !head.isStale()
+        && getReadableHeight() > head.history().getStartHeader(head.history().getEpoch()).height();
+  }
+
   /**
    * Returns a final proof if the checkpoint covers the block, or null if it is not provably
    * committed.

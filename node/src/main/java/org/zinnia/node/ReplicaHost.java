@@ -2,8 +2,10 @@ package org.zinnia.node;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ChainHead;
@@ -12,6 +14,7 @@ import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.consensus.port.ReplicaListener;
 import org.zinnia.ledger.GatewayKeys;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 
 /**
@@ -29,6 +32,15 @@ public interface ReplicaHost {
    * InvalidDataException} also discards the replica.
    */
   <T extends @Nullable Object> CompletableFuture<T> callReplica(Function<Replica, T> task);
+
+  /** Like {@link #callReplica}, for a task without a result. */
+  default CompletableFuture<Boolean> runOnCore(Consumer<Replica> task) {
+    return callReplica(
+        replica -> {
+          task.accept(replica);
+          return true;
+        });
+  }
 
   /**
    * Adds a listener, which outlives a discarded replica. A discard is announced by {@code
@@ -51,6 +63,21 @@ public interface ReplicaHost {
   boolean isDiskLow();
 
   long getDiskFreeBytes();
+
+  /** Returns the bank whose seat has this host's transport key, or null. */
+  default @Nullable Integer findLocalSeat(ReplicaStatus status) {
+    PublicKey localKey = getTransportKey().getPublicKey();
+    return status.committee().getSeats().entrySet().stream()
+        .filter(seat -> seat.getValue().transportKey().equals(localKey))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A replica without a seat has no share of the batch pool. */
+  default boolean isWritable(ReplicaStatus status) {
+    return status.isWritable() && !isDiskLow() && findLocalSeat(status) != null;
+  }
 
   NodeConfig getConfig();
 

@@ -62,14 +62,6 @@ public final class Backup {
     return summarizeFiles(backup);
   }
 
-  /** Verifies the backup and copies it to {@code dataDirectory}, which must be absent or empty. */
-  public static Summary restore(Path backupDirectory, Path dataDirectory) throws IOException {
-    requireEmptyDirectory(dataDirectory);
-    Summary summary = verify(backupDirectory);
-    cloneDirectory(backupDirectory, dataDirectory);
-    return summary;
-  }
-
   /**
    * Creates an independent data directory that shares the immutable files of {@code source}. Call
    * {@link FileChainStore#sealSegment} on the source first to share the whole log.

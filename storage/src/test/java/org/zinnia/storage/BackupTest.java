@@ -42,8 +42,7 @@ class BackupTest {
         store.sync();
         Path backup = directory.resolve("backup" + index);
         Path restored = directory.resolve("restored" + index);
-        assertThat(Backup.create(data, archive, backup))
-            .isEqualTo(Backup.restore(backup, restored));
+        assertThat(Backup.create(data, archive, backup)).isEqualTo(restoreBackup(backup, restored));
         assertThat(backup.resolve("signer")).doesNotExist();
         try (var copy = FileChainStore.open(restored, CHAIN_ID)) {
           assertThat(getTipHeight(copy)).isGreaterThanOrEqualTo(syncedHeight);
@@ -68,12 +67,12 @@ class BackupTest {
         assertThatThrownBy(() -> Backup.verify(backup)).hasMessageContaining(name);
         flipBit(path, 100);
         Path movedPath = Files.move(path, directory.resolve(name));
-        assertThatThrownBy(() -> Backup.restore(backup, directory.resolve("restored")))
+        assertThatThrownBy(() -> restoreBackup(backup, directory.resolve("restored")))
             .hasMessageContaining(name);
         Files.move(movedPath, path);
       }
     }
-    assertThatThrownBy(() -> Backup.restore(backup, data)).hasMessageContaining("is not empty");
+    assertThatThrownBy(() -> restoreBackup(backup, data)).hasMessageContaining("is not empty");
     assertThatThrownBy(() -> Backup.verify(data)).hasMessageContaining("not a complete backup");
     assertThatThrownBy(() -> FileChainStore.open(backup, CHAIN_ID))
         .hasMessageContaining("is a backup");
@@ -106,5 +105,11 @@ class BackupTest {
       store.saveSnapshot(createCertificate(1), createSnapshot(10));
     }
     return data;
+  }
+
+  private static Backup.Summary restoreBackup(Path backup, Path target) throws IOException {
+    Backup.Summary summary = Backup.verify(backup);
+    Backup.cloneDirectory(backup, target);
+    return summary;
   }
 }

@@ -59,9 +59,7 @@ public final class DisplacedCommits {
     List<Certificate> stored =
         context.getEpoch() == 0
             ? List.of()
-            : LateCertificates.decodeDocument(
-                    context.getStore().getDocument(LateCertificates.DOCUMENT_NAME))
-                .stream()
+            : LateCertificates.load(context.getStore()::getDocument).stream()
                 .filter(certificate -> certificate.statement().epoch() < context.getEpoch())
                 .toList();
     if (stored.isEmpty()) {

@@ -1,6 +1,7 @@
 package org.zinnia.ledger.incident;
 
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
@@ -19,6 +20,11 @@ public final class LateCertificates {
 
   public static byte[] encodeDocument(List<Certificate> certificates) {
     return new ByteWriter().writeByte(FORMAT_VERSION).writeList(certificates).toBytes();
+  }
+
+  /** {@code documents} returns a stored document by its name. */
+  public static List<Certificate> load(Function<String, byte @Nullable []> documents) {
+    return decodeDocument(documents.apply(DOCUMENT_NAME));
   }
 
   /** An absent document has no certificates. */

@@ -55,12 +55,7 @@ public final class BundleExporter {
         epoch,
         history.getEpoch());
     decision = history.getRecords().get(epoch).decision();
-    scope =
-        IncidentScope.find(
-            history,
-            epoch,
-            LateCertificates.decodeDocument(store.getDocument(LateCertificates.DOCUMENT_NAME)),
-            store);
+    scope = IncidentScope.find(history, epoch, LateCertificates.load(store::getDocument), store);
     firstHeight = decision.winner().height();
     Stream.concat(
             decision.displaced().stream()

@@ -109,9 +109,7 @@ final class BranchRegistry {
 
   private List<Certificate> getLateCertificates() {
     if (lateCertificates == null) {
-      lateCertificates =
-          LateCertificates.decodeDocument(
-              chain.getStore().getDocument(LateCertificates.DOCUMENT_NAME));
+      lateCertificates = LateCertificates.load(chain.getStore()::getDocument);
     }
     return lateCertificates;
   }

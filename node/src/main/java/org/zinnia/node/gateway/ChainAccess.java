@@ -55,11 +55,7 @@ final class ChainAccess {
   }
 
   CompletableFuture<Boolean> runOnCore(Consumer<Replica> task) {
-    return host.callReplica(
-        replica -> {
-          task.accept(replica);
-          return true;
-        });
+    return host.runOnCore(task);
   }
 
   /** Returns null without a provable result, and has a corrupt block fetched again. */
@@ -77,12 +73,8 @@ final class ChainAccess {
     return id.equals(host.getStore().getCommittedId(id.height()));
   }
 
-  /** Returns whether every recovery in {@code head} is applied to the store, with its replay. */
   boolean isReconciled(ChainHead head) {
-    EpochHistory history = head.history();
-    return !head.isStale()
-        && createReader(head).getReadableHeight()
-            > history.getStartHeader(history.getEpoch()).height();
+    return createReader(head).isReconciled();
   }
 
   /**

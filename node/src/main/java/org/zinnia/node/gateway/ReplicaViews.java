@@ -12,7 +12,6 @@ import org.zinnia.consensus.ChainReader;
 import org.zinnia.consensus.ReplicaState;
 import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.node.ReplicaHost;
-import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /** What the API tells callers about this replica's state. Thread-safe. */
@@ -22,12 +21,11 @@ final class ReplicaViews {
   private record EncodedRecords(EpochHistory history, List<ByteString> records) {}
 
   private final ReplicaHost host;
-  private final PublicKey transportKey;
+
   private volatile @Nullable EncodedRecords encodedRecords;
 
   ReplicaViews(ReplicaHost host) {
     this.host = host;
-    transportKey = host.getTransportKey().getPublicKey();
   }
 
   static Wire.ReplicaState encodeState(ReplicaState state) {
@@ -35,10 +33,7 @@ final class ReplicaViews {
   }
 
   boolean isWritable(ReplicaStatus status) {
-    return status.isWritable()
-        && !host.isDiskLow()
-        && status.committee().getSeats().values().stream()
-            .anyMatch(seat -> seat.transportKey().equals(transportKey));
+    return host.isWritable(status);
   }
 
   /** Throws while the replica is catching up, when its answers could be outdated without a mark. */

@@ -30,11 +30,6 @@ final class JsonDocuments {
             .writeByte(FORMAT_VERSION)
             .writeString(RecordMapper.toJson(value).toString())
             .toBytes();
-    host.callReplica(
-            _ -> {
-              host.getStore().putDocument(name, document);
-              return true;
-            })
-        .join();
+    host.runOnCore(_ -> host.getStore().putDocument(name, document)).join();
   }
 }

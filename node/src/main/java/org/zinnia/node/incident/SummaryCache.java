@@ -70,16 +70,11 @@ final class SummaryCache {
   /** Never waits for the computation. */
   synchronized Result requestSummary(ChainHead head, int epoch) {
     EpochHistory history = head.history();
-    if (head.isStale()
-        || new ChainReader(host.getStore(), head).getReadableHeight()
-            <= history.getStartHeader(history.getEpoch()).height()) {
+    if (!new ChainReader(host.getStore(), head).isReconciled()) {
       return new Result(null, false, "the epoch change is not finished");
     }
     Inputs inputs =
-        new Inputs(
-            history.getEpoch(),
-            LateCertificates.decodeDocument(
-                host.getStore().getDocument(LateCertificates.DOCUMENT_NAME)));
+        new Inputs(history.getEpoch(), LateCertificates.load(host.getStore()::getDocument));
     Computation known = computations.get(epoch);
     if (known != null
         && (known.result.isComputing || (known.inputs.equals(inputs) && !known.isRetryDue()))) {

@@ -107,7 +107,7 @@ public final class NodeMetrics implements ReplicaListener {
     addGauge(
         "writable",
         "1 if this replica accepts entries.",
-        status -> StatusJson.isWritable(host, status) ? 1 : 0);
+        status -> host.isWritable(status) ? 1 : 0);
     addGauge("signing", "1 if this replica signs.", status -> status.isSigning() ? 1 : 0);
     addGauge("epoch", "The current epoch.", ReplicaStatus::epoch);
     addGauge("view", "The current view.", ReplicaStatus::view);

@@ -75,11 +75,6 @@ public final class OperatorRoutes {
   }
 
   private static void callReplica(ReplicaHost host, Consumer<Replica> task) throws Exception {
-    host.callReplica(
-            replica -> {
-              task.accept(replica);
-              return true;
-            })
-        .get(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    host.runOnCore(task).get(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 }

@@ -2,14 +2,12 @@ package org.zinnia.node.operator;
 
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.ReplicaStatus;
 import org.zinnia.node.ReplicaHost;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
-import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.RecordMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -26,7 +24,7 @@ final class StatusJson {
   static ObjectNode describeStatus(ReplicaHost host) {
     ReplicaStatus status = host.getStatus();
     boolean isDiskTheCause = status.isWritable() && host.isDiskLow();
-    Integer bank = findLocalSeat(host, status);
+    Integer bank = host.findLocalSeat(status);
     ObjectNode json =
         NODES
             .objectNode()
@@ -38,7 +36,7 @@ final class StatusJson {
                 isDiskTheCause
                     ? "Free or add disk space. Writes resume by themselves."
                     : status.nextAction())
-            .put("writable", isWritable(host, status))
+            .put("writable", host.isWritable(status))
             .put("stale", status.isStale())
             .put("signing", status.isSigning())
             .put("epoch", status.epoch())
@@ -84,25 +82,11 @@ final class StatusJson {
     return json;
   }
 
-  /** A replica without a seat has no share of the batch pool. */
-  static boolean isWritable(ReplicaHost host, ReplicaStatus status) {
-    return status.isWritable() && !host.isDiskLow() && findLocalSeat(host, status) != null;
-  }
-
   /** Returns null before the first checkpoint. */
   static @Nullable Double getCheckpointAgeSeconds(ReplicaStatus status) {
     return status.checkpointMillis() == 0
         ? null
         : Math.max(0, System.currentTimeMillis() - status.checkpointMillis()) / 1000.0;
-  }
-
-  private static @Nullable Integer findLocalSeat(ReplicaHost host, ReplicaStatus status) {
-    PublicKey localKey = host.getTransportKey().getPublicKey();
-    return status.committee().getSeats().entrySet().stream()
-        .filter(seat -> seat.getValue().transportKey().equals(localKey))
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .orElse(null);
   }
 
   private static String describeSeat(ReplicaStatus status, int bank) {

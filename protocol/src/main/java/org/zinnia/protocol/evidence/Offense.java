@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 
-/** The only two things that count as misbehavior. */
+/** The only two kinds of provable misbehavior. */
 public enum Offense {
   /** Two block votes in one view for blocks that are not on one chain. */
   EQUIVOCATION,

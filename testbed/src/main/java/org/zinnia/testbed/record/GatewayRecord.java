@@ -5,7 +5,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Outcome;
 
-/** One thing that a gateway sent or received. Gateways and accounts are testbed numbers. */
+/** One request or response of a gateway. Gateways and accounts are testbed numbers. */
 public sealed interface GatewayRecord {
   long timeMicros();
 

@@ -190,7 +190,7 @@ class AbandonedBlockTest {
     assertThat(
             DisplacedBranch.listBranches(
                 script.getHead(LEADERS[5]).history(),
-                LateCertificates.decodeDocument(disk.getDocument(LateCertificates.DOCUMENT_NAME)),
+                LateCertificates.load(disk::getDocument),
                 disk))
         .anyMatch(branch -> branch.containsBlock(receipt.blockProof().header().computeId()));
   }

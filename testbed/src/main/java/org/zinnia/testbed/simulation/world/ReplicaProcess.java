@@ -213,8 +213,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
 
   @Override
   public void onDisplacedCommit(Certificate certificate) {
-    List<Certificate> stored =
-        LateCertificates.decodeDocument(host.getDisk().getDocument(LateCertificates.DOCUMENT_NAME));
+    List<Certificate> stored = LateCertificates.load(host.getDisk()::getDocument);
     if (stored.size() < LateCertificates.MAXIMUM_COUNT && !stored.contains(certificate)) {
       host.getDisk()
           .putDocument(
