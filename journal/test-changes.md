@@ -109,6 +109,11 @@ fewer than its quorum; and honest and proven seats together are fewer than its s
 **Strictness.** No run is exempt, and the summary counts these runs as `waived`. On the unchanged product all seven seeds took this path and passed.
 `EpochChangeCaseTest` scripts the case, and `PlantedFaultTest` shows that a stalled recovery of a fork gets no waiver.
 
+**Independent check.** The cause is real. All seven seeds were repeated on the simulator of `17547b0`, and each ends with five seats:
+three honest ones that have reported, one proven, and one malicious that is awaited. The invariant is weaker in exactly that case, where the
+supermajority rule allows no progress, and it requires more there than before: the waiver must work. At 31 replicas with at most 14 malicious
+ones and 11 proven keys the condition cannot hold, because honest and proven seats still make a supermajority after any smaller exclusion.
+
 ## `ReplayCaseTest` corrupts the winner's block earlier
 
 A replay now reads the winner as its first step, before any proposal. The test corrupted that block after this step, so nothing
