@@ -83,8 +83,8 @@ class ScenarioParserTest {
 
     Files.writeString(
         directory.resolve("trace.csv"),
-        "Amount, note, Gateway, debit_account, credit_account, time_us\n5, a, 1, 1, 2, 1999999\n");
-    assertThat(parseText(text).load().getEndMicros()).isEqualTo(2_000_000);
+        "Amount, note, Gateway, debit_account, credit_account, time_us\n5, a, 1, 1, 2, 2999999\n");
+    assertThat(parseText(text).load().getEndMicros()).isEqualTo(3_000_000);
 
     Files.writeString(directory.resolve("trace.csv"), rows + "5000000,8,0,1,1\n");
     assertThatThrownBy(() -> parseText(text)).hasMessageContaining("row 4 has gateway=8");
