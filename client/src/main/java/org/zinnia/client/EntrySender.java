@@ -20,9 +20,6 @@ final class EntrySender implements ReplicaSelector.Handler {
   /** How many timeouts one entry may wait while the replica delivers receipts for others. */
   private static final int OMISSION_TIMEOUT_FACTOR = 3;
 
-  /** Under overload every replica is slow, and a failover only adds handshakes and duplicates. */
-  private static final int LATENCY_TIMEOUT_FACTOR = 3;
-
   private static final int LOOKUP_TIMEOUT_FACTOR = 5;
   private static final int LOOKUP_OMISSION_TIMEOUT_FACTOR = 15;
   private static final int MAXIMUM_INTERRUPTION_COUNT = 2;
@@ -123,10 +120,15 @@ final class EntrySender implements ReplicaSelector.Handler {
     SubmitStream current = stream;
     if (current != null && current.isWritable) {
       long nowMillis = ClientLoop.getTimeMillis();
+      if (nowMillis < current.getNextRequestMillis()) {
+        isFlushScheduled = true;
+        caller.getLoop().scheduleAt(current.getNextRequestMillis(), this::flushOutbox);
+        return;
+      }
       Wire.SubmitRequest request =
           outbox.createRequest(current.window.getSize(nowMillis), history.getEpoch(), nowMillis);
       if (request != null) {
-        current.sendRequest(request);
+        current.sendRequest(request, nowMillis);
         flushIfUnsent();
       }
     }
@@ -144,7 +146,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     long silenceTimeoutMillis =
         Math.max(
             timeoutMillis * (1 + consecutiveTimeoutCount),
-            LATENCY_TIMEOUT_FACTOR * current.getLatencyMillis());
+            current.latency.getMinimumTimeoutMillis());
     return Math.min(waitMillis, nowMillis - current.lastReceiptMillis) > silenceTimeoutMillis
         || waitMillis > OMISSION_TIMEOUT_FACTOR * timeoutMillis
         || Math.min(lookupWaitMillis, nowMillis - current.lastLookupAnswerMillis)

@@ -87,7 +87,7 @@ final class Outbox {
       if (queue == lookups) {
         stream.lastLookupAnswerMillis = nowMillis;
       } else if (submission.sentMillis != Submission.NOT_SENT) {
-        stream.recordLatency(nowMillis - submission.sentMillis);
+        stream.latency.recordSample(nowMillis - submission.sentMillis);
       }
       stream.interruptionCount = 0;
       stream.window.recordReceipt(queue == entries && entries.hasUnsent());

@@ -9,8 +9,10 @@ import org.zinnia.protocol.committee.ReplicaIdentity;
  * A SubmitTransfers stream on its own connection, and what its replica has claimed and delivered.
  */
 final class SubmitStream {
+
   final int bank;
   final ReplicaIdentity replica;
+  final ReceiptLatency latency = new ReceiptLatency();
 
   private final ShapedCall<Wire.SubmitRequest, Wire.SubmitResponse> call;
 
@@ -22,8 +24,7 @@ final class SubmitStream {
   long lastReceiptMillis;
   long lastLookupAnswerMillis;
 
-  /** The recent time from sending an entry to its receipt. */
-  private long latencyMillis;
+  private long lastRequestMillis;
 
   /** How often the replica has stopped being writable since its last receipt. */
   int interruptionCount;
@@ -46,16 +47,12 @@ final class SubmitStream {
         Wire.SubmitRequest.newBuilder().setKnownEpoch(runtime.getHistory().getEpoch()).build());
   }
 
-  long getLatencyMillis() {
-    return latencyMillis;
+  long getNextRequestMillis() {
+    return lastRequestMillis + latency.getRequestIntervalMillis();
   }
 
-  /** Follows a rise at once and a fall slowly, as a timeout should. */
-  void recordLatency(long sampleMillis) {
-    latencyMillis = Math.max(sampleMillis, latencyMillis - (latencyMillis - sampleMillis) / 8);
-  }
-
-  void sendRequest(Wire.SubmitRequest request) {
+  void sendRequest(Wire.SubmitRequest request, long nowMillis) {
+    lastRequestMillis = nowMillis;
     call.send(request);
   }
 
