@@ -63,3 +63,8 @@ In run 4 a single timeout vote, from a replica whose batch had waited 1 s, ended
 Run 4's code, with replicas 21 to 30 killed at the start of the measurement and the leader alive: p50 781 ms and p99 1,137 ms, and a gateway p99 of
 1,111 to 1,359 ms at the surviving banks. Every vote is needed, so each retransmission on any link delays a block. The killed banks' gateways had 2.0 to 3.6 s,
 which made the overall p99 2,353 ms.
+
+## Open
+
+With a fast leader, a retransmission on the origin's path to the leader is the largest cause left: 44% of the slowest 2% in run 4. A second copy of each batch on the
+consensus lane would hide it. It was not built, because the leader would check those signatures twice and charge the origin for a discarded batch.
