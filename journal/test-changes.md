@@ -120,9 +120,14 @@ A replay now reads the winner as its first step, before any proposal. The test c
 needed it again and it stayed corrupt. It is now corrupted just before the epoch record, after the last peer has fetched it. The test also
 asserts that the block is still missing when the replay has begun. The final assertions and the case of a displaced block are unchanged.
 
+**Independent check.** As strict: the block is shown to be missing during the replay and stored afterwards.
+
 ## Tests that the fetch from neighbors changed
 
 - `fetchesNoBatchOfItsOwnAbandonedBlocksAfterAFailedView` required that no batch is ever requested. A replica now asks its neighbors for
   any batch that a proposal overtakes, which the simulator's random delays cause in healthy views. The test now requires that the failed
   view's batches exist, and that no replica requests one of them after it has left that view.
 - `refusesAnEpochRecordWithMoreProofsThanItCanNeed` waited for a malicious replica and then read an honest replica's record. It now waits for both.
+
+**Independent check.** The first test is narrower, since requests in healthy views are now intended, and as strict about its subject: it fails
+when `Dissemination` does not register its listener for the batches of undone and executed blocks. The second changes only a precondition.
