@@ -39,7 +39,8 @@ record NodeThreads(
         workerCount == 0
             ? coreGroup
             : NettyTransport.createEventLoops("zinnia-worker", workerCount),
-        Executors.newSingleThreadExecutor(new DefaultThreadFactory("zinnia-sync", true)),
+        Executors.newSingleThreadExecutor(
+            new DefaultThreadFactory("zinnia-sync", true, Thread.MAX_PRIORITY)),
         Executors.newFixedThreadPool(
             2 + workerCount / 4,
             new DefaultThreadFactory("zinnia-background", true, Thread.MIN_PRIORITY)),

@@ -28,7 +28,7 @@ final class BatchFetcher {
   private static final int NEIGHBOR_COUNT = 3;
 
   /** The time for a batch that has arrived to pass its signature checks on another thread. */
-  private static final long NEIGHBOR_DELAY_MILLIS = 4;
+  private static final long NEIGHBOR_DELAY_MILLIS = 2;
 
   private static final class MissingBatch {
     /** The least recently asked peer is first. */

@@ -19,12 +19,13 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
   private static final long MEBIBYTE = 1 << 20;
 
   /**
-   * Gives the collector precedence over a replica's threads, and those over background work. No
-   * nice value is negative, so this needs no privilege.
+   * Gives the collector and fsync precedence over a replica's other threads, and those over
+   * background work. No nice value is negative, so this needs no privilege.
    */
   private static final List<String> PRIORITY_OPTIONS =
       List.of(
           "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority10_To_OSPriority=0",
           "-XX:JavaPriority9_To_OSPriority=0",
           "-XX:JavaPriority5_To_OSPriority=4",
           "-XX:CompilerThreadPriority=4",
