@@ -31,21 +31,14 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
           "-XX:CompilerThreadPriority=4",
           "-XX:JavaPriority1_To_OSPriority=12");
 
-  /**
-   * Less inlining halves the compilation time at the same speed, and lower thresholds move it into
-   * the warm-up; see journal/jvm-options.md.
-   */
+  /** Less inlining halves the compilation time at the same speed; see journal/jvm-options.md. */
   private static final List<String> OPTIMIZING_OPTIONS =
       List.of(
           VECTOR_MODULE_OPTION,
           "-XX:+AlwaysPreTouch",
           "-XX:MaxInlineLevel=6",
           "-XX:InlineSmallCode=700",
-          "-XX:FreqInlineSize=100",
-          "-XX:Tier4InvocationThreshold=1500",
-          "-XX:Tier4MinInvocationThreshold=200",
-          "-XX:Tier4CompileThreshold=4000",
-          "-XX:Tier4BackEdgeThreshold=15000");
+          "-XX:FreqInlineSize=100");
 
   public Process startProcess(int replica, ReplicaMain.Role role) throws IOException {
     InvalidDataException.require(
