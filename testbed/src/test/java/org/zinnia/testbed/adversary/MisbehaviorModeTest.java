@@ -7,10 +7,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.simulation.Clusters;
 import org.zinnia.testbed.simulation.world.ClusterOptions;
 import org.zinnia.testbed.simulation.world.MemoryDisk;
+import org.zinnia.testbed.simulation.world.MessageFilter;
 
 /**
  * Each mode really deviates, and within the fault bound it neither stops writes nor reverts any.
@@ -49,6 +51,18 @@ class MisbehaviorModeTest {
     var simulation = Clusters.startCluster(new ClusterOptions(1, 7, MALICIOUS).withConfig(config));
     Clusters.setMode(simulation, MisbehaviorMode.CORRUPT_SYNC);
     simulation.runFor(6_000);
+    var corruption = new AdversaryEvent.Misbehaved(MisbehaviorMode.CORRUPT_SYNC);
+    var events = simulation.getCluster().getAdversaryEvents();
+    // A small state takes so few requests that they could all go to honest peers.
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, message) ->
+                message instanceof Message.ManifestResponse
+                        && !sender.isMalicious()
+                        && !events.contains(corruption)
+                    ? MessageFilter.Verdict.DROP
+                    : MessageFilter.Verdict.DELIVER);
     for (int round = 0; round < 4; round++) {
       simulation.getHost(0).replaceDisk(new MemoryDisk(null));
       simulation.getHost(0).startReplica();
@@ -56,8 +70,7 @@ class MisbehaviorModeTest {
     }
 
     assertThat(simulation.finishRun()).isEmpty();
-    assertThat(simulation.getCluster().getAdversaryEvents())
-        .contains(new AdversaryEvent.Misbehaved(MisbehaviorMode.CORRUPT_SYNC));
+    assertThat(events).contains(corruption);
   }
 
   @Test
