@@ -131,3 +131,22 @@ asserts that the block is still missing when the replay has begun. The final ass
 
 **Independent check.** The first test is narrower, since requests in healthy views are now intended, and as strict about its subject: it fails
 when `Dissemination` does not register its listener for the batches of undone and executed blocks. The second changes only a precondition.
+
+## The adversary agrees on the shared view
+
+The unbounded wait of `4ae38ff` stays, and the runs in which it never ended are explained in
+[the fork attack](fork-attack.md). No scenario, seed or check changed.
+
+## `censor` and `slow-leader` get a view
+
+These modes act only in a leader. Once a fast leader could keep its view for minutes, a period of 25 s in
+`ten-liars.json` could not be expected to include a malicious one; with views of 5 s, six honest leaders in a row
+already had a chance of 7%. No run had failed for this reason. The modes now send timeouts that end an extended view, as does
+`withhold-batches`, and the next mode waits up to 20 s until an attacker has led. The timeouts do not count for
+`attacks_happened`. The wait shortens the following period, which still has to show its own attack.
+
+## `MisbehaviorModeTest` makes the empty replica ask a liar
+
+`syncsAnEmptyReplicaDespiteCorruptAnswers` failed once after changes of timing, because no corrupt answer had been
+sent: no request had gone to a malicious peer. It passed again after unrelated commits. The seed and the
+assertions are unchanged; honest manifests are now dropped until a corrupt answer has been sent.
