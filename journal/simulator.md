@@ -82,7 +82,7 @@ The first 20,000 seeds had passed, but 12 of 100,905 failed once disk and govern
   That was too shallow, as **57476** showed: a block can go corrupt later, and the check covered only 32,768 blocks and no
   backfilling replica. The ledger now reads all that a replay block needs before it changes any state, and reports a missing block;
   the replica fetches it and repeats the step. The repayment index was the obstacle, because it was built in the middle of a block.
-  Building it for every replay with a rejection would read the displaced branch twice more, so a pass over the block decides first.
+  It is now built before the first block.
 - **35139.** A flaw in the protocol; see [the lost report](lost-report.md).
 - **26174, 40658, 42236, 46086, 66462, 89459, 100154.** The invariant demanded too much; see [the test changes](test-changes.md).
 - **81161.** The script started a fork after its last malicious seat had been excluded.

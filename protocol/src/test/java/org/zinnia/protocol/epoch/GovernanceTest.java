@@ -58,6 +58,13 @@ class GovernanceTest {
   }
 
   @Test
+  void anUnsignedChangeNamesOnlyExistingBanks() {
+    var change = new CommitteeChange(0, 0, List.of(new SeatChange(7, null)), List.of());
+
+    assertRejected(() -> change.verifySeats(HISTORY), "there is no bank 7");
+  }
+
+  @Test
   void aChangeListsEachSeatOnceAndLeavesOne() {
     List<SeatChange> retirements =
         IntStream.range(0, 7).mapToObj(bank -> new SeatChange(bank, null)).toList();
