@@ -58,6 +58,95 @@ Only the chosen designs were built. The figures for the others are derived from 
 - **The journal writes each group as one frame.** Only the last frame can then be torn, so damage
   anywhere else is refused instead of truncated. Truncating would forget keys and repeat payments.
 
+## The cost of a message
+
+At 60,000 transfers a second the load generator used 5 of 32 cores, and the replicas' gateway side 3. The goal was to halve both.
+**That goal is missed: each fell by about 30%.**
+
+**Method.** Two or three small clusters ran at the same time on separate cores, so that they saw the same noise. Each gateway sent 15 transfers
+a second. Other jobs kept the load average between 40 and 95, so a signature took 13 to 18 µs instead of 7.7. Each row is one run or pair.
+
+The profile was flat because the cost is cache and TLB misses. A connection is idle for 67 ms between messages, and each of its objects is then
+cold. Comparing two transfers that were 5 s old took 2 µs.
+
+| Change | Measured alone |
+|---|---|
+| Single-stream connections, and sockets polled at the next timer | Load generator from 9.6 to 7.1 times its signing time. A replica's gateway path from about 13 to 10.3 times its own signature checks. The consensus thread ran 2,071 times a second instead of 5,821, in 4 replicas. |
+| Huge pages, compact headers, Parallel collector and no leak detection, together | Load generator from 1.29 to 1.15 cores |
+| Netty's leak detection off | It was 1.9% of the load generator's samples and 3.4% of the intake thread's. |
+| Sorted arrays instead of two trees in `SendQueue` | Its share fell from 5.4% to under 2%. |
+| The auditor scans shared blocks, and a conflict is decided once | Following receipts to finality fell from 9% to about 2%. |
+| One routine presentation a second for each runtime, and no question about a block in its first round | Not measured alone. Unary calls had been a quarter of a replica's gateway threads at 15,000 a second. |
+| Merkle paths verified in one buffer | From 9.6% to about 4% at peak; the first figure includes page faults. |
+| `glibc.malloc.hugetlb=1` | 1% to 2%, within the noise. Not kept. |
+
+All changes against 17547b0, with 4 replicas, 2,000 gateways and 30,000 a second. The third pair has an earlier commit, with ZGC.
+
+| | Before | After |
+|---|---|---|
+| Load generator, cores | 3.64 / 3.69 / 3.82 | 2.60 / 2.56 / 2.97 |
+| Consensus and gateway threads of all replicas, cores | 3.20 / 3.27 / 3.27 | 2.25 / 2.27 / 2.65 |
+| p50, ms | 382 / 376 / 372 | 342 / 365 / 345 |
+
+The first two pairs include changes to consensus. In the third, the gateway path of a replica fell from about 67 to 47 µs for each transfer, if consensus cost the same on both sides.
+With 31 replicas at 60,000 a second on the saturated machine, the load generator still took 4.8 cores and the gateway threads 3.0, before request pacing:
+a slower system had more entries in each message, which hid its cost.
+
+**What is left** in the load generator: the kernel 29%, signing 17%, BoringSSL 8%, Netty 13%, the library 15%, and hashing and decoding 10%.
+The first three are a floor for one request and one response for each transfer. Calling the TLS engine without Netty's handler might save 5%; it was not built.
+
+**Single-stream connections.** The client names `submit.zinnia-replica` in its ClientHello, and the replica moves that socket to the intake thread
+before the handshake. Netty's frame reader and HPACK codec remain, and either end works with grpc-java at the other. A second port would have changed
+the genesis, and another ALPN protocol would not be gRPC. The intake thread reads its sockets just before it builds a batch, which adds no latency.
+The client's timer has a tick of 2 ms.
+
+### The load generator's collector
+
+At peak, G1 paused the load generator for 60 to 680 ms about once a second, while the heap grew from 3 to 23 GB. Each pause counted as latency of the cluster.
+A receipt stays reachable for about 6 s, so every collection of a small young generation copies nearly all of them. Runs with 4 replicas, 4,000 gateways and 50,000 a second:
+
+| Collector | Cores | p50 / p99, ms | Pauses |
+|---|---|---|---|
+| G1, 3 GB touched in advance | 4.07 | 436 / 791 | 90 to 175 ms every 2 to 4 s |
+| ZGC, 3 GB | 4.45 | 389 / 738 | |
+| Shenandoah, 3 GB | 5.13 | 454 / 757 | |
+| Second series: ZGC, 7 GB | 4.19 | 366 / 723 | |
+| Generational Shenandoah, 7 GB | 4.08 | 409 / 671 | |
+| **Parallel, 8 GB of eden (chosen)** | 3.75 | 386 / 609 | 57 ms in 30 s |
+
+ZGC was chosen first, and was a loss on the full cluster: it marked for 1.7 cores, and it gets no huge pages unless the kernel allows them for shared memory.
+With 31 replicas the Parallel collector pauses for 140 to 225 ms every 15 s, and during a fork at 24,000 a second once for 523 ms.
+
+## Overload
+
+With 4 replicas and the load on 6 cores, an offered 110,000 a second saved between 6,000 and 85,000 a second. The likely cycle: receipts take over 3 s, gateways
+fail over, and their handshakes and duplicates slow the cluster further. The first three changes below were measured together.
+
+- **A queue at the replica** holds what exceeds the limit on batched entries for up to 2 s. A refusal had paused its gateway for 200 to 300 ms.
+- **The timeout follows the stream's latency,** up to the existing 9 s for one entry. A liar gains nothing beyond that bound.
+- **Lookups share one sweep** over the heights, and one message for each stream in 200 ms instead of one for each block. They expired after 8 s while the lookup
+  thread still worked on them; now they have 60 s, and the client's timeout counts from the last answer.
+- **Request pacing.** Above a mean latency of 500 ms, a gateway leaves half of the excess between two requests, at most 120 ms. Fewer requests also put its entries
+  in fewer blocks, so the responses fall too. A fixed delay would cost latency on an idle cluster.
+
+| Case | Before | After |
+|---|---|---|
+| 110,000 a second offered on 6 cores: saved a second. The later commit also has ZGC and the cheaper queue. | 33,888 | 78,264 |
+| Bursts of 1 s at 5 times 15,000 a second on 4 cores: refusals; p99 | 21,356; 1,608 ms | 0; 1,511 ms |
+| Three leader crashes among 7 replicas: refusals; p99 | 2,120; 1,150 ms | 0; 870 ms |
+| A fork of 40 s at 24,000 a second, 7 replicas on 10 cores: backlog cleared | 29.8 s | 25.4 s; 7.5 s at the last commit, on a less loaded machine |
+| Pacing alone, 50,000 a second on 6 cores: p50 / p99 | 709 / 1,535 ms | 567 / 973 ms |
+| Pacing alone, on 5 cores | 1,940 / 8,118 ms | 809 / 1,533 ms |
+
+A lookup costs a replica about 7 µs, nearly half of it in the index. A sustained overload still draws refusals, about 700,000 in the first row on both sides.
+
+**Transfers that took 10 s** had waited for the replica's expiry of 8 s. One cause was a replica that dropped receipts while it caught up. The code showed a second:
+an entry that is sent again after a failover can find its number used by an uncommitted block, and nothing happened if that block was then abandoned. Such an entry is now
+admitted again every 250 ms. Six leader crashes did not reproduce the delay, with or without that change, and it has no test of its own.
+
+**18,000 connections for 4,000 gateways** need no leak. Each of the 961 load processes kept a unary connection for 60 s to every replica that it had
+cross-checked, probed or read from, and 15 each explain the count. This is derived, not measured.
+
 ## What went wrong
 
 - The event cursor first meant "start here" by a height without a hash. After one block it had a
