@@ -19,12 +19,14 @@ final class DisplacedBlocks {
   private final BlockSource source;
   private final List<Reference> references = new ArrayList<>();
   private final long winnerHeight;
+  private final long hashSeed;
   private @Nullable BlockId lastTip;
   private boolean isSingleChain = true;
 
   DisplacedBlocks(Decision decision, BlockSource source) {
     this.source = source;
     winnerHeight = decision.winner().height();
+    hashSeed = decision.winner().computeId().hash().word0();
     decision.displaced().forEach(this::addSegment);
   }
 
@@ -35,6 +37,11 @@ final class DisplacedBlocks {
   /** Returns whether each segment extends the one before it. */
   boolean isSingleChain() {
     return isSingleChain;
+  }
+
+  /** Returns a value that nobody knew when the entries of either branch were signed. */
+  long getHashSeed() {
+    return hashSeed;
   }
 
   long getWinnerHeight() {

@@ -2,11 +2,8 @@ package org.zinnia.ledger;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.UUID;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.entry.Batch;
@@ -22,20 +19,10 @@ final class RepaymentIndex {
   /** A block costs as much as this many entries. */
   private static final int BLOCK_COST = 64;
 
-  /** A payment as its sender identifies it. */
-  record Payment(int gatewayId, UUID reference) {
-    /** Returns null unless the entry is a transfer. */
-    static @Nullable Payment fromEntry(Batch batch, int index) {
-      return batch.getOperationKind(index) == Operation.TRANSFER
-          ? new Payment(batch.getGatewayId(index), batch.getReference(index))
-          : null;
-    }
-  }
+  private final PaymentTable appliedPayments;
 
-  private record Identity(int gatewayId, long sequence) {}
-
-  private final Map<Identity, Payment> appliedPayments = new HashMap<>();
-  private final Int2ObjectMap<LongSet> unresolvedSequences = new Int2ObjectOpenHashMap<>();
+  /** For each gateway, a bit mask for each 64 consecutive numbers. */
+  private final Int2ObjectMap<Long2LongMap> unresolvedSequences = new Int2ObjectOpenHashMap<>();
 
   /** The unresolved numbers that are used, and so may be in the winner. */
   private long usedUnresolvedCount;
@@ -50,6 +37,7 @@ final class RepaymentIndex {
   RepaymentIndex(DisplacedBlocks blocks, LedgerState state) {
     this.blocks = blocks;
     this.state = state;
+    appliedPayments = new PaymentTable(blocks.getHashSeed());
     resolvedWinnerHeight = blocks.getLowestForkHeight();
     // One chain uses a number once, so none of its blocks resolves a number that another rejected.
     resolvedBlockCount = blocks.isSingleChain() ? blocks.getBlockCount() : 0;
@@ -68,6 +56,7 @@ final class RepaymentIndex {
       FullBlock block = indexNextBlock();
       if (block == null) {
         unresolvedSequences.clear();
+        appliedPayments.buildIndexes();
         isComplete = true;
       } else {
         remainingCount -= BLOCK_COST + block.getOutcomes().length;
@@ -76,16 +65,23 @@ final class RepaymentIndex {
   }
 
   /**
-   * Returns the payment that a rejected or cancelled displaced entry wrongly reported as unpaid.
+   * Returns the payment that a rejected or cancelled displaced entry wrongly reported as unpaid, or
+   * {@link PaymentTable#ABSENT}.
    */
-  @Nullable Payment findAppliedPayment(Batch batch, int index) {
-    Payment applied =
-        appliedPayments.get(new Identity(batch.getGatewayId(index), batch.getSequence(index)));
+  int findAppliedPayment(Batch batch, int index) {
+    int applied = appliedPayments.findPayment(batch.getGatewayId(index), batch.getSequence(index));
     boolean isSamePayment =
-        applied != null
+        applied != PaymentTable.ABSENT
             && (batch.getOperationKind(index) == Operation.CANCEL
-                || applied.equals(Payment.fromEntry(batch, index)));
-    return isSamePayment ? applied : null;
+                || applied == findPayment(batch, index));
+    return isSamePayment ? applied : PaymentTable.ABSENT;
+  }
+
+  /** Returns the entry's payment if it is a transfer and the index has that payment. */
+  int findPayment(Batch batch, int index) {
+    return batch.getOperationKind(index) == Operation.TRANSFER
+        ? appliedPayments.findPayment(batch.getGatewayId(index), batch.getReference(index))
+        : PaymentTable.ABSENT;
   }
 
   /** Returns the block that it read, or null if none remains. */
@@ -113,12 +109,11 @@ final class RepaymentIndex {
   }
 
   private void addUnresolved(int gatewayId, long sequence) {
-    LongSet sequences = unresolvedSequences.get(gatewayId);
-    if (sequences == null) {
-      sequences = new LongOpenHashSet();
-      unresolvedSequences.put(gatewayId, sequences);
-    }
-    if (sequences.add(sequence) && state.isUsed(gatewayId, sequence)) {
+    Long2LongMap masks =
+        unresolvedSequences.computeIfAbsent(gatewayId, (int _) -> new Long2LongOpenHashMap());
+    long mask = masks.get(sequence / Long.SIZE);
+    masks.put(sequence / Long.SIZE, mask | (1L << sequence));
+    if ((mask & (1L << sequence)) == 0 && state.isUsed(gatewayId, sequence)) {
       usedUnresolvedCount++;
     }
   }
@@ -126,14 +121,16 @@ final class RepaymentIndex {
   private void resolveSequences(FullBlock block) {
     block.visitResults(
         (batch, index, outcome, _) -> {
-          LongSet sequences = unresolvedSequences.get(batch.getGatewayId(index));
-          if (sequences == null || !sequences.remove(batch.getSequence(index))) {
+          long sequence = batch.getSequence(index);
+          Long2LongMap masks = unresolvedSequences.get(batch.getGatewayId(index));
+          long mask = masks == null ? 0 : masks.get(sequence / Long.SIZE);
+          if (masks == null || (mask & (1L << sequence)) == 0) {
             return;
           }
+          masks.put(sequence / Long.SIZE, mask & ~(1L << sequence));
           usedUnresolvedCount--;
-          Payment payment = outcome == Outcome.APPLIED ? Payment.fromEntry(batch, index) : null;
-          if (payment != null) {
-            appliedPayments.put(new Identity(payment.gatewayId, batch.getSequence(index)), payment);
+          if (outcome == Outcome.APPLIED && batch.getOperationKind(index) == Operation.TRANSFER) {
+            appliedPayments.addTransfer(batch, index);
           }
         });
   }

@@ -1,11 +1,10 @@
 package org.zinnia.ledger;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import org.zinnia.ledger.RepaymentIndex.Payment;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
 
@@ -38,8 +37,13 @@ final class Replay {
   /** The addresses that each pass deferred. */
   private final List<LongArrayList> deferredByPass = new ArrayList<>();
 
-  /** Payments that must not be repeated, each with the number of blocks executed before its own. */
-  private final Map<Payment, Integer> paidPayments = new HashMap<>();
+  /** The payments that must not be repeated, as a set and in the order of their discovery. */
+  private final BitSet paidPayments = new BitSet();
+
+  private final IntArrayList paidOrder = new IntArrayList();
+
+  /** The size of {@link #paidOrder} before each executed block. */
+  private final IntArrayList paidCounts = new IntArrayList();
 
   private final DeferredEntryCache deferredEntries = new DeferredEntryCache();
   private final RepaymentIndex repaymentIndex;
@@ -87,6 +91,7 @@ final class Replay {
   }
 
   byte[] executeBlock(ReplayBlock block, SignatureVerdicts verdicts) {
+    paidCounts.add(paidOrder.size());
     byte[] outcomes =
         executor.executeEntries(
             block.getBatches(),
@@ -100,11 +105,9 @@ final class Replay {
     cursors.removeLast();
     Cursor cursor = cursors.getLast();
     deferredByPass.get(cursor.pass).size(cursor.deferredCount);
-    paidPayments.values().removeIf(blockCount -> blockCount == getExecutedBlockCount());
-  }
-
-  private int getExecutedBlockCount() {
-    return cursors.size() - 1;
+    for (int count = paidCounts.popInt(); paidOrder.size() > count; ) {
+      paidPayments.clear(paidOrder.popInt());
+    }
   }
 
   private Outcome replayEntry(
@@ -141,9 +144,7 @@ final class Replay {
     }
     Cursor cursor = cursors.getLast();
     // The rule concerns transfers after the rejection, and a deferred one has already passed it.
-    if (cursor.pass == 0
-        && !paidPayments.isEmpty()
-        && paidPayments.containsKey(Payment.fromEntry(batch, index))) {
+    if (cursor.pass == 0 && isPaid(repaymentIndex.findPayment(batch, index))) {
       return Outcome.REJECTED_DUPLICATE_REPAYMENT;
     }
     Outcome outcome = executor.applyOperation(gateway, batch, index);
@@ -153,10 +154,15 @@ final class Replay {
   }
 
   private void recordPaidPayment(Batch batch, int index) {
-    Payment payment = repaymentIndex.findAppliedPayment(batch, index);
-    if (payment != null) {
-      paidPayments.putIfAbsent(payment, getExecutedBlockCount());
+    int payment = repaymentIndex.findAppliedPayment(batch, index);
+    if (payment != PaymentTable.ABSENT && !isPaid(payment)) {
+      paidPayments.set(payment);
+      paidOrder.add(payment);
     }
+  }
+
+  private boolean isPaid(int payment) {
+    return payment != PaymentTable.ABSENT && paidPayments.get(payment);
   }
 
   private void advanceCursor(ReplayBlock block, byte[] outcomes) {

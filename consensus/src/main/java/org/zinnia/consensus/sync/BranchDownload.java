@@ -66,7 +66,7 @@ public final class BranchDownload {
       // A branch that outlasts the first answer is a fork, and each further request is a round
       // trip.
       long count =
-          descending.size() >= MINIMUM_HEADER_COUNT && distance <= 0
+          descending.size() >= MINIMUM_HEADER_COUNT / 2 && distance <= 0
               ? Message.MAXIMUM_HEADER_COUNT
               : Math.max(distance, 0) + MINIMUM_HEADER_COUNT;
       fetcher.requestHeaders(
@@ -82,6 +82,9 @@ public final class BranchDownload {
       return null;
     }
     List<BlockId> suffix = linked.suffix();
+    if (suffix.size() - storedCount > WALK_STEP_BLOCK_COUNT) {
+      fetcher.getDownloads().forEach(other -> copyStoredCount(suffix, other));
+    }
     while (storedCount < suffix.size() && context.getStore().hasBlock(suffix.get(storedCount))) {
       storedCount++;
     }
@@ -126,6 +129,15 @@ public final class BranchDownload {
     if (count > 0 && count <= ids.size() && ids.get(ids.size() - (int) count).equals(lowestId)) {
       descending.addAll(ids.subList(ids.size() - (int) count, ids.size()));
       lowestId = other.lowestId;
+    }
+  }
+
+  private void copyStoredCount(List<BlockId> suffix, BranchDownload other) {
+    int count = Math.min(other.storedCount, suffix.size());
+    if (count > storedCount
+        && other.branch != null
+        && other.branch.suffix().get(count - 1).equals(suffix.get(count - 1))) {
+      storedCount = count;
     }
   }
 
