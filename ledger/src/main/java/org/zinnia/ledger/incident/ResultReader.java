@@ -51,17 +51,20 @@ public final class ResultReader {
 
   /** Returns null if the block is not stored. */
   public @Nullable BlockResults readBlock(BlockId id) {
-    BlockResults cached = cache.getValue(id);
-    if (cached != null) {
-      return cached;
+    BlockResults results = readWithoutCaching(id);
+    if (results != null) {
+      cache.putValue(id, results);
     }
-    FullBlock block = blocks.getBlock(id);
-    if (block == null) {
-      return null;
-    }
-    BlockResults results = new BlockResults(block);
-    cache.putValue(id, results);
     return results;
+  }
+
+  /**
+   * Like {@link #readCommittedBlock}, for a long scan. Its blocks would evict the others, and stay
+   * in the cache just long enough to reach the collector's old generation.
+   */
+  public @Nullable BlockResults scanCommittedBlock(long height) {
+    BlockId id = blocks.getCommittedId(height);
+    return id == null ? null : readWithoutCaching(id);
   }
 
   public @Nullable BlockResults readCommittedBlock(long height) {
@@ -88,6 +91,12 @@ public final class ResultReader {
           "the committed block at height " + height + " is not readable");
     }
     return result;
+  }
+
+  private @Nullable BlockResults readWithoutCaching(BlockId id) {
+    BlockResults cached = cache.getValue(id);
+    FullBlock block = cached == null ? blocks.getBlock(id) : null;
+    return block == null ? cached : new BlockResults(block);
   }
 
   private static int computeWeight(BlockResults block) {

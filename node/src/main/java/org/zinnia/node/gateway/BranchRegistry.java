@@ -92,6 +92,10 @@ final class BranchRegistry {
 
   /** Takes a verified commit certificate whose displaced blocks have all become readable. */
   synchronized void addStoredBranch(ChainHead head, Certificate certificate) {
+    // Listing the branches reads every displaced header, and each presented receipt can come here.
+    if (isCovered(head, certificate.getBlockId())) {
+      return;
+    }
     inputs = null;
     if (!isCovered(head, certificate.getBlockId())) {
       addCertificate(head, certificate);

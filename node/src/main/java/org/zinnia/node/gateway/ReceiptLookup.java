@@ -31,6 +31,9 @@ final class ReceiptLookup {
   /** The answers of one intake task share one message for each stream. */
   private static final int FLUSH_ANSWER_COUNT = 2_048;
 
+  /** A longer sweep does not return to a block while the cache would still hold it. */
+  private static final int LONG_SWEEP_BLOCK_COUNT = 128;
+
   private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final ReplicaHost host;
@@ -124,7 +127,10 @@ final class ReceiptLookup {
   }
 
   private void answerEntries(long height, List<PendingEntry> entries) {
-    BlockResults block = chain.readCommittedBlock(height);
+    BlockResults block =
+        entriesByHeight.size() < LONG_SWEEP_BLOCK_COUNT
+            ? chain.readCommittedBlock(height)
+            : chain.getResults().scanCommittedBlock(height);
     BlockProof proof =
         block == null
             ? null
