@@ -137,6 +137,8 @@ when `Dissemination` does not register its listener for the batches of undone an
 The unbounded wait of `4ae38ff` stays, and the runs in which it never ended are explained in
 [the fork attack](fork-attack.md). No scenario, seed or check changed.
 
+**Independent check.** As strict: `scenarios/` and `AttackCheck` are identical to those of `17547b0`. The runs behind the cause were not repeated.
+
 ## `censor` and `slow-leader` get a view
 
 These modes act only in a leader. Once a fast leader could keep its view for minutes, a period of 25 s in
@@ -145,8 +147,13 @@ already had a chance of 7%. No run had failed for this reason. The modes now sen
 `withhold-batches`, and the next mode waits up to 20 s until an attacker has led. The timeouts do not count for
 `attacks_happened`. The wait shortens the following period, which still has to show its own attack.
 
+**Independent check.** The cause follows from the 300 s bound on a view. The checks are unchanged, and the leader modes now always act unless the wait
+times out. One exposure is smaller: after a full wait, `accuse` runs for 5 s instead of 25 s.
+
 ## `MisbehaviorModeTest` makes the empty replica ask a liar
 
 `syncsAnEmptyReplicaDespiteCorruptAnswers` failed once after changes of timing, because no corrupt answer had been
 sent: no request had gone to a malicious peer. It passed again after unrelated commits. The seed and the
 assertions are unchanged; honest manifests are now dropped until a corrupt answer has been sent.
+
+**Independent check.** As strict. The filter ends with the first corrupt answer, and the replica must still sync in all four rounds.
