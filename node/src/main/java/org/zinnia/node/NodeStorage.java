@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.signer.SignerState;
@@ -84,8 +85,14 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore) imple
   private static NodeStorage openDirectories(NodeConfig config, Digest chainId) throws IOException {
     FileSignerStore signerStore = FileSignerStore.open(config.signerDirectory());
     try {
+      // Replicas store the same blocks, so equal sizes would make all index a segment at once.
+      int segmentBytes =
+          (int)
+              (StoreOptions.DEFAULTS.segmentBytes()
+                  * ThreadLocalRandom.current().nextDouble(0.75, 1.25));
       StoreOptions options =
           StoreOptions.DEFAULTS
+              .withSegmentBytes(segmentBytes)
               .withArchiveDirectory(config.archiveDirectory())
               .withReserveBytes(config.reserveBytes());
       return new NodeStorage(

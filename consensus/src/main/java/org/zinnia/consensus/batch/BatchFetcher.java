@@ -60,9 +60,7 @@ final class BatchFetcher {
     if (missing == null) {
       missing = new MissingBatch(context.getTimeMillis() + getSourceDelayMillis());
       missingBatches.put(digest, missing);
-      if (!isBacklogged()) {
-        neighborRequestMillis.put(digest, context.getTimeMillis() + NEIGHBOR_DELAY_MILLIS);
-      }
+      neighborRequestMillis.put(digest, context.getTimeMillis() + NEIGHBOR_DELAY_MILLIS);
     }
     if (missing.sources.add(source)) {
       missing.remainingAttempts = ATTEMPT_COUNT;
@@ -84,7 +82,8 @@ final class BatchFetcher {
       digests.add(next.getKey());
       neighborRequestMillis.remove(next.getKey());
     }
-    if (!digests.isEmpty()) {
+    // Packet loss delays few origins at once. Copies would only add to a replica's backlog.
+    if (!digests.isEmpty() && missingBatches.size() <= context.getCommittee().getQuorum()) {
       Message request = new Message.BatchRequest(digests);
       context
           .getRoundTrips()
@@ -100,8 +99,11 @@ final class BatchFetcher {
     missingBatches
         .values()
         .removeIf(missing -> missing.requestMillis <= nowMillis && missing.remainingAttempts == 0);
+    // Many missing batches mean that this replica is behind in reading its links. Asking then would
+    // make the leader send everything a second time, to every replica that is short of CPU.
+    boolean isBacklogged = missingBatches.size() > 2 * context.getCommittee().getSize();
     long dueMillis =
-        nowMillis - (isBacklogged() ? context.getConfig().progressTimeoutMillis() / 5 : 0);
+        nowMillis - (isBacklogged ? context.getConfig().progressTimeoutMillis() / 5 : 0);
     Map<Peer, List<Digest>> requests = new LinkedHashMap<>();
     missingBatches.forEach(
         (digest, missing) -> {
@@ -131,14 +133,6 @@ final class BatchFetcher {
     missing.remainingAttempts--;
     missing.fanOut = Math.min(FAN_OUT_FACTOR * missing.fanOut, Ids.MAXIMUM_BANK_COUNT);
     return selected;
-  }
-
-  /**
-   * Many missing batches mean that this replica is behind in reading its links. Asking then would
-   * make its peers send everything a second time, to every replica that is short of CPU.
-   */
-  private boolean isBacklogged() {
-    return missingBatches.size() > 2 * context.getCommittee().getSize();
   }
 
   private long getSourceDelayMillis() {

@@ -33,7 +33,7 @@ public final class Checkpointer {
   private static final int CANDIDATE_COUNT = 3;
 
   /** About 4 MB, or half a million accounts. */
-  private static final int PAGES_PER_TICK = 1_024;
+  private static final int PAGES_PER_TICK = 512;
 
   private record Candidate(Statement attestation, LedgerSnapshot snapshot) {}
 
