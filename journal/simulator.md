@@ -89,3 +89,11 @@ The first 20,000 seeds had passed, but 12 of 100,905 failed once disk and govern
 
 After these fixes, 300,200 seeds at `5d019d5` had one failure, **296189**, again in the script: it submitted a committee change to a replica that had
 entered the next epoch in the same instant, and took the correct refusal for an exception. The script now reads the status, not the published head.
+
+Another 120,000 seeds at `34d426a` found two defects of the core, both older than that commit:
+
+- **512596** (2 malicious of 4). A replica crashed after it had written a commit and before it had written the certificate, which nobody else held.
+  It then froze on a conflict that it could not prove, so no peer followed. A restart now cuts off the blocks of the current epoch above the stored
+  certificate; they stay stored and are committed again. Writing the certificate first would not cover a catch-up, which commits in many steps.
+- **413940** (20 malicious of 31). The recovery reverted a checkpoint, as it may with that many. The replica kept it, tried to prove every lower
+  block by it, and so served no receipt for those. A rollback now drops a checkpoint above the new tip.

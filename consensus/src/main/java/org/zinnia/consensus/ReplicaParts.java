@@ -137,6 +137,12 @@ public final class ReplicaParts {
     }
 
     @Override
+    public void onRolledBack(long height) {
+      checkpointer.onRolledBack(height);
+      context.getListener().onRolledBack(height);
+    }
+
+    @Override
     public void onCommitCertified() {
       isHeadChanged = true;
     }

@@ -45,6 +45,9 @@ public final class Committer {
     /** Returns the highest certified checkpoint whose state this replica holds. */
     @Nullable CertifiedSnapshot getCheckpoint();
 
+    /** Committed blocks were removed. */
+    void onRolledBack(long height);
+
     /** The commit certificate changed. */
     void onCommitCertified();
 
@@ -74,7 +77,9 @@ public final class Committer {
 
   /**
    * Rebuilds the ledger from the saved snapshot and the stored blocks above it. Whatever is
-   * unreadable is cut off and fetched again. Returns the snapshot that it started from.
+   * unreadable is cut off and fetched again. So are blocks of the current epoch whose certificate
+   * was lost, because a conflict with them could not be proven. Returns the snapshot that it
+   * started from.
    *
    * @param checkpointHeight the one height at which to pass a snapshot to {@code onCheckpointBlock}
    */
@@ -89,9 +94,15 @@ public final class Committer {
     } else if (store.getCommittedTip() == null || store.getLowestHeight() > 0) {
       resetToGenesis();
     }
+    Certificate stored = context.loadDocument(CERTIFICATE_DOCUMENT, Certificate::read);
+    long certifiedHeight =
+        stored != null && stored.statement().epoch() == context.getEpoch()
+            ? Math.max(checkpointHeight, stored.getRank().height())
+            : checkpointHeight;
     BlockId id;
     while ((id = store.getCommittedId(executor.getCommittedId().height() + 1)) != null
         && beginEpochs()
+        && (!isReconciled() || id.height() <= certifiedHeight)
         && executor.executeStoredBlock(id, id.height() == checkpointHeight)) {
       store.prefetchBlock(store.getCommittedId(id.height() + BlockSource.PREFETCH_DISTANCE));
       onCheckpointBlock.accept(executor.commitLowestBlock());
@@ -99,7 +110,6 @@ public final class Committer {
     if (id != null) {
       store.rollBack(id.height() - 1);
     }
-    Certificate stored = context.loadDocument(CERTIFICATE_DOCUMENT, Certificate::read);
     certificate = stored != null && Branch.isCommitted(store, stored.getBlockId()) ? stored : null;
     return savedHeader == null ? null : saved;
   }
@@ -251,7 +261,7 @@ public final class Committer {
     if (height < executor.getUndoLimit()) {
       // Only with more faulty replicas than a checkpoint withstands.
       resetToGenesis();
-      context.getListener().onRolledBack(0);
+      listener.onRolledBack(0);
       return false;
     }
     long oldHeight = executor.getCommittedId().height();
@@ -280,7 +290,7 @@ public final class Committer {
       store.rollBack(newHeight);
       fetcher.resetDownloads();
       certificate = null;
-      context.getListener().onRolledBack(newHeight);
+      listener.onRolledBack(newHeight);
     }
     return newHeight == height;
   }

@@ -128,6 +128,14 @@ public final class Checkpointer {
     }
   }
 
+  /** Too many faulty replicas can revert a checkpoint. No receipt can then be proven by it. */
+  public void onRolledBack(long height) {
+    if (checkpoint != null && checkpoint.snapshot().getHeight() > height) {
+      setCheckpoint(null);
+      onCheckpointChanged.run();
+    }
+  }
+
   /** {@code vote} is an ATTEST or CONFIRM vote of the current epoch from its signer's link. */
   public void onVote(Vote vote) {
     if (vote.statement().kind() == StatementKind.ATTEST) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.ReplicaState;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.sync.Branch;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -17,6 +18,7 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.testbed.adversary.AdversaryCommand;
 import org.zinnia.testbed.adversary.ForkMode;
 import org.zinnia.testbed.adversary.MisbehaviorMode;
+import org.zinnia.testbed.simulation.world.Host;
 import org.zinnia.testbed.simulation.world.MessageFilter;
 
 /** Scripted recoveries and governance. */
@@ -219,5 +221,34 @@ class EpochChangeCaseTest {
 
     assertThat(simulation.finishRun()).isEmpty();
     assertThat(simulation.hasNeededWaiver()).isTrue();
+  }
+
+  @Test
+  void dropsACheckpointThatTwentyMaliciousReplicasHaveReverted() {
+    var simulation = Clusters.startCluster(1, 31, BankSet.of(IntStream.range(11, 31).toArray()));
+    var twins = simulation.startTwins(BankSet.of(0, 1, 2, 3, 4), BankSet.of(5, 6, 7, 8, 9, 10));
+    simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
+    long forkHeight = simulation.getStatus(0).committedTip().height() + 3;
+    simulation.runUntil(
+        () ->
+            IntStream.of(0, 5)
+                .allMatch(bank -> simulation.getStatus(bank).checkpointHeight() > forkHeight),
+        30_000);
+    twins.forEach(Host::crashReplica);
+    simulation.healNetwork();
+
+    for (var host : simulation.getCluster().getHonestHosts()) {
+      simulation.runUntil(
+          () ->
+              host.getReplica().getStatus().epoch() == 1 && !host.getReplica().getHead().isStale(),
+          60_000);
+      var checkpoint = host.getReplica().getHead().checkpoint();
+      assertThat(
+              checkpoint == null
+                  || Branch.isCommitted(host.getDisk(), checkpoint.checkpoint().getBlockId()))
+          .as("the checkpoint of %s is on its chain", host)
+          .isTrue();
+    }
+    assertThat(simulation.finishRun()).isNotNull();
   }
 }

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
@@ -145,5 +146,25 @@ class RestartCaseTest {
 
     assertThat(simulation.finishRun()).isEmpty();
     assertThat(simulation.getStatus(0).epoch()).isEqualTo(1);
+  }
+
+  /** Without its certificate, a block that conflicts with the others' history proves nobody. */
+  @Test
+  void doesNotRestoreACommitWhoseCertificateWasLost() {
+    var simulation = Clusters.startCluster(1, 4, BankSet.EMPTY);
+    var host = simulation.getHost(0);
+    long checkpointHeight = simulation.getStatus(0).checkpointHeight();
+    simulation.runUntil(
+        () -> simulation.getStatus(0).checkpointHeight() > checkpointHeight, 10_000);
+    var certifiedTip = simulation.getStatus(0).committedTip();
+    byte[] certificate = host.getDisk().getDocument(Committer.CERTIFICATE_DOCUMENT);
+    simulation.runUntilCommitted(3);
+    host.crashReplica();
+    assertThat(host.getDisk().getCommittedTip().height()).isGreaterThan(certifiedTip.height());
+    host.getDisk().putDocument(Committer.CERTIFICATE_DOCUMENT, certificate);
+    host.startReplica();
+
+    assertThat(simulation.getStatus(0).committedTip()).isEqualTo(certifiedTip);
+    assertThat(simulation.finishRun()).isEmpty();
   }
 }
