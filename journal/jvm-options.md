@@ -43,3 +43,26 @@ ZGC was not tried. The pauses are long for the 25 MB that survive, because the c
 
 The guess was that TLB misses dominate verification and smaller tables would win. They trade misses for additions evenly.
 The sleep saves 5% and adds up to 3 ms to each of a transfer's ten passes through an event loop; it was not kept.
+
+## A second series, at 45,000 and 55,000 a second
+
+The same method, one run for each table. Figures are cores for each replica.
+
+| Options | Consensus thread | Whole process |
+|---|---|---|
+| None | 0.555 | 0.675 |
+| ZGC | 0.639 | 0.847 |
+| Compilation thresholds eight times higher | 0.597 | 0.729 |
+
+| Options | Consensus thread | Optimizing compiler |
+|---|---|---|
+| None | 0.534 | 0.043 |
+| Thresholds three to four times lower | 0.528 | 0.036 |
+| Huge pages for `malloc` | 0.533 | 0.040 |
+| Netty's pooled allocator, without bounds checks and leak detection | 0.541 | 0.041 |
+
+None was kept. The lower thresholds were committed and then reverted: the gain is within the noise, and code that runs once for each block then reaches them after 90 s, during the measurement.
+
+**Thread priorities** were kept. With the collector above the replica's threads, young pauses fell from 78-90 ms to 20-34 ms, in a run that also had
+[balances in place](ledger-state.md), so the separate gains are not known. State hashing and index writes run below. A low priority for the compiler was wrong:
+it was still using 2.5 cores 40 s after the load began.
