@@ -122,7 +122,9 @@ final class SecondSideSigner {
     if (timeouts.size() > MAXIMUM_TIMEOUT_VIEW_COUNT) {
       timeouts.pollLastEntry();
     }
-    if (context.getCommittee().isSufficient(votes.getSigners())) {
+    // The malicious timeouts that were meant for the first side must not end a held view.
+    if (!isHeldOpen(statement.getView())
+        && context.getCommittee().isSufficient(votes.getSigners())) {
       tracker.observeCertificate(votes.createCertificate());
       advanceView();
     }
@@ -221,10 +223,7 @@ final class SecondSideSigner {
     if (hiddenCollector != null) {
       return view < views.getStartView();
     }
-    if (views.isSharedView(view)
-        && !context
-            .getCommittee()
-            .isSufficient(startViewCommitters.union(plan.getDoubleSigners()))) {
+    if (isHeldOpen(view)) {
       return false;
     }
     VoteSet votes = timeouts.get(view);
@@ -234,6 +233,12 @@ final class SecondSideSigner {
         || (votes != null
             && 2 * votes.getSigners().intersect(plan.secondSide()).size()
                 > plan.secondSide().size());
+  }
+
+  /** Returns whether {@code view} is the shared view and too few are locked on its block. */
+  private boolean isHeldOpen(long view) {
+    return views.isSharedView(view)
+        && !context.getCommittee().isSufficient(startViewCommitters.union(plan.getDoubleSigners()));
   }
 
   private void sendStatus(BankSet banks, long nonce) {

@@ -136,6 +136,40 @@ class ForkModeTest {
   }
 
   @Test
+  void commitsOneViewOnBothSidesEvenIfTheFirstTimesOutOfItWhileTheSecondWaits() {
+    var malicious = BankSet.of(1, 3, 5, 6);
+    var secondSide = BankSet.of(2, 4);
+    var simulation =
+        Clusters.startCluster(new ClusterOptions(1, 7, malicious, ReplicaConfig.DEFAULT, 1, true));
+    long commonView = simulation.getStatus(0).view();
+    simulation.startFork(
+        new AdversaryCommand.Fork(
+            ForkMode.SAME_VIEW, malicious, BankSet.of(0), secondSide, BankSet.EMPTY));
+    simulation.runFor(Adversary.PARTITION_DEADLINE_MILLIS);
+    var network = simulation.getNetwork();
+    MessageFilter secondSideFilter =
+        (_, receiver, message) ->
+            message instanceof Message.Proposal && secondSide.contains(receiver.getBank())
+                ? MessageFilter.Verdict.DROP
+                : MessageFilter.Verdict.DELIVER;
+    network.addFilter(secondSideFilter);
+    network.addFilter(
+        (_, receiver, message) ->
+            message instanceof Message.Proposal && receiver.getBank() == 0
+                ? MessageFilter.Verdict.HOLD
+                : MessageFilter.Verdict.DELIVER);
+    simulation.runFor(8_000);
+    network.removeFilters();
+    network.addFilter(secondSideFilter);
+    network.releaseHeldMessages();
+    simulation.runFor(8_000);
+    network.removeFilters();
+    simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
+
+    assertFirstNewViewsAreEqual(simulation, 0, 2, commonView);
+  }
+
+  @Test
   void hidesTheCertificateUntilItIsPresented() {
     var simulation = Clusters.startCluster(2, 31, FOURTEEN);
     simulation.startFork(
