@@ -18,6 +18,6 @@ A trace of every proposal on one machine, at 40,000 to 60,000 a second, confirme
 and the fetch limits that wait to 27 to 43 ms, where a retransmission takes 120 to 300 ms. In the other regions the median wait is 1 ms.
 
 **Wrong guess.** The first version asked for up to 62 missing batches. A replica that is short of CPU also sees proposals overtake batches, and three
-copies of each only add to its backlog. It now asks only while no more batches are missing than a quorum has seats.
+copies of each only add to its backlog. It now waits while more batches are missing than a quorum has seats, or than 16 in a small committee.
 
 **Not hidden.** A loss between an origin and the leader, and a lost proposal, still cost their round trip.

@@ -157,3 +157,6 @@ sent: no request had gone to a malicious peer. It passed again after unrelated c
 assertions are unchanged; honest manifests are now dropped until a corrupt answer has been sent.
 
 **Independent check.** As strict. The filter ends with the first corrupt answer, and the replica must still sync in all four rounds.
+
+`NeighborFetchTest` first required a vote for the view's last block, which a replica rightly omits once that block's certificate has ended the view.
+It now requires a vote for every other block of the view, and fails if no neighbor is asked.

@@ -27,6 +27,9 @@ final class BatchFetcher {
   private static final int FAN_OUT_FACTOR = 3;
   private static final int NEIGHBOR_COUNT = 3;
 
+  /** In any committee, one stalled link can delay this many batches. */
+  private static final int MINIMUM_BACKLOG_COUNT = 16;
+
   /** The time for a batch that has arrived to pass its signature checks on another thread. */
   private static final long NEIGHBOR_DELAY_MILLIS = 2;
 
@@ -75,15 +78,21 @@ final class BatchFetcher {
 
   /** Asks the nearest peers for the batches that are due. Returns when the next one is due. */
   long askNeighbors() {
+    // Packet loss delays few origins at once. Copies would only add to a replica's backlog.
+    if (missingBatches.size()
+        > Math.max(MINIMUM_BACKLOG_COUNT, context.getCommittee().getQuorum())) {
+      return Long.MAX_VALUE;
+    }
     List<Digest> digests = new ArrayList<>();
     Map.Entry<Digest, Long> next;
     while ((next = neighborRequestMillis.firstEntry()) != null
         && next.getValue() <= context.getTimeMillis()) {
-      digests.add(next.getKey());
+      if (missingBatches.containsKey(next.getKey())) {
+        digests.add(next.getKey());
+      }
       neighborRequestMillis.remove(next.getKey());
     }
-    // Packet loss delays few origins at once. Copies would only add to a replica's backlog.
-    if (!digests.isEmpty() && missingBatches.size() <= context.getCommittee().getQuorum()) {
+    if (!digests.isEmpty()) {
       Message request = new Message.BatchRequest(digests);
       context
           .getRoundTrips()
@@ -108,6 +117,7 @@ final class BatchFetcher {
     missingBatches.forEach(
         (digest, missing) -> {
           if (missing.requestMillis <= (missing.sources.size() > 1 ? nowMillis : dueMillis)) {
+
             for (Peer source : beginAttempt(missing)) {
               List<Digest> digests = requests.computeIfAbsent(source, _ -> new ArrayList<>());
               if (digests.size() < Message.MAXIMUM_DIGEST_COUNT) {

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 
 class NeighborFetchTest {
@@ -33,11 +35,10 @@ class NeighborFetchTest {
         });
     script.runUntilAll(BankSet.of(voter), status -> status.view() > 1);
 
-    assertThat(
-            script.listVotes(
-                BankSet.of(voter),
-                vote -> vote.kind() == StatementKind.PREPARE && vote.isLastInView()))
-        .isNotEmpty();
+    // The last block's certificate can end the view before the fetched batches arrive.
+    assertThat(listPrepareVotes(voter))
+        .containsAll(
+            listPrepareVotes(leader).stream().filter(vote -> !vote.isLastInView()).toList());
     assertThat(blockRequests).isEmpty();
   }
 
@@ -59,5 +60,15 @@ class NeighborFetchTest {
     script.runUnderLoad(15);
 
     assertThat(askedBanks).isNotEmpty().doesNotContain(liar);
+  }
+
+  private List<Statement> listPrepareVotes(int bank) {
+    return script
+        .listVotes(
+            BankSet.of(bank),
+            vote -> vote.kind() == StatementKind.PREPARE && vote.rank().view() == 1)
+        .stream()
+        .map(Vote::statement)
+        .toList();
   }
 }
