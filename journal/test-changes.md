@@ -160,3 +160,7 @@ assertions are unchanged; honest manifests are now dropped until a corrupt answe
 
 `NeighborFetchTest` first required a vote for the view's last block, which a replica rightly omits once that block's certificate has ended the view.
 It now requires a vote for every other block of the view, and fails if no neighbor is asked.
+
+## A test that left out a load shard
+
+`servesAndChecksTwoLoadsOnADetachedClusterWithAGeneratedHistory` ran one of two shards and expected a clean check, which the checker now rightly refuses. It runs both shards.

@@ -39,9 +39,16 @@ class TestbedCommandTest {
           .containsExactly("ACTIVE", "ACTIVE", "ACTIVE", "ACTIVE");
       runCommand(0, "lookup", cluster, "--count=50", "--warmup-count=0");
       long savedCount = 0;
-      for (var shardCount : List.of("--shards=1", "--shards=2")) {
+      for (int[] shard : new int[][] {{0, 1}, {0, 2}, {1, 2}}) {
         savedCount +=
-            runCommand(0, "load", cluster, "--rate=100", "--duration=1", shardCount)
+            runCommand(
+                    0,
+                    "load",
+                    cluster,
+                    "--rate=100",
+                    "--duration=1",
+                    "--shard=" + shard[0],
+                    "--shards=" + shard[1])
                 .path("saved_count")
                 .asLong();
       }
