@@ -37,5 +37,12 @@ and closed with it, without being measured singly:
 - The second side could get the proposal before the adversary held its batches.
 - One honest commit vote released the malicious timeouts, although the next leader might not hear of that lock.
 
+**One more cause showed only at peak load.** `peak-fork.json` forked, but in no single view: the first side committed in
+view 9, and the second began at view 11. After its commit the first side's malicious replicas released their timeouts. The
+second side's signer counted those too, and with the timeouts of its own slow replicas it assembled a certificate that ended
+the view. The simulator runs above had no spare double signer, so they could not reach a quorum that way. The signer now
+assembles none until its side is locked. A scripted test fails before the change and passes after it, as do 200 of 200 seeds with 4 of 7
+malicious, 1 s of jitter and pauses of up to 4 s.
+
 **Cost.** The shared view is now at least two above the last common one. With 31 replicas and 500 ms of jitter,
 the first conflicting commits came after 7 to 12 s, against 5 to 10 s.

@@ -158,7 +158,13 @@ class ForkModeTest {
             message instanceof Message.Proposal && receiver.getBank() == 0
                 ? MessageFilter.Verdict.HOLD
                 : MessageFilter.Verdict.DELIVER);
-    simulation.runFor(8_000);
+    // Long enough for timeouts, but not for the last block of the view.
+    simulation.runUntil(
+        () ->
+            simulation.getCluster().getAdversaryEvents().stream()
+                .anyMatch(AdversaryEvent.SideSigned.class::isInstance),
+        15_000);
+    simulation.runFor(2_500);
     network.removeFilters();
     network.addFilter(secondSideFilter);
     network.releaseHeldMessages();
