@@ -132,6 +132,11 @@ asserts that the block is still missing when the replay has begun. The final ass
 **Independent check.** The first test is narrower, since requests in healthy views are now intended, and as strict about its subject: it fails
 when `Dissemination` does not register its listener for the batches of undone and executed blocks. The second changes only a precondition.
 
+`NeighborFetchTest` first required a vote for the view's last block, which a replica rightly omits once that block's certificate has ended the view.
+It now requires a vote for every other block of the view, and fails if no neighbor is asked.
+
+**Independent check.** It omits one block and checks all the others, and it fails with `NEIGHBOR_COUNT = 0`.
+
 ## The adversary agrees on the shared view
 
 The unbounded wait of `4ae38ff` stays, and the runs in which it never ended are explained in
@@ -158,9 +163,8 @@ assertions are unchanged; honest manifests are now dropped until a corrupt answe
 
 **Independent check.** As strict. The filter ends with the first corrupt answer, and the replica must still sync in all four rounds.
 
-`NeighborFetchTest` first required a vote for the view's last block, which a replica rightly omits once that block's certificate has ended the view.
-It now requires a vote for every other block of the view, and fails if no neighbor is asked.
-
 ## A test that left out a load shard
 
 `servesAndChecksTwoLoadsOnADetachedClusterWithAGeneratedHistory` ran one of two shards and expected a clean check, which the checker now rightly refuses. It runs both shards.
+
+**Independent check.** As strict: the assertions are unchanged, and the second load now runs completely.
