@@ -1,7 +1,7 @@
 # A long history and a long fork
 
 Start-up, memory, lookups and recovery must not grow with the log. The figures are in
-[the manual](../docs/performance.md#with-a-long-history). Every run shared a 32-core machine with other clusters, builds and tests.
+[the manual](../docs/performance.md#with-a-long-history). The runs before [the last section](#on-separate-machines) shared a 32-core machine with other clusters, builds and tests.
 
 ## Generating history
 
@@ -49,3 +49,54 @@ The repair now sits in the block source of the gateway's result reader.
 - **Open.** After the 31-replica recovery, receipts came at tens to hundreds a second, with bursts of thousands, while 360,000 or more transfers were pending. Gateways reported receipt timeouts and
   overload refusals. Tasks were waiting for a processor about 85% to 98% of the time, and the machine then ran out of memory, with 11 GB in the load generator. We could not tell starvation from a collapse caused by retries.
   The gateways' record was truncated, and the checker did not finish on it in the time left.
+
+## Figures from the shared machine
+
+Seven replicas unless stated, 700 gateways and 2,000 transfers a second (5,000 in the long forks), one run each. The runs of a pair ran at the same time. Both runs of pair B
+failed with pending transfers when another job took the processors.
+
+| History | Load average | Restart to voting | Lookup p50 / p99 | `recovery_s` | `resync_bytes` / divergent suffixes | Live heap | Peak RSS |
+|---|---|---|---|---|---|---|---|
+| Target | | 15 s | p99 20 ms | within 20% | 1.5 | flat | flat |
+| 0.5 GB, pair A | 44 to 73 | 4.7 s | 4.4 / 17.0 ms | 2.0 | 0.62 | 147 MB | 1,090 MB |
+| 20 GB, pair A | 44 to 73 | 4.7 s | 5.2 / 18.9 ms | 2.2 | 0.64 | 148 MB | 1,089 MB |
+| 0.5 GB, pair B | 30 to 120 | 4.4 s | 4.3 / 6.1 ms | 18.4 | 0.55 | 143 MB | 1,088 MB |
+| 20 GB, pair B | 30 to 120 | 4.3 s | 5.2 / 9.0 ms | 16.0 | 0.63 | 142 MB | 1,081 MB |
+| 0.5 GB | 80 to 110 | 5.4 s | 5.3 / **22.7 ms** | 3.8 | 0.60 | | 1,078 MB |
+| 5 GB | 55 to 110 | 6.0 s | 4.7 / 12.3 ms | 15.8 | 0.57 | 163 MB | 1,083 MB |
+| 5 GB | 114 to 217 | 10.2 s | not measured | 3.0 | 0.60 | 151 MB | 1,087 MB |
+
+| Version | Load average | Votes after (target 60 s) | Backfill | p99 before / during / after |
+|---|---|---|---|---|
+| Current | 114 to 217 | 21.6 s | 51 MB/s | 656 / 703 / 518 ms |
+| Earlier backfill window | 30 to 50 | 12.5 s | 29 MB/s | 485 / 536 / 533 ms |
+
+| Replicas | Load average | Blocks above the fork | Recovery (target 120 s) | Backlog cleared | Most fetched by one replica | Peak RSS |
+|---|---|---|---|---|---|---|
+| 7, 3 malicious | 100 to 180 | 15,734 displaced | 27.3 s | 48.4 s | 408 MB, of 463 MB divergent | 1,414 MB |
+| 31, 14 malicious (`scenarios/fork-long.json`) | 120 to 300 | 11,164 displaced, 9,986 surviving | all 17 writable after 85 s | **never** | 301 MB | 1,170 MB |
+
+## On separate machines
+
+**The backfill** now keeps 32 MB outstanding in [windows that follow each peer's latency](recovery-speed.md), and reads its blocks back off the core thread. Seven replicas
+moved 5.15 GB in 36.8 s, start included, against 51 MB/s before on another machine. Six peers may serve 200 MB/s together. The two changes were not timed apart.
+
+**The first long fork at 60,000 a second failed**, with 13,732 displaced blocks. Writes resumed after 130 s, and then about 600 receipts a second came while 3.2 million transfers
+were pending, until we stopped the run. So the open question above was a collapse, not only starvation. Profiles showed four causes:
+
+| Cause | Cost | Fix |
+|---|---|---|
+| Gateways present receipts of many displaced blocks. Each started a download that checked all its ancestors in the index. | 40% to 85% of the core thread's work, in steps of seconds; views failed. | Downloads of one branch share the stored prefix. |
+| Each finished download made the gateway server list every displaced header again. | 0.3 cores | It first checks whether a known branch covers the certificate. |
+| The repayment index held 384,000 payments in hash maps, and their keys' hashes collided. | About 70 MB, and 40% of the replay's execution | Primitive arrays with a seeded hash, and bit masks for unresolved numbers. |
+| Receipt lookups passed every block through the 55 MB cache. | A full collection every 1.5 s | A long sweep bypasses the cache. |
+
+The second run had all four fixes, a new lookup sweep, 60 ms blocks and at most two honest replicas on a machine, so their separate gains are not known. It recovered in 82.6 s.
+
+**Wrong guess.** The heap was taken to be full of the repayment index. A histogram showed 70 MB; the collections came from short-lived blocks that were promoted.
+
+**Open.**
+
+- In the second run, 4% of the backlog made almost no progress for 70 s. One replica was about 260 blocks behind after the recovery; whether that was the cause is not known.
+- A feed needs minutes for the reversals of such a fork, because it looks up each entry in the index. The run failed on that. Its drain was 180 s instead of the scenario's 300, and it was not repeated.
+- In the first history runs, `lookup` overlapped the restart and gave no figure, and one later run ended before its lookups did.

@@ -43,3 +43,5 @@ and after 13.1 s with them. The fetch took 6 s of that, with the shared disk at 
 **What is left.** After the recovery every gateway asks for its displaced receipts. Each round of lookups reads both the winner and the replay
 blocks and rebuilds their results trees, which took half a core on each replica. An index lookup was 45% of that, so pages are now searched by bisection and
 commits are cached. The trees are not stored.
+
+A checked run of that shortened scenario (25 s of warm-up, the fork from 5 to 65 s, load until 95 s), at a load average of about 45, had `recovery_s` 14.5 and cleared its backlog after 40.5 s.
