@@ -117,7 +117,6 @@ final class BatchFetcher {
     missingBatches.forEach(
         (digest, missing) -> {
           if (missing.requestMillis <= (missing.sources.size() > 1 ? nowMillis : dueMillis)) {
-
             for (Peer source : beginAttempt(missing)) {
               List<Digest> digests = requests.computeIfAbsent(source, _ -> new ArrayList<>());
               if (digests.size() < Message.MAXIMUM_DIGEST_COUNT) {

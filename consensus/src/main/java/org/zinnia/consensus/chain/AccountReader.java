@@ -54,7 +54,6 @@ public final class AccountReader {
             id, account.currency(), account.balance() - change, account.creditLimit());
       }
       case Operation.OpenAccount opening when opening.accountId() == id -> null;
-
       default -> account;
     };
   }
