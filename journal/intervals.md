@@ -7,7 +7,7 @@ signed votes and a stored certificate. That cost does not depend on the rate: a 
 
 ## Options
 
-These are **single runs** at 5,000 transfers a second, with 31 replicas and the reference WAN. [The manual](../docs/performance.md#the-baseline-rates-and-settings) has the commands and the hardware.
+These are **single runs** at 5,000 transfers a second, with 31 replicas and the reference WAN. The machine had 32 AMD EPYC cores without AVX-512.
 
 | Batch / block interval, ms | p50, ms | p99, ms | Worst bank's p99, ms | Cores for each replica | Evidence, MB an hour |
 |---|---|---|---|---|---|
@@ -21,5 +21,13 @@ Packet loss sets the tail, and no interval recovers the 125 ms that it costs at 
 
 ## Choice
 
-The default stays 20 / 40 ms. 10 / 25 costs a fifth more CPU for no clear gain. 40 / 80 saves a quarter of the CPU and half of the evidence, but its p50 leaves only 7 ms
-below the target of 420 ms at a low rate. It is the setting to try when replicas share a machine. View durations are in [leader pipelining](leader-pipelining.md).
+The first choice was 20 / 40 ms, because 40 / 80 left only 7 ms below the p50 target at a low rate. It was wrong for the machine that the target is about.
+At peak that machine is short of CPU, and each hop waits about 10 ms for a processor. [A fast leader](view-duration.md) also lowered the floor by about 50 ms.
+
+A replica writes `1 / batch + 2 / block` frames a second to each peer, and a transfer waits half of each interval. For a given wait, the frames are fewest
+when the block interval is 1.4 times the batch interval. **The default is 40 / 60 ms**: 58 frames instead of 100, for 20 ms more. The consensus thread used
+0.53 cores at 55,000 a second with it, and 0.555 at 45,000 with 20 / 40 (one run each; the first also moved the gateway sockets to another thread).
+A replica on its own machine can afford shorter intervals.
+
+Two other ways to save frames were rejected by calculation. Holding a vote for the next one saves as much for each millisecond as longer intervals do.
+Sending one batch just before each proposal makes the leader verify a whole block at once, and the margin for that uses up the gain.

@@ -8,7 +8,7 @@ for the next one. A leader that keeps its view proposes without waiting, but a s
 ## Options
 
 The same code does both, by `view_duration_ms`. These are **single runs** at 5,000 transfers a second, with 31 replicas and the reference WAN.
-[The manual](../docs/performance.md#the-baseline-rates-and-settings) has the commands and the hardware.
+The machine had 32 AMD EPYC cores without AVX-512.
 
 | `view_duration_ms` | p50, ms | p99, ms | Worst bank's p99, ms | Longest stall, s | CPU for each transfer, µs | Evidence, MB an hour |
 |---|---|---|---|---|---|---|

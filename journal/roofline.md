@@ -29,5 +29,37 @@ wakes about a thousand times a second with cold caches. A quarter of verificatio
 | Cheaper checkpoints, shorter penalties | See [checkpoints](checkpoint-bursts.md) |
 | 20 ms batches and 40 ms blocks, Parallel collector, later fetches | First run that held 60,000 a second: 12.6 µs, p50 738 ms, with 31 of 32 cores busy |
 
-What is left is flat. The next candidates are fewer messages (sending a batch just before the leader's next proposal, so that batches can be rarer
-at the same latency) and a gateway protocol lighter than gRPC, which also costs the load generator 85 µs for each transfer.
+## The second pass
+
+Single runs on a machine that other jobs also used (1 to 5 cores), so neighboring rows differ by less than the noise unless stated.
+
+| Step, in order | Rate | p50 / p99, ms | µs |
+|---|---|---|---|
+| Start, 30 s measured | 60,000 | 2,017 / 9,175 | 11.8 |
+| [Fetch from neighbors](packet-loss.md); two runs | 40,000 | 547 / 974, 564 / 1,124 | 18.8, 18.5 |
+| [Intervals of 40 and 60 ms](intervals.md), [long views](view-duration.md), [gateway sockets off the consensus thread](gateway-path.md) | 55,000 | 600 / 1,395 | 14.1 |
+| The load generator on ZGC, the compiler at a low priority (both undone) | 55,000 | 1,093 / 5,616 | 14.1 |
+| Deferred checks and polls (below), [thread priorities](jvm-options.md), [balances in place](ledger-state.md) | 55,000 | 498 / 822 | 12.9 |
+| The same, with the load generator on the Parallel collector; two runs | 60,000 | 523 / 1,123, 562 / 1,842 | 12.2, 12.4 |
+| Segments of random size, slower state hashing, request pacing | 60,000 | 527 / 829 | 12.3 |
+
+- **CPU for each transfer is elastic.** A replica used 0.74 cores at 40,000 a second and 0.80 at 60,000: a loop that runs less often handles more for each wake-up. So the
+  first row's low figure means an overloaded machine, and only latency shows a gain.
+- **Deferred checks.** Signatures stream 7 KB of tables each through the caches, which leaves the socket code cold. With four option sets in one run, the consensus thread used 0.542 cores
+  unchanged, 0.521 when it checked at most every 15 ms, and 0.502 when it also polled its sockets only at its timers. A 240 KB base table on top of the first gave 0.527.
+- **All replicas sealed a segment at the same moment,** every 9 s, and the 4 core-seconds of indexing tipped the machine into a backlog of several seconds.
+- **Pinning** each consensus thread, each process, or groups of four to processors changed nothing that exceeded the noise.
+- **The disk was the wrong suspect.** A vote leaves 8 to 10 ms after its sync is requested, but a write takes 0.3 ms. The rest is waiting for a processor, five times for each sync.
+
+| Share of a replica's CPU at 60,000 a second | |
+|---|---|
+| Gateway signatures; a third of that is waiting for table entries | 43% |
+| Peer sockets, TLS, decoding and votes | 17% |
+| Its own gateways, without their signatures | 11% |
+| Execution, results tree and commit | 12% |
+| Disk, indexes and state root | 7% |
+| Compiler and collector | 4% |
+
+The replicas need 23 cores and the load generator 4.7. At that load each of a transfer's ten or so passes through a thread waits about 10 ms, which is the distance to the p50 target.
+The p99 is mostly the first seconds: the compiler still takes 2 cores when the full rate begins, and a replica that falls behind gains little on the others. It verifies every batch
+even if a certificate already covers its block. Skipping that is the next candidate.

@@ -50,7 +50,8 @@ and 26.5 µs with 3. Those runs had 14 s of warm-up and 12 s of measurement. Thr
 - The heap of delayed frames first held connections, and its comparator read each one's queue. That comparator had 29% of the Java samples in a profile. The heap now holds each
   connection's first frame. The noise above hides the gain.
 
+Without workers, the loop now defers its signature checks and its polls; [the roofline](roofline.md#the-second-pass) has the gains.
+
 ## Not tried
 
-- Sleeping until the next millisecond after a round, to get larger rounds on an idle machine too. The table suggests up to half of the transport's CPU, for 0.5 ms on each hop.
 - BBR on a real lossy link. Its periodic minimum-RTT probe shrinks the window to four packets, which may delay votes on a long path.
