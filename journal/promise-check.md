@@ -2,7 +2,8 @@
 
 Someone who wrote none of the product listed what the requirements and the documents promise, compared that
 with what `zinnia-testbed check` tested, closed the gaps, and ran the fault scenarios on real
-processes. [Guarantees](../docs/guarantees.md) is the resulting list.
+processes. [Guarantees](../docs/guarantees.md) is the resulting list. [The second check](#the-second-check)
+repeated this on later code, and has the current results.
 
 ## What the checker missed
 
@@ -158,7 +159,7 @@ Two clusters ran at once, beside other builds. The last two runs were the only c
 
 So the adversary does not fork reliably on a starved machine.
 
-## Result
+## Result of the first check
 
 | Goal | Result |
 |---|---|
@@ -171,4 +172,112 @@ So the adversary does not fork reliably on a starved machine.
 | A second fork in a later epoch | Passed with 7 replicas. With 31, both epoch changes completed, but the first split gave no conflicting receipts (3). |
 | Every action and mode | Each has run. `corrupt-sync`, `one_way` and `keep_signer_state` ran only with 7 replicas; `rejoin-among-liars.json` itself has not run. |
 
-All 7 scenario runs with 7 replicas passed. Next: repeat the unmet rows one at a time on an idle machine.
+All 7 scenario runs with 7 replicas passed.
+
+## The second check
+
+Another checker, who also wrote none of the product, ran commit `3cc4fa1` with new seeds. Each cluster had three virtual
+machines of its own, with 8 AMD EPYC cores and 32 GiB each, which ran the replicas and one load shard each over the emulated WAN.
+The flood pairs had five, with the 14 malicious replicas on two of them. The seed sets the load, the keys and so the order
+of leaders. The only other change to a scenario was `drain_s` of 60 instead of 120 or 200, which is stricter.
+
+### What `check` does not show
+
+Each of the five promises has a check on the recorded traffic and histories. These gaps were covered by separate scripts,
+which read the status samples and logs and polled `/v1/status` every 2 s:
+
+| Gap | Separate check | Result at `3cc4fa1` |
+|---|---|---|
+| `check` lists a crashed replica in `stopped_replicas` and passes; only `run` and `cluster play` fail. | That list, and every exit code. | No crash, and no error in a log. |
+| One healthy sample after the load is enough. | Every honest replica is `ACTIVE`, signing and in one epoch at the end of the drain. | All. |
+| One honest replica that reports a fork is enough. | The number that did. | All, in every fork. |
+| Nothing reads `next_action`, or `writable` and `stale` as the operator sees them. | The polled status. | Never writable outside `ACTIVE`; always stale in `CONFLICT` and `RECOVERING`. |
+| Nothing requires finality to keep up. | The distance from the tip to the checkpoint at the end. | At most 13 blocks, except in `fork-seventeen` (14 of 20 seats sign, as documented) and note 11. |
+| The gateways verify with the product's library. | `verifier-ts` on a sample of each run. | It accepted all 219 receipts, 62 evidence files and 101 reversal proofs, and rejected one under another genesis. |
+
+Still not checked from traffic: the gateway journal, `cancel`, the feed of final events, memory under overload (the heap is
+pre-touched), and the rate that a flood reaches. The flooders attempt 13,000 messages a second to each peer, but honest
+replicas stop reading from them, and `attacks_happened` requires only one message.
+
+### New fault schedules
+
+| Scenario | Aimed at | Faults |
+|---|---|---|
+| `leader-faults` | Views of minutes; single-stream gateway connections | The leader is paused, killed and wiped. One region is cut off in one direction and delayed. Ten replicas are paused for 15 s, and ten killed, with the bank that sends a third of the load. |
+| `lying-neighbors` | The fetch from the nearest peers | Bank 0's whole region and two more withhold batches, corrupt its sync and fall silent, under bursts, kills and a partial partition. |
+| `fork-crashes` | Undo logs; the replay | One account is in half of the transfers. Kills and wipes on both sides of a fork; pauses and kills in its recovery; then all honest replicas are killed, and one of each side gets its disk from the fork back. |
+| `fork-partitions` | The recovery's consensus; the replay | A cross-view fork with split recovery messages, a partition 0.6 s after the heal, a wipe, a one-way partition and a killed leader. |
+| `fork-lost-signer` | The rule for signing a report | Two replicas are cut off 0.5 s after the heal and lose their signer state, while five more are paused. |
+
+The events have fixed times, so they hit a phase of the recovery by chance. In `fork-crashes` the replay had ended before
+all replicas were killed.
+
+### Rehearsal at `dc15293`
+
+| Scenario | Seed | Result | Sent | p50 ms | p99 ms | Stall s | Excluded | Reverted | `recovery_s` |
+|---|---|---|---|---|---|---|---|---|---|
+| `fork-crashes` | 900 | **failed** (9) | 739,951 | 916 | 40,337 | 21.5 | 14 | 5,840 | 36.16 |
+| `fork-partitions` | 900 | passed | 739,951 | 4,065 | 28,426 | 23.0 | 14 | 3,604 | 22.66 |
+| `leader-faults` | 900 | passed | 915,089 | 456 | 4,219 | 3.1 | 0 | 0 |  |
+| `lying-neighbors` | 900 | passed | 689,775 | 2,955 | 16,712 | 8.3 | 0 | 0 |  |
+| `fork-lost-signer` | 900 | passed | 639,798 | 584 | 27,345 | 25.1 | 14 | 784 | 25.92 |
+
+9. A testbed bug: every promise held, but the fork was not within one view. The second side entered the shared view 2 s late and
+   timed out. The malicious timeouts that ended that view on the first side completed its timeout certificate. A simulator test
+   reproduced this in four of four seeds. `43f033d` is the fix, which the adversary's author made independently.
+
+### Runs at `3cc4fa1`
+
+No transfer was pending after any of them. `overload` has 4 replicas and `drill` has 7.
+
+| Scenario | Seed | Result | Sent | p50 ms | p99 ms | Stall s | Excluded | Reverted | `recovery_s` |
+|---|---|---|---|---|---|---|---|---|---|
+| `overload` | 900 | passed | 900,646 | 2,265 | 7,533 | 0.3 | 0 | 0 |  |
+| `no-blame` | 7101 | passed | 1,290,209 | 3,021 | 54,198 | 40.4 | 0 | 0 |  |
+| `no-blame` | 7102 | **no load ran** (10) | | | | | | | |
+| `no-blame` | 7103 | **no load ran** (10) | | | | | | | |
+| `no-blame` | 7102 | passed | 1,288,620 | 2,865 | 65,536 | 42.9 | 0 | 0 |  |
+| `no-blame` | 7103 | passed | 1,289,467 | 1,876 | 42,140 | 36.0 | 0 | 0 |  |
+| `ten-liars` | 7111 | passed | 840,476 | 502 | 9,249 | 4.7 | 8 | 0 |  |
+| `ten-liars` | 7112 | passed | 839,567 | 464 | 9,912 | 7.1 | 9 | 0 |  |
+| `ten-liars` | 7113 | passed | 841,191 | 473 | 9,781 | 5.2 | 9 | 0 |  |
+| `fourteen-silent` | 7114 | passed | 438,925 | 6,504 | 38,207 | 36.0 | 0 | 0 |  |
+| `fork-accomplices` | 7121 | passed | 840,668 | 1,140 | 36,143 | 8.8 | 11 | 15 | 8.88 |
+| `fork-accomplices` | 7122 | passed | 839,316 | 1,160 | 26,542 | 7.2 | 11 | 599 | 9.26 |
+| `fork-accomplices` | 7123 | passed | 838,945 | 1,117 | 23,134 | 7.0 | 11 | 704 | 7.65 |
+| `fork` | 7124 | passed | 539,012 | 482 | 6,648 | 4.4 | 14 | 1,027 | 5.02 |
+| `fork-hidden` | 7131 | passed | 692,321 | 471 | 10,945 | 4.7 | 14 | 0 | 1.82 |
+| `fork-hidden` | 7132 | passed | 690,213 | 462 | 10,363 | 2.3 | 14 | 0 | 2.19 |
+| `fork-hidden` | 7133 | passed | 689,952 | 400 | 10,527 | 3.7 | 14 | 0 | 1.71 |
+| `fork-cross-view` | 7134 | passed | 540,161 | 484 | 8,602 | 7.0 | 14 | 936 | 7.41 |
+| `rejoin-among-liars` | 7141 | passed (11) | 790,637 | 444 | 7,369 | 1.5 | 0 | 0 |  |
+| `readmit` | 7142 | passed (12) | 253,973 | 563 | 6,181 | 4.4 | 14 | 144 | 3.78 |
+| `replace-silent` | 7143 | passed (12) | 184,053 | 35,979 | 68,157 | 63.8 | 0 | 0 |  |
+| `fork-seventeen` | 7144 | passed | 439,403 | 751 | 10,150 | 5.2 | 11 | 625 | 5.15 |
+| `steady` | 7145 | passed | 390,628 | 411 | 512 | 0.1 | 0 | 0 |  |
+| `fork-twice` | 7151 | passed | 689,147 | 591 | 7,205 | 5.5 | 19 | 2,140 | 5.71 |
+| `fork-crashes` | 7152 | passed | 741,414 | 669 | 34,308 | 22.1 | 14 | 5,084 | 9.82 |
+| `fork-partitions` | 7153 | passed | 740,292 | 3,201 | 27,263 | 21.5 | 14 | 4,178 | 22.69 |
+| `fork-lost-signer` | 7154 | passed | 641,424 | 532 | 26,870 | 25.2 | 14 | 957 | 25.86 |
+| `fork-flood` | 7161 | passed | 390,409 | 530 | 5,476 | 3.2 | 14 | 698 | 3.69 |
+| `fork-silent` | 7161 | passed | 390,409 | 551 | 6,898 | 5.0 | 14 | 827 | 5.43 |
+| `fork-flood` | 7162 | passed | 389,872 | 490 | 5,566 | 3.3 | 14 | 670 | 3.86 |
+| `fork-silent` | 7162 | passed | 389,872 | 484 | 5,288 | 3.6 | 14 | 803 | 3.51 |
+| `fork-flood` | 7163 | passed | 389,343 | 498 | 4,923 | 2.8 | 14 | 585 | 3.36 |
+| `fork-silent` | 7163 | passed | 389,343 | 526 | 5,771 | 4.0 | 14 | 765 | 3.55 |
+| `drill` | 7171 | passed | 3,445 | 12,427 | 95,879 | 97.2 | 3 | 10 | 96.19 |
+| `leader-faults` | 7172 | passed | 915,068 | 457 | 5,026 | 5.5 | 0 | 0 |  |
+| `lying-neighbors` | 7173 | passed | 689,764 | 2,820 | 14,033 | 6.3 | 0 | 0 |  |
+
+10. The load generators refused to start, 6 s and 2 s after the common start time: the script allowed 50 s for 31 JVMs to start, and
+    these machines needed more. No transfer was sent. Both seeds were repeated with 75 s, at the same time on two clusters.
+11. **Finality had not resumed 70 s after the flood of ten unproven replicas ended.** Writes continued. Reading from a peer with invalid
+    messages is throttled, so the flood stays queued: 65 s after its end an honest replica still rejected 30 forged messages a second.
+    Six of the ten were still `SYNCING` and others had only just caught up, which left fewer than 25 for a checkpoint. Those replicas are faulty, so no promise is
+    broken. Closing such a connection would discard the queue; that was not tried.
+12. From the event to the freeze, the ceremony took 83 s and 49 s, on a machine that also ran replicas. In `readmit` the epoch therefore changed after the load had ended:
+    all 31 seats signed again, but **no transfer was sent in the new epoch**. The stall of `replace-silent` is the 14 silent seats plus that time; its epoch change paused writes for 10.0 s.
+
+The stalls of `no-blame`, `fourteen-silent`, `drill` and the three new fork schedules are the scenarios' own outages. In `no-blame`, ten
+or eleven JVMs restart at once on each machine, and the slowest replica voted after 35 to 44 s. Under ten liars the longest stall meets its
+limit, but single transfers waited longer: p99 was 9.2 to 9.9 s.
