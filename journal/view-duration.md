@@ -68,3 +68,7 @@ which made the overall p99 2,353 ms.
 
 With a fast leader, a retransmission on the origin's path to the leader is the largest cause left: 44% of the slowest 2% in run 4. A second copy of each batch on the
 consensus lane would hide it. It was not built, because the leader would check those signatures twice and charge the origin for a discarded batch.
+
+**Three views are too few to judge by.** In one of three final runs the first leaders were in Asia, US west and Europe. All three have Asian replicas in their nearest quorum, so the next Asian
+replica found a share of 2/3 and extended its view; it led for 70 s, and that run's p99 was 936 ms against 541 and 582 ms. A minimum of five or six views would make this rarer, and lengthen the
+time of 5 s views after each start and epoch change. It is untried.

@@ -51,3 +51,22 @@ Several settings changed between most rows, and the hosts' noise is as large as 
 In several runs a few transfers took 10 s while all others took under 2 s. The cause was found by reading the code, not reproduced in a test. A replica that catches up
 commits a certified block's ancestors before the certified block. If its head changed in between, the gateway server could not prove those
 blocks and dropped their receipts, so the entries waited for their 8 s expiry and a retry. It now keeps a block until a head proves it.
+
+## Before and after long views
+
+[Long views](view-duration.md), batch requests to near peers, and cheaper gateway and replica paths went in between these commits. The earlier runs are those of 0da9b1d to 9bf68ca.
+
+| Run | Earlier | 3cc4fa1 |
+|---|---|---|
+| Ten machines, peak | p50 499 ms, p99 938 ms, maximum 10.9 s | p50 439 to 481 ms; p99 541, 582 and 936 ms; maximum 1.5 s |
+| Power loss of all machines | No receipts for 11.5 s | Longest stall 15.7 s, by the stricter definition |
+| Fork by 14: recovery, backlog cleared | 14.9 s, 39.3 s | 15.2 s, 32.4 s |
+| Highest rate with p99 under 1 s | 289,789 (983 ms) | 449,061 (758 ms) |
+| 100 replicas: recovery, backlog cleared | 10.7 s, 26.6 s; only 96 replicas and 43 attackers started | 10.7 s, 23.4 s |
+
+- A run at 400,000 a second with only long views, near-peer requests and the first gateway changes had p50 466 ms and p99 641 ms, against 649 and 1,434 ms before. Batches took 546 ms at p99 from
+  broadcast to commit. No run separates those three changes at that rate.
+- **Missed starts** came from choosing the start time before `cluster init` had finished on the slowest machine. Choosing it afterwards, 25 to 50 s ahead, lost no process in nine runs.
+- **Wrong guess.** With 4 of 8 cores used at 400,000 a second, 500,000 looked safe, and runs at 600,000 and 720,000 were queued behind it. They were cancelled. A replica that falls behind fetches
+  blocks whose batches are also on their way, which adds to its work, and because it does not vote, leaders stop extending their views. That rule is meant for a rejoining
+  replica; telling the two apart is untried.
