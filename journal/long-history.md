@@ -1,7 +1,7 @@
 # A long history and a long fork
 
 Start-up, memory, lookups and recovery must not grow with the log. The figures are in
-[the manual](../docs/performance.md#with-a-long-history). The runs before [the last section](#on-separate-machines) shared a 32-core machine with other clusters, builds and tests.
+[the manual](../docs/performance.md#with-a-long-history). The runs before ["On separate machines"](#on-separate-machines) shared a 32-core machine with other clusters, builds and tests.
 
 ## Generating history
 
@@ -98,5 +98,34 @@ The second run had all four fixes, a new lookup sweep, 60 ms blocks and at most 
 **Open.**
 
 - In the second run, 4% of the backlog made almost no progress for 70 s. One replica was about 260 blocks behind after the recovery; whether that was the cause is not known.
-- A feed needs minutes for the reversals of such a fork, because it looks up each entry in the index. The run failed on that. Its drain was 180 s instead of the scenario's 300, and it was not repeated.
+- A feed needs minutes for the reversals of such a fork, because it looks up each entry in the index. The run failed on that. Its drain was 180 s instead of the scenario's 300, and it was not repeated at that rate.
 - In the first history runs, `lookup` overlapped the restart and gave no figure, and one later run ended before its lookups did.
+
+## A fork of over 10,000 blocks
+
+With a block every 60 ms, ten minutes give fewer than 10,000 blocks, so the scenario's fork now lasts 660 s. One run with the full drain passed every check.
+It ran at 30,000 a second, so each feed had half as many displaced transfers and 120 s more: it does not show that the failure at 60,000 is gone, and the feed's code was not changed for it.
+The slowest transfer took 126.7 s, and the backlog of about 1.5 million cleared 84 s after writes resumed.
+
+## A dedicated machine
+
+Restarts took 12 to 24 s and the lookup p99 was 44 to 49 ms with 7 or 8 replicas on a machine. With the measured replica alone, both met their targets at every size.
+That test changed four things at once: dedicated cores, a committee of 4, the default collector and heap instead of the options for shared machines, and 2,000 warm-up lookups at one replica instead of about 65.
+
+**Wrong assumption.** We took the scenario's restart to execute over 500 MB. But the first start finds its snapshot 500 MB below the tip, so a new one is soon due: in all four
+runs whose directory we listed, it was saved within 15 s. The restart then executes only the 1.2 million transfers of the load, about 150 MB. The runs with 31 replicas were
+not inspected and probably did the same. We noticed during the first runs and deleted the newer snapshot before each second run's kill; at 0.5 GB that left none.
+
+After the lookups at replica 0, the unmodified `lookup` read from all four replicas, three of which shared 4 cores:
+
+| History | First run, p50 / p99 / maximum | Second run |
+|---|---|---|
+| 0.5 GB | 7.1 / 17.8 / 40.4 ms | 5.1 / 12.8 / 28.0 ms |
+| 5 GB | 6.5 / 18.7 / 26.0 ms; the last 9 s without load | no result |
+| 17 GB | 7.7 / 18.4 / 191.4 ms | 6.5 / 16.4 / 209.5 ms |
+
+So three replicas on 4 cores also met the target, narrowly, which leaves the warm-up as a possible cause of the earlier miss.
+
+**Failed measurement.** In the second 5 GB run, the 4,000 lookups at replica 0 had not finished after 98 s, against 25 to 42 s in the other runs, and failed when the replica stopped at the end.
+So they averaged over 20 ms. The load machine had 45% to 60% steal time, against an average of at most 2% in the other runs, and the transfer p99 was 1,040 ms instead of about 600.
+Replica 0's machine was about 88% idle. The run was not repeated.
