@@ -70,3 +70,21 @@ blocks and dropped their receipts, so the entries waited for their 8 s expiry an
 - **Wrong guess.** With 4 of 8 cores used at 400,000 a second, 500,000 looked safe, and runs at 600,000 and 720,000 were queued behind it. They were cancelled. A replica that falls behind fetches
   blocks whose batches are also on their way, which adds to its work, and because it does not vote, leaders stop extending their views. That rule is meant for a rejoining
   replica; telling the two apart is untried.
+
+## A thousand machines
+
+| Commit | Replica machines | Peak p50, p99 | Recovery, backlog cleared | Checks |
+|---|---|---|---|---|
+| f360d63 | Ten with 8 cores | Each second's 0.7 to 4.6 s, and 4.0 to 9.9 s | 14.5 s, 55.4 s | `attacks_happened` failed: the branches had no view in common |
+| 3cc4fa1 | 31 with 4 cores | 404 ms, 536 ms | 8.0 s, 18.5 s | All passed |
+
+Both had 961 one-core gateway machines. The first run's records pointed at its replica machines:
+
+| Suspect | Evidence |
+|---|---|
+| 18,248 connections | A replica used 1.15 cores, against 1.14 with 93 gateway machines. |
+| Cold one-core JVMs | The median gateway machine used 0.17 cores, and the busiest 0.43. |
+| The test network's delay of a first packet | Not measured. The second run had the same network and no such tail. |
+| The hypervisor | Two machines used 6.4 and 6.5 cores and lost 3.1 and 2.8 more, of 8. Their seven replicas were starved, also as leaders. |
+
+The second run therefore gave each replica its own machine, where the worst loss was 1.3 of 4 cores. The code changed too, so starvation is the likely cause and not a proven one.
