@@ -21,3 +21,5 @@ and the fetch limits that wait to 27 to 43 ms, where a retransmission takes 120 
 copies of each only add to its backlog. It now waits while more batches are missing than a quorum has seats, or than 16 in a small committee.
 
 **Not hidden.** A loss between an origin and the leader, and a lost proposal, still cost their round trip.
+
+**Not measured.** No pair of runs differs only in this change, so its own gain in latency is not known.
