@@ -16,15 +16,19 @@
   </licenses>
 
   <!--
-    A module may depend only on modules listed before it, and client only on protocol. The enforcer
-    rules in client/pom.xml and storage/pom.xml reject the violations that are not reactor cycles.
+    A module may depend only on modules listed before it, and client only on protocol and io.
+    The enforcer rules in client/pom.xml and storage/pom.xml reject the violations that are not
+    reactor cycles.
   -->
   <modules>
     <module>protocol</module>
+    <module>io</module>
     <module>ledger</module>
     <module>consensus</module>
     <module>storage</module>
+    <module>history</module>
     <module>client</module>
+    <module>simulator</module>
     <module>node</module>
     <module>cli</module>
     <module>testbed</module>
@@ -129,6 +133,21 @@
       <dependency>
         <groupId>org.zinnia</groupId>
         <artifactId>zinnia-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia</groupId>
+        <artifactId>zinnia-io</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia</groupId>
+        <artifactId>zinnia-history</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia</groupId>
+        <artifactId>zinnia-simulator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

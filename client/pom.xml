@@ -17,6 +17,10 @@
       <artifactId>zinnia-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-io</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
@@ -38,35 +42,7 @@
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
       <artifactId>netty-codec-http2</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-x86_64</classifier>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-aarch_64</classifier>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-tcnative-boringssl-static</artifactId>
-      <classifier>${native.classifier}</classifier>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
     </dependency>
     <dependency>
       <groupId>com.google.guava</groupId>
@@ -115,8 +91,9 @@
                   </excludes>
                   <includes>
                     <include>org.zinnia:zinnia-protocol</include>
+                    <include>org.zinnia:zinnia-io</include>
                   </includes>
-                  <message>client may depend only on protocol.</message>
+                  <message>client may depend only on protocol and io.</message>
                 </bannedDependencies>
               </rules>
             </configuration>

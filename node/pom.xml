@@ -30,6 +30,10 @@
     </dependency>
     <dependency>
       <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-history</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
       <artifactId>zinnia-client</artifactId>
     </dependency>
     <dependency>

@@ -1,7 +1,21 @@
 package org.zinnia.cli;
 
+import org.zinnia.cli.audit.EvidenceCommand;
+import org.zinnia.cli.audit.IncidentCommand;
+import org.zinnia.cli.audit.LogCommand;
+import org.zinnia.cli.audit.VerifyCommand;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandRunner;
+import org.zinnia.cli.consortium.GatewayCommand;
+import org.zinnia.cli.consortium.GenesisCommand;
+import org.zinnia.cli.consortium.KeyCommand;
+import org.zinnia.cli.consortium.MemberCommand;
+import org.zinnia.cli.consortium.ProposalCommand;
+import org.zinnia.cli.operations.BackupCommand;
+import org.zinnia.cli.operations.NodeCommand;
+import org.zinnia.cli.operations.StatusCommand;
+import org.zinnia.cli.transfer.AccountCommand;
+import org.zinnia.cli.transfer.TransferCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;

@@ -18,10 +18,10 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.node.Node;
-import org.zinnia.node.NodeConfig;
-import org.zinnia.node.NodeHooks;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.hook.NodeHooks;
 import tools.jackson.databind.JsonNode;
 
 /**

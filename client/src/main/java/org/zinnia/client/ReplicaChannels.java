@@ -11,8 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.client.grpc.Limits;
-import org.zinnia.client.grpc.NettyTransport;
-import org.zinnia.client.tls.TlsIdentity;
+import org.zinnia.io.NettyTransport;
+import org.zinnia.io.TlsIdentity;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
 

@@ -23,11 +23,11 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
-import org.zinnia.client.grpc.NettyTransport;
 import org.zinnia.client.grpc.SingleStreamConnection;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.tls.AccessToken;
-import org.zinnia.client.tls.TlsIdentity;
+import org.zinnia.io.NettyTransport;
+import org.zinnia.io.TlsIdentity;
 
 /** A SubmitTransfers call that owns its connection. Use it only on {@code loop}. */
 final class SubmitCall extends ClientCall<Wire.SubmitRequest, Wire.SubmitResponse> {

@@ -7,7 +7,7 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.engine.InstanceRules;
 import org.zinnia.consensus.evidence.VoteMonitor;
-import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.Certificate;
@@ -122,7 +122,7 @@ final class EpochManager {
         "epoch record has %d proofs",
         record.getAllProofs().size());
     context.appendRecord(record);
-    context.getPeers().broadcast(new Message.EpochRecordMessage(record));
+    context.getPeers().broadcast(new GossipMessage.EpochRecordMessage(record));
     main.stop();
     if (change != null) {
       change.getConsensus().stop();
@@ -170,7 +170,8 @@ final class EpochManager {
       change.refreshRule();
     } else if (hasFreezeCause()) {
       main.stop();
-      change = new EpochChange(parts, parts.rejoin::observeCertificate);
+      change =
+          new EpochChange(parts.getEpochChangeDependencies(), parts.rejoin::observeCertificate);
       int epoch = context.getEpoch();
       parts.signer.runAfterSync(() -> parts.frozenSeats.onFreezeSynced(epoch));
     } else {

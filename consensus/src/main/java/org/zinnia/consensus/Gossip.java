@@ -10,6 +10,7 @@ import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.protocol.chain.Certificate;
@@ -75,12 +76,12 @@ final class Gossip {
     }
   }
 
-  void sendMissingDocuments(Peer peer, Message.Status status) {
+  void sendMissingDocuments(Peer peer, GossipMessage.Status status) {
     List<Message> messages = new ArrayList<>();
     context.getHistory().getRecords().stream()
         .skip(status.epoch())
         .limit(RECORDS_PER_ANSWER)
-        .forEach(record -> messages.add(new Message.EpochRecordMessage(record)));
+        .forEach(record -> messages.add(new GossipMessage.EpochRecordMessage(record)));
     boolean lacksProofs = false;
     if (status.epoch() == context.getEpoch()) {
       addMissingDocuments(status, messages);
@@ -96,21 +97,21 @@ final class Gossip {
     }
   }
 
-  private void addMissingDocuments(Message.Status status, List<Message> messages) {
+  private void addMissingDocuments(GossipMessage.Status status, List<Message> messages) {
     if (status.changeNumber() < getChangeNumber()) {
       parts
           .governance
           .getChanges()
-          .forEach(change -> messages.add(new Message.CommitteeChangeMessage(change)));
+          .forEach(change -> messages.add(new GossipMessage.CommitteeChangeMessage(change)));
     }
     Waiver waiver = parts.governance.getWaiver();
     if (waiver != null && !status.hasWaiver()) {
-      messages.add(new Message.WaiverMessage(waiver));
+      messages.add(new GossipMessage.WaiverMessage(waiver));
     }
     EpochChange change = epochs.getChange();
     Report report = change == null ? null : change.getOwnReport();
     if (report != null && !status.reporters().contains(report.bank())) {
-      messages.add(new Message.ReportMessage(report));
+      messages.add(new GossipMessage.ReportMessage(report));
     }
   }
 
@@ -118,10 +119,10 @@ final class Gossip {
     parts
         .proofs
         .getProofs()
-        .forEach(proof -> context.getPeers().send(peer, new Message.ProofMessage(proof)));
+        .forEach(proof -> context.getPeers().send(peer, new GossipMessage.ProofMessage(proof)));
   }
 
-  private Message.Status createStatus(long nonce, List<Vote> receiverVotes) {
+  private GossipMessage.Status createStatus(long nonce, List<Vote> receiverVotes) {
     List<@Nullable Certificate> certificates = new ArrayList<>();
     certificates.add(parts.checkpointer.getHighestCertificate());
     certificates.add(parts.committer.getCertificate());
@@ -134,7 +135,7 @@ final class Gossip {
       certificates.add(change == null ? null : consensus.getViewEntry());
       certificates.add(consensus.getHighestPrepare());
     }
-    return new Message.Status(
+    return new GossipMessage.Status(
         nonce,
         context.getEpoch(),
         epochs.getProvenSeats(),

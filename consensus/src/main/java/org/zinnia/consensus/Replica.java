@@ -1,15 +1,19 @@
 package org.zinnia.consensus;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.AccountReading;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaSetup;
+import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.chain.AccountReader;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.consensus.recovery.EpochChange;
-import org.zinnia.ledger.GatewayKeys;
-import org.zinnia.ledger.GatewayState;
-import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.ledger.api.GatewayState;
+import org.zinnia.ledger.signature.GatewayKeys;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;

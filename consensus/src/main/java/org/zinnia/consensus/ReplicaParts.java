@@ -2,21 +2,23 @@ package org.zinnia.consensus;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.consensus.batch.Dissemination;
 import org.zinnia.consensus.chain.AbandonedBlockPruner;
 import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.chain.ExecutedBlock;
 import org.zinnia.consensus.chain.Executor;
-import org.zinnia.consensus.checkpoint.Checkpointer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.evidence.ForkDetector;
 import org.zinnia.consensus.evidence.ProofPool;
-import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.finality.Checkpointer;
 import org.zinnia.consensus.recovery.DisplacedCommits;
+import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.recovery.Governance;
-import org.zinnia.consensus.signer.FrozenSeats;
-import org.zinnia.consensus.signer.Rejoin;
+import org.zinnia.consensus.rejoin.FrozenSeats;
+import org.zinnia.consensus.rejoin.Rejoin;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.consensus.sync.Backfill;
@@ -29,19 +31,17 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 
-/**
- * Constructs and connects the parts of a replica that outlive an epoch. Internal to this module.
- */
-public final class ReplicaParts {
-  public final ReplicaContext context;
-  public final Signer signer;
-  public final FrozenSeats frozenSeats;
-  public final BlockFetcher fetcher;
-  public final Executor executor;
-  public final Committer committer;
-  public final SnapshotFetcher snapshotFetcher;
-  public final Governance governance;
-  public final ProofPool proofs;
+/** Constructs and connects the parts of a replica that outlive an epoch. */
+final class ReplicaParts {
+  final ReplicaContext context;
+  final Signer signer;
+  final FrozenSeats frozenSeats;
+  final BlockFetcher fetcher;
+  final Executor executor;
+  final Committer committer;
+  final SnapshotFetcher snapshotFetcher;
+  final Governance governance;
+  final ProofPool proofs;
   final List<SigningKey> keys;
   final Rejoin rejoin;
   final BatchPool batchPool;
@@ -89,6 +89,19 @@ public final class ReplicaParts {
     pruner = new AbandonedBlockPruner(context, signer);
     restoreChain();
     lastCommitMillis = context.getTimeMillis();
+  }
+
+  EpochChange.Dependencies getEpochChangeDependencies() {
+    return new EpochChange.Dependencies(
+        context,
+        signer,
+        frozenSeats,
+        executor,
+        committer,
+        fetcher,
+        snapshotFetcher,
+        proofs,
+        governance);
   }
 
   private void restoreChain() {

@@ -2,9 +2,11 @@ package org.zinnia.consensus;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
-import org.zinnia.consensus.port.CertifiedSnapshot;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;

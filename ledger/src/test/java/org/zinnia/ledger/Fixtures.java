@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Genesis.AccountRange;
 import org.zinnia.protocol.committee.Member;
@@ -20,9 +21,9 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
 
 /** Four banks, each with gateway 1 and three euro accounts of 100, and entries for them. */
-final class Fixtures {
+public final class Fixtures {
   static final int BANK_COUNT = 4;
-  static final int EUR = Currency.parseCode("EUR");
+  public static final int EUR = Currency.parseCode("EUR");
   static final int USD = Currency.parseCode("USD");
   static final Digest CHAIN_ID = Digest.compute(new byte[] {1});
   static final int ADMIN = Ids.createAdminId(0);

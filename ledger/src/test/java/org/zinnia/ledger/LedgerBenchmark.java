@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;

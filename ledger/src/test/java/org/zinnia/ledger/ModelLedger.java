@@ -26,6 +26,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.zinnia.ledger.api.Account;
+import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;

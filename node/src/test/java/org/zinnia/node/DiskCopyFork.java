@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.zinnia.node.hook.NodeHooks;
 
 /**
  * Replicas 2 and 3 of four fork the chain: each commits with replica 0, and then from a copy of its

@@ -20,11 +20,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.LinkShaper;
 import org.zinnia.node.hook.MessageInterceptor;
+import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.hook.PeerAccess;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.node.host.ReplicaUnavailableException;
+import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -292,7 +298,7 @@ class NodeTest {
 
   @Test
   void passesMessagesThroughTheInterceptor() throws IOException {
-    var injected = new Message.Hello(42);
+    var injected = new GossipMessage.Hello(42);
     List<Message> received = new CopyOnWriteArrayList<>();
     cluster.startNode(
         0,

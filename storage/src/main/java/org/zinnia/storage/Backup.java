@@ -13,6 +13,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.storage.disk.DataDirectory;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FaultInjector;
+import org.zinnia.storage.index.IndexTable;
+import org.zinnia.storage.index.TableFiles;
+import org.zinnia.storage.log.LogRecord;
+import org.zinnia.storage.log.SegmentFiles;
+import org.zinnia.storage.log.SegmentScanner;
 
 /**
  * Copies of a data directory: the log, index tables and snapshots, and never keys or signer state.

@@ -7,17 +7,32 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.file.DirectoryLock;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.storage.disk.DataDirectory;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FailureLatch;
+import org.zinnia.storage.disk.StorageMetrics;
+import org.zinnia.storage.disk.StoreOptions;
+import org.zinnia.storage.index.BlockIndex;
+import org.zinnia.storage.index.ChainIndex;
+import org.zinnia.storage.index.IndexKeys;
+import org.zinnia.storage.index.IndexTable;
+import org.zinnia.storage.index.MergeTree;
+import org.zinnia.storage.index.TableFiles;
+import org.zinnia.storage.log.LogRecord;
+import org.zinnia.storage.log.SegmentFiles;
+import org.zinnia.storage.log.SegmentScanner;
 
 /**
  * A {@link ChainStore} in a directory. After a failed write or sync, or a corrupt index page, every

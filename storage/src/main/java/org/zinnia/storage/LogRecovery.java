@@ -6,11 +6,20 @@ import java.nio.file.Path;
 import java.util.NavigableSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.storage.disk.DataDirectory;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.index.BlockIndex;
+import org.zinnia.storage.index.ChainIndex;
+import org.zinnia.storage.index.IndexKeys;
+import org.zinnia.storage.index.MergeTree;
+import org.zinnia.storage.log.LogRecord;
+import org.zinnia.storage.log.SegmentFiles;
+import org.zinnia.storage.log.SegmentScanner;
 
 /**
  * Applies the segments that no table covers to the indexes, and cuts the log to its valid prefix.

@@ -15,12 +15,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.storage.disk.Checksums;
+import org.zinnia.storage.disk.DataDirectory;
+import org.zinnia.storage.disk.Disk;
 
 /** Saved snapshots. A file's name is the end position of the log at the time of the offer. */
 record SnapshotFiles(Path directory, Disk disk) {

@@ -12,9 +12,17 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.port.CertifiedSnapshot;
+import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.storage.disk.DataDirectory;
+import org.zinnia.storage.disk.FailureLatch;
+import org.zinnia.storage.disk.StoreOptions;
+import org.zinnia.storage.index.ChainIndex;
+import org.zinnia.storage.index.MergeTree;
+import org.zinnia.storage.log.LogRecord;
+import org.zinnia.storage.log.LogWriter;
+import org.zinnia.storage.log.SegmentFiles;
 
 /**
  * The write path of an open store: the log, segment seals, snapshots and their background threads.

@@ -19,6 +19,9 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.storage.disk.DataDirectory;
+import org.zinnia.storage.disk.StoreOptions;
+import org.zinnia.storage.signer.FileSignerStore;
 
 class BackupTest {
   private static final StoreOptions SMALL_SEGMENTS = StoreOptions.DEFAULTS.withSegmentBytes(2000);

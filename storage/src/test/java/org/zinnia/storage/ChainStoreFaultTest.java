@@ -27,7 +27,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FaultInjector;
+import org.zinnia.storage.disk.StoreOptions;
+import org.zinnia.storage.index.IndexTable;
 
 class ChainStoreFaultTest {
   private static final StoreOptions SMALL_SEGMENTS = StoreOptions.DEFAULTS.withSegmentBytes(2000);

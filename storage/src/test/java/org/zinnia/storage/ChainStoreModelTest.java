@@ -19,13 +19,14 @@ import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.storage.TestData.EntryId;
+import org.zinnia.storage.disk.StoreOptions;
 
 /** Compares the store with plain collections under random operations, reopens and index loss. */
 class ChainStoreModelTest {

@@ -32,12 +32,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.ledger.LedgerSnapshot;
-import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.storage.TestData.EntryId;
+import org.zinnia.storage.disk.StoreOptions;
 
 class FileChainStoreTest {
   private static final StoreOptions SMALL_SEGMENTS = StoreOptions.DEFAULTS.withSegmentBytes(2000);

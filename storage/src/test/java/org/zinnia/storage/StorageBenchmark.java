@@ -17,11 +17,12 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.storage.signer.FileSignerStore;
 
 /** Measures the store with blocks of the peak load. docs/storage.md has the commands. */
 public final class StorageBenchmark {

@@ -13,14 +13,14 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.zinnia.ledger.Ledger;
-import org.zinnia.ledger.LedgerSnapshot;
-import org.zinnia.protocol.chain.Block;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -35,10 +35,13 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FaultInjector;
+import org.zinnia.storage.log.SegmentFiles;
 
 /** Well-formed blocks and snapshots with arbitrary signatures, which a store does not check. */
-final class TestData {
-  static final Digest CHAIN_ID = Digest.compute(new byte[] {1});
+public final class TestData {
+  public static final Digest CHAIN_ID = Digest.compute(new byte[] {1});
   static final int GATEWAY_ID = 7;
 
   record EntryId(int gatewayId, long sequence) {}
@@ -97,7 +100,7 @@ final class TestData {
     return createBlock(height, 1, List.of(new EntryId(GATEWAY_ID, height)), new byte[1]);
   }
 
-  static void commitBlocks(FileChainStore store, int blockCount) {
+  public static void commitBlocks(FileChainStore store, int blockCount) {
     for (int index = 0; index < blockCount; index++) {
       FullBlock block = createBlock(getTipHeight(store) + 1);
       store.putBlock(computeId(block), block);
@@ -143,7 +146,7 @@ final class TestData {
     return Disk.listFiles(directory, ".*");
   }
 
-  static void flipBit(Path path, long offset) throws IOException {
+  public static void flipBit(Path path, long offset) throws IOException {
     try (var file = new RandomAccessFile(path.toFile(), "rw")) {
       file.seek(offset);
       int value = file.read();
@@ -161,7 +164,7 @@ final class TestData {
   }
 
   /** Fails the operation with this index, counted from 0, and no other. */
-  static FaultInjector failOperation(int index, AtomicInteger operationCount) {
+  public static FaultInjector failOperation(int index, AtomicInteger operationCount) {
     return (operation, path) -> {
       if (operationCount.getAndIncrement() == index) {
         throw new IOException("No space left on device: " + operation + " " + path);

@@ -8,7 +8,7 @@ import org.zinnia.testbed.command.DemoCommand;
 import org.zinnia.testbed.command.LoadCommand;
 import org.zinnia.testbed.command.LookupCommand;
 import org.zinnia.testbed.command.RunCommand;
-import org.zinnia.testbed.simulation.SimulateCommand;
+import org.zinnia.testbed.command.SimulateCommand;
 import picocli.CommandLine.Command;
 
 /** The {@code zinnia-testbed} executable. */

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.protocol.document.Documents;
-import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.record.StatusSample;
 import tools.jackson.databind.JsonNode;
 

@@ -6,8 +6,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.document.DurableFiles;
 import org.zinnia.protocol.document.Proposal;
+import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.hash.Digest;
 
 /**

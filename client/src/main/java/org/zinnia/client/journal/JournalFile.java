@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.document.DurableFiles;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.hash.Digest;
 
 /** The journal's files: a header frame and frames of entries, and a lock. One thread uses it. */

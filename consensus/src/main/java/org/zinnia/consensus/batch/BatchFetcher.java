@@ -8,6 +8,7 @@ import java.util.Map;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.entry.Ids;
@@ -93,7 +94,7 @@ final class BatchFetcher {
       neighborRequestMillis.remove(next.getKey());
     }
     if (!digests.isEmpty()) {
-      Message request = new Message.BatchRequest(digests);
+      Message request = new DisseminationMessage.BatchRequest(digests);
       context
           .getRoundTrips()
           .findNearestPeers(NEIGHBOR_COUNT, getSourceDelayMillis())
@@ -126,7 +127,8 @@ final class BatchFetcher {
           }
         });
     requests.forEach(
-        (peer, digests) -> context.getPeers().send(peer, new Message.BatchRequest(digests)));
+        (peer, digests) ->
+            context.getPeers().send(peer, new DisseminationMessage.BatchRequest(digests)));
   }
 
   /**

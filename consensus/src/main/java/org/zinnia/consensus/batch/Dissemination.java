@@ -15,6 +15,7 @@ import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.committee.Thresholds;
@@ -75,7 +76,7 @@ public final class Dissemination {
         batch, batch.getOrigin(), context.getConfig().maximumPoolBytes() / OWN_QUOTA_DIVISOR)) {
       return false;
     }
-    context.getPeers().broadcast(new Message.BatchMessage(batch));
+    context.getPeers().broadcast(new DisseminationMessage.BatchMessage(batch));
     return true;
   }
 
@@ -104,7 +105,7 @@ public final class Dissemination {
                         requested.contains(batch.getDigest())
                             && pool.getServedBatch(batch.getDigest()) == null))
             .toList()) {
-      Message answer = new Message.BatchMessage(batch);
+      Message answer = new DisseminationMessage.BatchMessage(batch);
       if (!context.admitWork(peer, answer, Budget.BATCH_BYTES, batch.getEntryBytes().length)) {
         return;
       }
@@ -250,7 +251,7 @@ public final class Dissemination {
     List<PooledBatch> acknowledged = selectEvenly(unordered);
     List<Digest> digests = acknowledged.stream().map(pooled -> pooled.batch().getDigest()).toList();
     if (!digests.isEmpty()) {
-      context.getPeers().broadcast(new Message.BatchAcknowledgement(digests));
+      context.getPeers().broadcast(new DisseminationMessage.BatchAcknowledgement(digests));
     }
     Map<Digest, Long> previous = quorumSinceMillis;
     quorumSinceMillis =
@@ -290,7 +291,7 @@ public final class Dissemination {
           && pooled.arrivalMillis() < arrivedBeforeMillis
           && !isHeldByQuorum(digest)
           && resentDigests.add(digest)) {
-        Message message = new Message.BatchMessage(pooled.batch());
+        Message message = new DisseminationMessage.BatchMessage(pooled.batch());
         context.getPeers().getReachablePeers().stream()
             .filter(peer -> !acknowledgements.getHolders(digest).contains(peer.getBank()))
             .forEach(peer -> context.getPeers().send(peer, message));

@@ -4,15 +4,15 @@ import java.util.HashSet;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.port.ChainStore;
 import org.zinnia.consensus.signer.Signer;
-import org.zinnia.consensus.sync.Branch;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.hash.Digest;
 

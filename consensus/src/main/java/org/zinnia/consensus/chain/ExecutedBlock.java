@@ -1,9 +1,9 @@
 package org.zinnia.consensus.chain;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.hash.MerkleTree;
 

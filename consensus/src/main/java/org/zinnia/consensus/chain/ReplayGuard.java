@@ -2,9 +2,9 @@ package org.zinnia.consensus.chain;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.sync.BlockFetcher;
-import org.zinnia.ledger.MissingBlockException;
+import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
 
 /**
  * Measures the round trip to each seated peer. An answer must repeat a random nonce, so no peer can
@@ -67,6 +67,6 @@ public final class RoundTripProbe {
     measurement.nonce = context.getEnvironment().createNonce();
     measurement.sentMillis = context.getTimeMillis();
     measurement.isOutstanding = true;
-    context.getPeers().send(peer, new Message.Ping(measurement.nonce));
+    context.getPeers().send(peer, new OrderingMessage.Ping(measurement.nonce));
   }
 }

@@ -1,7 +1,7 @@
 package org.zinnia.consensus.engine;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;

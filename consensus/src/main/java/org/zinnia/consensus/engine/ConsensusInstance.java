@@ -8,9 +8,10 @@ import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.VotingState;
-import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
@@ -69,7 +70,7 @@ public final class ConsensusInstance {
             chain,
             signer,
             pacemaker,
-            vote -> publishVote(vote, new Message.VoteMessage(vote)));
+            vote -> publishVote(vote, new OrderingMessage.VoteMessage(vote)));
     proposer = new Proposer(context, chain, pacemaker, durationPolicy);
     if (signer.getState().epoch() == epoch) {
       VotingState voting = signer.getState().getVoting(instance);
@@ -111,7 +112,7 @@ public final class ConsensusInstance {
     isStopped = true;
   }
 
-  public void onProposal(Peer sender, Message.Proposal proposal) {
+  public void onProposal(Peer sender, OrderingMessage.Proposal proposal) {
     Block block = proposal.block();
     BlockHeader header = block.header();
     Vote vote = proposal.leaderVote();
@@ -149,7 +150,7 @@ public final class ConsensusInstance {
     }
   }
 
-  public void onNewView(int bank, Message.NewView newView) {
+  public void onNewView(int bank, OrderingMessage.NewView newView) {
     onCertificate(newView.viewEntry());
     if (newView.highestPrepare() != null) {
       onCertificate(newView.highestPrepare());
@@ -199,7 +200,10 @@ public final class ConsensusInstance {
         rules, votes.getSenders(Statement.forTimeout(epoch, instance, view)), chain)) {
       Certificate viewEntry = getViewEntry();
       signer.signTimeout(
-          epoch, instance, view, vote -> publishVote(vote, new Message.Timeout(vote, viewEntry)));
+          epoch,
+          instance,
+          view,
+          vote -> publishVote(vote, new OrderingMessage.Timeout(vote, viewEntry)));
     }
     return Math.min(workMillis, proposer.getDeadlineMillis());
   }
@@ -280,7 +284,9 @@ public final class ConsensusInstance {
       announcedView = getView();
       proposer.addNewView(context.getPeers().getOwnBank());
       if (entry.statement().kind() != StatementKind.PREPARE) {
-        context.getPeers().sendToBank(getLeader(), new Message.NewView(entry, highestPrepare));
+        context
+            .getPeers()
+            .sendToBank(getLeader(), new OrderingMessage.NewView(entry, highestPrepare));
       }
     }
   }
@@ -289,7 +295,9 @@ public final class ConsensusInstance {
     Block block = proposer.createProposal(rules, highestPrepare);
     if (block != null
         && !signer.signPrepare(
-            block.header(), chain, vote -> publishVote(vote, new Message.Proposal(block, vote)))) {
+            block.header(),
+            chain,
+            vote -> publishVote(vote, new OrderingMessage.Proposal(block, vote)))) {
       // A leader that restarts in its own view must not propose a second chain.
       proposer.finishView();
       pacemaker.abandonView();

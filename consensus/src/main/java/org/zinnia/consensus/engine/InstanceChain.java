@@ -3,7 +3,7 @@ package org.zinnia.consensus.engine;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.signer.Ancestry;
-import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 

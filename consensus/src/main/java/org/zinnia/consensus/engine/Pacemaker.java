@@ -1,7 +1,7 @@
 package org.zinnia.consensus.engine;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.chain.Certificate;

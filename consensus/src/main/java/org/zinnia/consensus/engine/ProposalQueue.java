@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Peer;
-import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.chain.Rank;

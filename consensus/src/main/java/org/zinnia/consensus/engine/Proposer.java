@@ -2,9 +2,9 @@ package org.zinnia.consensus.engine;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;

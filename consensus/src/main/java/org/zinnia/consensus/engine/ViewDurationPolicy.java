@@ -1,7 +1,7 @@
 package org.zinnia.consensus.engine;
 
 import java.util.Arrays;
-import org.zinnia.consensus.ReplicaConfig;
+import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.StatementKind;

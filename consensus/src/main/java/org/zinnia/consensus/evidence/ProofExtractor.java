@@ -2,13 +2,13 @@ package org.zinnia.consensus.evidence;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
-import org.zinnia.consensus.sync.Branch;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.evidence.Offense;
 import org.zinnia.protocol.evidence.Proof;

@@ -9,9 +9,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.SignerRule;
@@ -93,7 +93,7 @@ public final class ProofPool {
     retainProof(proof);
     context.saveDocument(DOCUMENT, writer -> writer.writeList(proofs));
     // Sent before the quarantine, so that the operator of a stolen key learns of it too.
-    context.getPeers().broadcast(new Message.ProofMessage(proof));
+    context.getPeers().broadcast(new GossipMessage.ProofMessage(proof));
     onProofAdded.run();
   }
 

@@ -10,12 +10,12 @@ import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.protocol.chain.Block;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.InvalidDataException;
 
@@ -87,7 +87,7 @@ final class DecisionBlocks {
             .getPeers()
             .sendToBank(
                 holders[Math.floorMod(rotation++, holders.length)],
-                new Message.BlockRequest(Instance.EPOCH_CHANGE, List.of(lowestId)));
+                new SyncMessage.BlockRequest(Instance.EPOCH_CHANGE, List.of(lowestId)));
       }
     }
     return lowestId.equals(rootId);
@@ -107,12 +107,12 @@ final class DecisionBlocks {
             .map(block -> new FullBlock(block, List.of()))
             .toList();
     if (!response.isEmpty()) {
-      context.getPeers().send(peer, new Message.BlockResponse(tip, response));
+      context.getPeers().send(peer, new SyncMessage.BlockResponse(tip, response));
     }
   }
 
   /** Returns false if the response does not answer a request for these blocks. */
-  boolean onBlockResponse(Message.BlockResponse response) {
+  boolean onBlockResponse(SyncMessage.BlockResponse response) {
     BlockId id = response.firstId();
     if (!requestedIds.contains(id)) {
       return false;

@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.engine.BlockSlot;
 import org.zinnia.consensus.engine.InstanceChain;
-import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;

@@ -4,19 +4,22 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.ReplicaParts;
-import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.chain.Executor;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.engine.InstanceRules;
 import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.evidence.VoteMonitor;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.signer.FrozenSeats;
+import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.consensus.rejoin.FrozenSeats;
 import org.zinnia.consensus.signer.Signer;
-import org.zinnia.protocol.chain.Block;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.SnapshotFetcher;
+import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
@@ -47,7 +50,19 @@ public final class EpochChange {
   private boolean isReportSigned;
   private @Nullable Report ownReport;
 
-  public EpochChange(ReplicaParts parts, Consumer<Certificate> onForeignCertificate) {
+  /** The parts of the replica that an epoch change uses. */
+  public record Dependencies(
+      ReplicaContext context,
+      Signer signer,
+      FrozenSeats frozenSeats,
+      Executor executor,
+      Committer committer,
+      BlockFetcher fetcher,
+      SnapshotFetcher snapshotFetcher,
+      ProofPool proofs,
+      Governance governance) {}
+
+  public EpochChange(Dependencies parts, Consumer<Certificate> onForeignCertificate) {
     context = parts.context;
     signer = parts.signer;
     frozenSeats = parts.frozenSeats;
@@ -122,7 +137,7 @@ public final class EpochChange {
   }
 
   /** Returns false if the response is not for the epoch change. */
-  public boolean onBlockResponse(Message.BlockResponse response) {
+  public boolean onBlockResponse(SyncMessage.BlockResponse response) {
     return blocks.onBlockResponse(response);
   }
 
@@ -164,7 +179,7 @@ public final class EpochChange {
             report -> {
               if (epoch == context.getEpoch()) {
                 ownReport = report;
-                context.getPeers().broadcast(new Message.ReportMessage(report));
+                context.getPeers().broadcast(new GossipMessage.ReportMessage(report));
                 onReport(report);
               }
             });

@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -95,7 +95,7 @@ public final class Governance {
             .sorted(Comparator.comparingInt(CommitteeChange::number))
             .toList();
     context.saveDocument(CHANGES_DOCUMENT, writer -> writer.writeList(changes));
-    context.getPeers().broadcast(new Message.CommitteeChangeMessage(change));
+    context.getPeers().broadcast(new GossipMessage.CommitteeChangeMessage(change));
     onDocumentAdded.run();
   }
 
@@ -113,7 +113,7 @@ public final class Governance {
     newWaiver.verify(context.getHistory());
     waiver = newWaiver;
     context.saveDocument(WAIVER_DOCUMENT, newWaiver);
-    context.getPeers().broadcast(new Message.WaiverMessage(newWaiver));
+    context.getPeers().broadcast(new GossipMessage.WaiverMessage(newWaiver));
     onDocumentAdded.run();
   }
 

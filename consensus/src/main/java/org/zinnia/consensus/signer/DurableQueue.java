@@ -3,7 +3,7 @@ package org.zinnia.consensus.signer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.port.Environment;
+import org.zinnia.consensus.api.Environment;
 
 /** Holds back actions until the store and the signer state are on disk, with one sync for many. */
 final class DurableQueue {

@@ -3,10 +3,10 @@ package org.zinnia.consensus.sync;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
@@ -25,7 +25,7 @@ final class AncestorFetcher {
 
   private final ChainStore store;
   private final SourceSelector selector;
-  private final RequestTable<Long, Message.AncestorRequest> requests;
+  private final RequestTable<Long, SyncMessage.AncestorRequest> requests;
   private final Map<Long, BlockId> provenIds = new HashMap<>();
 
   AncestorFetcher(ReplicaContext context, SourceSelector selector) {
@@ -46,15 +46,15 @@ final class AncestorFetcher {
 
   void requestId(long height) {
     if (provenIds.size() < MAXIMUM_ID_COUNT) {
-      Message.AncestorRequest request =
-          new Message.AncestorRequest(height, store.getLowestHeight());
+      SyncMessage.AncestorRequest request =
+          new SyncMessage.AncestorRequest(height, store.getLowestHeight());
       requests.send(height, request, BankSet.EMPTY, request);
     }
   }
 
   /** A peer that is backfilling itself can send a wrong root, so that is not a rejection. */
-  void onResponse(Peer peer, Message.AncestorResponse response) {
-    Message.AncestorRequest request = requests.complete(response.request().height(), peer);
+  void onResponse(Peer peer, SyncMessage.AncestorResponse response) {
+    SyncMessage.AncestorRequest request = requests.complete(response.request().height(), peer);
     if (request == null) {
       return;
     }

@@ -10,16 +10,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.ledger.BlockSource;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
@@ -144,7 +146,7 @@ public final class BlockFetcher implements BlockSource {
               group,
               weight,
               holders,
-              new Message.BlockRequest(Instance.MAIN, group))) {
+              new SyncMessage.BlockRequest(Instance.MAIN, group))) {
         break;
       }
       requestedBlocks.addAll(group);
@@ -153,7 +155,7 @@ public final class BlockFetcher implements BlockSource {
     return index;
   }
 
-  public void onHeaderResponse(Peer peer, Message.HeaderResponse response) {
+  public void onHeaderResponse(Peer peer, SyncMessage.HeaderResponse response) {
     boolean wasRequested = headerRequests.complete(response.tip(), peer) != null;
     changeCount++;
     if (wasRequested && response.headers().isEmpty()) {
@@ -181,12 +183,12 @@ public final class BlockFetcher implements BlockSource {
     }
   }
 
-  public void onAncestorResponse(Peer peer, Message.AncestorResponse response) {
+  public void onAncestorResponse(Peer peer, SyncMessage.AncestorResponse response) {
     changeCount++;
     ancestors.onResponse(peer, response);
   }
 
-  public void onBlockResponse(Peer peer, Message.BlockResponse response) {
+  public void onBlockResponse(Peer peer, SyncMessage.BlockResponse response) {
     List<BlockId> requestedIds =
         Objects.requireNonNullElse(blockRequests.complete(response.firstId(), peer), List.of());
     Map<BlockId, FullBlock> blocks = new LinkedHashMap<>();
@@ -236,7 +238,7 @@ public final class BlockFetcher implements BlockSource {
 
   void requestHeaders(BlockId tip, int count, BankSet holders) {
     neededHeaders.add(tip);
-    headerRequests.send(tip, tip, holders, new Message.HeaderRequest(tip, count));
+    headerRequests.send(tip, tip, holders, new SyncMessage.HeaderRequest(tip, count));
   }
 
   /** Returns a number that changes whenever polling a download again could have an effect. */

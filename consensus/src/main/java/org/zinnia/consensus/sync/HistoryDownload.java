@@ -5,12 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.port.ChainStore;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.committee.BankSet;
 
 /**

@@ -9,6 +9,7 @@ import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.SyncMessage;
 
 /** Creates the answers to each peer's requests in the background, at the rate of its budget. */
 final class ResponseQueue {
@@ -70,11 +71,11 @@ final class ResponseQueue {
       this(
           message,
           switch (message) {
-            case Message.HeaderResponse response ->
+            case SyncMessage.HeaderResponse response ->
                 (long) response.headers().size() * HEADER_COST_BYTES;
-            case Message.BlockResponse response ->
+            case SyncMessage.BlockResponse response ->
                 response.blocks().stream().mapToLong(BlockFetcher::estimateLength).sum();
-            case Message.ChunkResponse response ->
+            case SyncMessage.ChunkResponse response ->
                 response.chunks().stream().mapToLong(chunk -> chunk.length).sum();
             default -> message.encode().length;
           });

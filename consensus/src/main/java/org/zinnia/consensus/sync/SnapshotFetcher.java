@@ -7,15 +7,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -51,7 +51,7 @@ public final class SnapshotFetcher {
   private final Consumer<Result> onComplete;
   private final RequestTable<Boolean, Boolean> manifestRequests;
   private final RequestTable<Integer, Integer> chunkRequests;
-  private Message.@Nullable ManifestResponse manifest;
+  private SyncMessage.@Nullable ManifestResponse manifest;
   private final NavigableMap<Integer, byte[]> chunks = new TreeMap<>();
   private long minimumHeight = -1;
   private long consideredHeight = -1;
@@ -114,7 +114,7 @@ public final class SnapshotFetcher {
     sendRequests();
   }
 
-  public void onManifestResponse(Peer peer, Message.ManifestResponse response) {
+  public void onManifestResponse(Peer peer, SyncMessage.ManifestResponse response) {
     manifestRequests.complete(true, peer);
     Statement statement = response.checkpoint().statement();
     // Otherwise one peer could answer first at every restart, with a state that no other peer
@@ -148,8 +148,8 @@ public final class SnapshotFetcher {
     sendRequests();
   }
 
-  public void onChunkResponse(Peer peer, Message.ChunkResponse response) {
-    Message.ManifestResponse current = manifest;
+  public void onChunkResponse(Peer peer, SyncMessage.ChunkResponse response) {
+    SyncMessage.ManifestResponse current = manifest;
     if (current == null
         || !response.stateRoot().equals(current.checkpoint().statement().dataDigest())) {
       return;
@@ -186,7 +186,7 @@ public final class SnapshotFetcher {
     bytesSinceProgress = 0;
   }
 
-  private void finishDownload(Message.ManifestResponse complete) {
+  private void finishDownload(SyncMessage.ManifestResponse complete) {
     LedgerSnapshot snapshot = LedgerSnapshot.fromChunks(List.copyOf(chunks.values()));
     chunks.clear();
     manifest = null;
@@ -199,10 +199,10 @@ public final class SnapshotFetcher {
   }
 
   private void sendRequests() {
-    Message.ManifestResponse current = manifest;
+    SyncMessage.ManifestResponse current = manifest;
     if (current == null) {
       if (isActive()
-          && manifestRequests.send(true, true, BankSet.EMPTY, new Message.ManifestRequest())) {
+          && manifestRequests.send(true, true, BankSet.EMPTY, new SyncMessage.ManifestRequest())) {
         askedPeers.add(Objects.requireNonNull(manifestRequests.findPeer(true)));
       }
       return;
@@ -219,7 +219,10 @@ public final class SnapshotFetcher {
       }
       if (first < end) {
         chunkRequests.send(
-            group, group, BankSet.EMPTY, new Message.ChunkRequest(stateRoot, first, end - first));
+            group,
+            group,
+            BankSet.EMPTY,
+            new SyncMessage.ChunkRequest(stateRoot, first, end - first));
       }
     }
   }

@@ -5,16 +5,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.port.CertifiedSnapshot;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.ledger.LedgerSnapshot;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -50,7 +50,7 @@ public final class SyncServer {
         .removeIf(retained -> retained.expiryMillis < context.getTimeMillis());
   }
 
-  public void onHeaderRequest(Peer peer, Message.HeaderRequest request) {
+  public void onHeaderRequest(Peer peer, SyncMessage.HeaderRequest request) {
     responses.addJob(
         peer,
         () -> {
@@ -60,7 +60,7 @@ public final class SyncServer {
             headers.add(header);
             header = header.height() == 0 ? null : store.getHeader(header.getParentId());
           }
-          return Optional.of(new Message.HeaderResponse(request.tip(), headers));
+          return Optional.of(new SyncMessage.HeaderResponse(request.tip(), headers));
         });
   }
 
@@ -78,19 +78,19 @@ public final class SyncServer {
               length += BlockFetcher.estimateLength(block);
             }
           }
-          return Optional.of(new Message.BlockResponse(ids.getFirst(), blocks));
+          return Optional.of(new SyncMessage.BlockResponse(ids.getFirst(), blocks));
         });
   }
 
-  public void onAncestorRequest(Peer peer, Message.AncestorRequest request) {
+  public void onAncestorRequest(Peer peer, SyncMessage.AncestorRequest request) {
     responses.addJob(
         peer,
         () -> {
           BlockId id = store.getCommittedId(request.height());
           return Optional.of(
               id == null || store.getCommittedId(request.treeSize()) == null
-                  ? new Message.AncestorResponse(request, Digest.ZERO, List.of())
-                  : new Message.AncestorResponse(
+                  ? new SyncMessage.AncestorResponse(request, Digest.ZERO, List.of())
+                  : new SyncMessage.AncestorResponse(
                       request,
                       id.hash(),
                       Merkle.computePath(
@@ -110,7 +110,7 @@ public final class SyncServer {
             Optional.ofNullable(store.getBlock(id))
                 .map(
                     block ->
-                        new Message.ManifestResponse(
+                        new SyncMessage.ManifestResponse(
                             checkpoint.checkpoint(),
                             block,
                             MerkleFrontier.load(store::getHistoryNodeOrZero, id.height()),
@@ -118,7 +118,7 @@ public final class SyncServer {
   }
 
   public void onChunkRequest(
-      Peer peer, Message.ChunkRequest request, @Nullable CertifiedSnapshot checkpoint) {
+      Peer peer, SyncMessage.ChunkRequest request, @Nullable CertifiedSnapshot checkpoint) {
     LedgerSnapshot snapshot = findSnapshot(request.stateRoot(), checkpoint);
     responses.addJob(
         peer,
@@ -133,7 +133,7 @@ public final class SyncServer {
             length += chunks.getLast().length;
           }
           return Optional.of(
-              new Message.ChunkResponse(request.stateRoot(), request.firstIndex(), chunks));
+              new SyncMessage.ChunkResponse(request.stateRoot(), request.firstIndex(), chunks));
         });
   }
 

@@ -36,7 +36,10 @@ class MessageCodecTest {
     List<Message> messages = MessageSamples.createMessages();
 
     assertThat(messages.stream().<Class<?>>map(Message::getClass))
-        .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
+        .containsExactlyInAnyOrderElementsOf(
+            Arrays.stream(Message.class.getPermittedSubclasses())
+                .flatMap(group -> Arrays.stream(group.getPermittedSubclasses()))
+                .toList());
     for (int code = 0; code < messages.size(); code++) {
       assertThat(encodeMessage(messages.get(code))).startsWith(1, code);
     }
@@ -100,12 +103,12 @@ class MessageCodecTest {
 
     for (Message request :
         List.of(
-            new Message.HeaderRequest(id, Message.MAXIMUM_HEADER_COUNT + 1),
-            new Message.ChunkRequest(Digest.ZERO, 0, Message.MAXIMUM_CHUNK_COUNT + 1),
-            new Message.ChunkRequest(Digest.ZERO, -1, 1),
-            new Message.BlockRequest(
+            new SyncMessage.HeaderRequest(id, Message.MAXIMUM_HEADER_COUNT + 1),
+            new SyncMessage.ChunkRequest(Digest.ZERO, 0, Message.MAXIMUM_CHUNK_COUNT + 1),
+            new SyncMessage.ChunkRequest(Digest.ZERO, -1, 1),
+            new SyncMessage.BlockRequest(
                 Instance.MAIN, Collections.nCopies(Message.MAXIMUM_BLOCK_COUNT + 1, id)),
-            new Message.BatchRequest(
+            new DisseminationMessage.BatchRequest(
                 Collections.nCopies(Message.MAXIMUM_DIGEST_COUNT + 1, Digest.ZERO)))) {
       assertThatThrownBy(() -> decodeMessage(encodeMessage(request)))
           .hasMessageContaining("is outside 0..");

@@ -3,12 +3,12 @@ package org.zinnia.consensus.message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.zinnia.protocol.chain.Block;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.chain.FullBlock;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
@@ -44,33 +44,34 @@ final class MessageSamples {
             new Block(header, new EntryPayload(digests, new byte[] {2}), certificate),
             List.of(batch));
     return List.of(
-        new Message.Proposal(
+        new OrderingMessage.Proposal(
             new Block(record.blockProof().header(), record.decision(), null), vote),
-        new Message.VoteMessage(vote),
-        new Message.Timeout(vote, certificate),
-        new Message.NewView(certificate, null),
-        new Message.Hello(-5),
-        new Message.Status(
+        new OrderingMessage.VoteMessage(vote),
+        new OrderingMessage.Timeout(vote, certificate),
+        new OrderingMessage.NewView(certificate, null),
+        new GossipMessage.Hello(-5),
+        new GossipMessage.Status(
             7, 2, BankSet.of(1), 3, BankSet.of(100), -1, true, List.of(certificate), List.of(vote)),
-        new Message.ProofMessage(decision.proofs().getFirst()),
-        new Message.ReportMessage(decision.reports().getFirst()),
-        new Message.EpochRecordMessage(record),
-        new Message.CommitteeChangeMessage(record.decision().change()),
-        new Message.WaiverMessage(record.waiver()),
-        new Message.BatchMessage(batch),
-        new Message.BatchRequest(digests),
-        new Message.BatchAcknowledgement(digests),
-        new Message.HeaderRequest(id, 9),
-        new Message.HeaderResponse(id, List.of(header)),
-        new Message.BlockRequest(Instance.EPOCH_CHANGE, List.of(id)),
-        new Message.BlockResponse(id, List.of(block)),
-        new Message.ManifestRequest(),
-        new Message.ManifestResponse(certificate, block, new MerkleFrontier(3, digests), digests),
-        new Message.ChunkRequest(id.hash(), 4, 2),
-        new Message.ChunkResponse(id.hash(), 4, List.of(new byte[] {1, 2}, new byte[0])),
-        new Message.AncestorRequest(2, 4),
-        new Message.AncestorResponse(new Message.AncestorRequest(2, 4), id.hash(), digests),
-        new Message.Ping(7),
-        new Message.Pong(7));
+        new GossipMessage.ProofMessage(decision.proofs().getFirst()),
+        new GossipMessage.ReportMessage(decision.reports().getFirst()),
+        new GossipMessage.EpochRecordMessage(record),
+        new GossipMessage.CommitteeChangeMessage(record.decision().change()),
+        new GossipMessage.WaiverMessage(record.waiver()),
+        new DisseminationMessage.BatchMessage(batch),
+        new DisseminationMessage.BatchRequest(digests),
+        new DisseminationMessage.BatchAcknowledgement(digests),
+        new SyncMessage.HeaderRequest(id, 9),
+        new SyncMessage.HeaderResponse(id, List.of(header)),
+        new SyncMessage.BlockRequest(Instance.EPOCH_CHANGE, List.of(id)),
+        new SyncMessage.BlockResponse(id, List.of(block)),
+        new SyncMessage.ManifestRequest(),
+        new SyncMessage.ManifestResponse(
+            certificate, block, new MerkleFrontier(3, digests), digests),
+        new SyncMessage.ChunkRequest(id.hash(), 4, 2),
+        new SyncMessage.ChunkResponse(id.hash(), 4, List.of(new byte[] {1, 2}, new byte[0])),
+        new SyncMessage.AncestorRequest(2, 4),
+        new SyncMessage.AncestorResponse(new SyncMessage.AncestorRequest(2, 4), id.hash(), digests),
+        new OrderingMessage.Ping(7),
+        new OrderingMessage.Pong(7));
   }
 }

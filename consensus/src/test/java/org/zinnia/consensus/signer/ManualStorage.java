@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.port.Environment;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.PublicKey;
 

@@ -8,6 +8,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import org.zinnia.node.gateway.common.Caller;
 
 /**
  * Limits the open calls of each party. A call counts from its headers until its response is

@@ -10,7 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.zinnia.node.ThrottledLog;
+import org.zinnia.io.ThrottledLog;
 
 /**
  * Closes accepted connections beyond a total and beyond a quarter of it for one address, before

@@ -11,6 +11,9 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.concurrent.Promise;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.SingleStreamConnection;
+import org.zinnia.node.gateway.common.Authenticator;
+import org.zinnia.node.gateway.submit.Intake;
+import org.zinnia.node.gateway.submit.SubmitConnection;
 
 /**
  * Reads the TLS server name of each accepted connection. It moves a submit connection to the intake

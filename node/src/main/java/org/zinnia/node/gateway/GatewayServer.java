@@ -1,6 +1,5 @@
 package org.zinnia.node.gateway;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Server;
 import io.grpc.ServerInterceptors;
 import io.grpc.netty.NettyServerBuilder;
@@ -8,25 +7,21 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Limits;
-import org.zinnia.client.grpc.NettyTransport;
-import org.zinnia.client.tls.TlsIdentity;
-import org.zinnia.node.ReplicaHost;
-import org.zinnia.node.SocketAddresses;
+import org.zinnia.io.NettyTransport;
+import org.zinnia.io.SocketAddresses;
+import org.zinnia.io.TlsIdentity;
+import org.zinnia.node.gateway.common.Authenticator;
+import org.zinnia.node.gateway.common.GatewayThreads;
+import org.zinnia.node.gateway.submit.SubmitConnection;
+import org.zinnia.node.host.ReplicaHost;
 
 /** The gateway API of one replica. */
 public final class GatewayServer implements AutoCloseable {
-  static final int FLOW_CONTROL_WINDOW = 256 << 10;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayServer.class);
   private static final int MAXIMUM_CALLS_PER_CONNECTION = 128;
   private static final int MAXIMUM_RESETS_PER_MINUTE = 10_000;
 
@@ -69,7 +64,7 @@ public final class GatewayServer implements AutoCloseable {
                 })
             .sslContext(tlsContext)
             .directExecutor()
-            .flowControlWindow(FLOW_CONTROL_WINDOW)
+            .flowControlWindow(SubmitConnection.FLOW_CONTROL_WINDOW)
             .maxInboundMessageSize(Limits.MAXIMUM_REQUEST_BYTES)
             .maxConcurrentCallsPerConnection(MAXIMUM_CALLS_PER_CONNECTION)
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
@@ -85,7 +80,7 @@ public final class GatewayServer implements AutoCloseable {
     try {
       return new GatewayServer(server.start(), service, ioLoop);
     } catch (IOException exception) {
-      stopLoops(ioLoop);
+      GatewayThreads.stopLoops(ioLoop);
       service.close();
       Throwable cause = exception.getCause() == null ? exception : exception.getCause();
       throw new IOException(
@@ -103,7 +98,7 @@ public final class GatewayServer implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     service.close();
-    stopLoops(ioLoop);
+    GatewayThreads.stopLoops(ioLoop);
   }
 
   static ServerChannel createServerChannel(int connectionLimit) {
@@ -111,34 +106,5 @@ public final class GatewayServer implements AutoCloseable {
         new ReflectiveChannelFactory<>(NettyTransport.getServerChannelType()).newChannel();
     channel.pipeline().addLast(new ConnectionLimiter(connectionLimit));
     return channel;
-  }
-
-  /** Closes the connections of {@code loops}. */
-  static void stopLoops(EventLoopGroup loops) {
-    loops
-        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-  }
-
-  /** After {@link #stopScheduler}, new tasks are dropped. */
-  static ScheduledThreadPoolExecutor createScheduler(String threadName, int threadCount) {
-    ScheduledThreadPoolExecutor scheduler =
-        new ScheduledThreadPoolExecutor(
-            threadCount,
-            new DefaultThreadFactory(threadName, true),
-            new ThreadPoolExecutor.DiscardPolicy());
-    scheduler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    return scheduler;
-  }
-
-  /** Does not interrupt, because an interrupt closes the file channel that a thread is reading. */
-  static void stopScheduler(ScheduledThreadPoolExecutor scheduler) {
-    scheduler.shutdown();
-    scheduler.getQueue().clear();
-    if (!Uninterruptibles.awaitTerminationUninterruptibly(
-        scheduler, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-      LOGGER.warn(
-          "a gateway thread is still running {} s after the shutdown", SHUTDOWN_TIMEOUT_SECONDS);
-    }
   }
 }

@@ -1,26 +1,31 @@
 package org.zinnia.node.gateway;
 
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.io.UncheckedIOException;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.node.ReplicaHost;
-import org.zinnia.node.ReplicaUnavailableException;
-import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.history.branch.LateCertificateRecorder;
+import org.zinnia.node.gateway.common.CallFailures;
+import org.zinnia.node.gateway.common.Caller;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.GatewayThreads;
+import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.gateway.feed.EventStreams;
+import org.zinnia.node.gateway.query.ReceiptAccounting;
+import org.zinnia.node.gateway.query.StateQueries;
+import org.zinnia.node.gateway.submit.Intake;
+import org.zinnia.node.gateway.submit.ResponseStream;
+import org.zinnia.node.gateway.submit.SubmitSession;
+import org.zinnia.node.host.ReplicaHost;
 
 /** Routes each gRPC method from an I/O loop to the thread that does its work. */
 final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayService.class);
   private static final int QUERY_THREAD_COUNT = 2;
 
   private final Intake intake;
@@ -28,7 +33,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   private final ReceiptAccounting accounting;
   private final EventStreams events;
   private final ScheduledThreadPoolExecutor queryThreads =
-      GatewayServer.createScheduler("zinnia-gateway-query", 2 * QUERY_THREAD_COUNT);
+      GatewayThreads.createScheduler("zinnia-gateway-query", 2 * QUERY_THREAD_COUNT);
 
   /** {@link CallLimiter} bounds both queues. Calls without a token cannot occupy all threads. */
   private final FairQueue authenticatedQueries = new FairQueue(queryThreads, QUERY_THREAD_COUNT);
@@ -53,26 +58,6 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     return intake;
   }
 
-  static StatusRuntimeException convertFailure(RuntimeException exception) {
-    Throwable cause =
-        exception instanceof CompletionException && exception.getCause() != null
-            ? exception.getCause()
-            : exception;
-    Status status =
-        switch (cause) {
-          case StatusRuntimeException failure -> failure.getStatus();
-          case InvalidDataException _ ->
-              Status.INVALID_ARGUMENT.withDescription(cause.getMessage());
-          case ReplicaUnavailableException _, UncheckedIOException _ ->
-              Status.UNAVAILABLE.withDescription("the replica's storage is not available");
-          default -> {
-            LOGGER.error("a gateway call failed", cause);
-            yield Status.INTERNAL.withDescription("internal error; see the replica's log");
-          }
-        };
-    return status.asRuntimeException();
-  }
-
   @Override
   public StreamObserver<Wire.SubmitRequest> submitTransfers(
       StreamObserver<Wire.SubmitResponse> responses) {
@@ -88,7 +73,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
       session.start();
       return session;
     } catch (RuntimeException exception) {
-      responses.onError(convertFailure(exception));
+      responses.onError(CallFailures.convertFailure(exception));
       return new IgnoredRequests();
     }
   }
@@ -102,7 +87,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
           Caller.getCurrent().requirePrincipal(),
           (ServerCallStreamObserver<Wire.EventBatch>) responses);
     } catch (RuntimeException exception) {
-      responses.onError(convertFailure(exception));
+      responses.onError(CallFailures.convertFailure(exception));
     }
   }
 
@@ -160,7 +145,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   public void close() {
     intake.close();
     events.close();
-    GatewayServer.stopScheduler(queryThreads);
+    GatewayThreads.stopScheduler(queryThreads);
   }
 
   private <T> void queueQuery(StreamObserver<T> responses, Function<Caller, T> query) {
@@ -178,7 +163,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
       responses.onNext(query.get());
       responses.onCompleted();
     } catch (RuntimeException exception) {
-      responses.onError(convertFailure(exception));
+      responses.onError(CallFailures.convertFailure(exception));
     }
   }
 

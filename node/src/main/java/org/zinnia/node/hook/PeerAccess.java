@@ -2,7 +2,7 @@ package org.zinnia.node.hook;
 
 import java.util.List;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.node.ReplicaHost;
+import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /** What a {@link MessageInterceptor} can do. Call it on the core thread unless stated otherwise. */

@@ -9,11 +9,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.consensus.ChainReader;
-import org.zinnia.consensus.port.ChainStore;
-import org.zinnia.ledger.incident.LateCertificates;
-import org.zinnia.node.ReplicaHost;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.history.incident.IncidentAnalysis;
+import org.zinnia.history.incident.IncidentScope;
+import org.zinnia.history.incident.IncidentSummary;
+import org.zinnia.history.incident.JsonDocuments;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.epoch.EpochHistory;
 
@@ -114,7 +118,7 @@ final class SummaryCache {
             IncidentAnalysis.selectState(head.checkpoint(), history),
             computation::recordProgress,
             _ -> {});
-    JsonDocuments.save(host, name, summary);
+    host.saveDocument(name, JsonDocuments.encode(summary)).join();
     LOG.atInfo()
         .addKeyValue("incident", epoch)
         .addKeyValue("kept_count", summary.keptCount())

@@ -7,10 +7,12 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.consensus.ReplicaStatus;
-import org.zinnia.consensus.port.ReplicaListener;
-import org.zinnia.node.ReplicaHost;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.history.incident.JsonDocuments;
+import org.zinnia.history.incident.Timeline;
+import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -152,7 +154,7 @@ final class TimelineRecorder implements ReplicaListener {
       Timeline stored = Timeline.load(host.getStore(), epoch);
       Timeline extended = stored.addEvent(event);
       if (!extended.equals(stored)) {
-        JsonDocuments.save(host, Timeline.getDocumentName(epoch), extended);
+        host.saveDocument(Timeline.getDocumentName(epoch), JsonDocuments.encode(extended)).join();
         // A frozen replica may not sync for a long time.
         syncStorage.run();
       }

@@ -15,15 +15,15 @@ import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.ReplicaState;
-import org.zinnia.consensus.ReplicaStatus;
-import org.zinnia.consensus.port.ReplicaListener;
-import org.zinnia.node.ReplicaHost;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.node.transport.TransportCounters;
-import org.zinnia.protocol.chain.FullBlock;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.hash.MerkleTree;
-import org.zinnia.storage.StorageMetrics;
+import org.zinnia.storage.disk.StorageMetrics;
 
 /** The Prometheus metrics. Values are read at each scrape, so the core thread only counts. */
 public final class NodeMetrics implements ReplicaListener {

@@ -15,8 +15,8 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.node.ReplicaUnavailableException;
-import org.zinnia.node.SocketAddresses;
+import org.zinnia.io.SocketAddresses;
+import org.zinnia.node.host.ReplicaUnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 
 /** Serves {@link Route}s on its own threads, so that it answers while the core thread is busy. */

@@ -2,8 +2,8 @@ package org.zinnia.node.operator;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.zinnia.consensus.ChainHead;
-import org.zinnia.node.ReplicaHost;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.ReplicaIdentity;

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
-import org.zinnia.node.ThrottledLog;
+import org.zinnia.io.ThrottledLog;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /**

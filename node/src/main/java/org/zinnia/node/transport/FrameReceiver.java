@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
@@ -107,7 +108,7 @@ final class FrameReceiver {
   private void checkSignatures(List<Delivery> deliveries) {
     List<Batch> batches = new ArrayList<>();
     for (Delivery delivery : deliveries) {
-      if (delivery.message instanceof Message.BatchMessage(Batch batch)
+      if (delivery.message instanceof DisseminationMessage.BatchMessage(Batch batch)
           && setup.listener().hasSignatureBudget(delivery.connection.peer)
           && checkedDigests.add(batch.getDigest())) {
         batches.add(batch);

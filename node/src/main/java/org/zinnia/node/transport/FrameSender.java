@@ -5,6 +5,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.zinnia.io.DeadlineTimer;
+import org.zinnia.io.MonotonicClock;
 
 /**
  * The outbound frames of the connections of one loop. The core thread stages frames and hands them

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.zinnia.io.MonotonicClock;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /** The connections to one transport key and the schedule for dialing it. Core thread only. */

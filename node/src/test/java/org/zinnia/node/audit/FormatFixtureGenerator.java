@@ -10,7 +10,7 @@ import java.util.zip.ZipOutputStream;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.client.journal.Retention;
-import org.zinnia.consensus.ChainReader;
+import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.protocol.entry.Disposition;

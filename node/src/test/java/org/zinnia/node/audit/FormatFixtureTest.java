@@ -22,15 +22,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.client.journal.Retention;
-import org.zinnia.consensus.ChainReader;
 import org.zinnia.consensus.Replica;
-import org.zinnia.consensus.ReplicaConfig;
-import org.zinnia.consensus.ReplicaSetup;
+import org.zinnia.consensus.api.Environment;
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.port.Environment;
-import org.zinnia.consensus.port.ReplicaListener;
 import org.zinnia.consensus.signer.SignerState;
-import org.zinnia.node.incident.Timeline;
+import org.zinnia.history.audit.BundleExporter;
+import org.zinnia.history.audit.BundleVerifier;
+import org.zinnia.history.audit.ChainChecker;
+import org.zinnia.history.audit.LogVerifier;
+import org.zinnia.history.audit.StoredChain;
+import org.zinnia.history.incident.Timeline;
+import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.committee.BankSet;
@@ -45,8 +50,8 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.storage.Backup;
 import org.zinnia.storage.FileChainStore;
-import org.zinnia.storage.FileSignerStore;
 import org.zinnia.storage.RecoveryReport;
+import org.zinnia.storage.signer.FileSignerStore;
 
 /**
  * Opens the files that released format versions wrote for bank 0 of a {@link RecoveredCluster}.

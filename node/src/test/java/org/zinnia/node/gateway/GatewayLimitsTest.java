@@ -30,9 +30,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
-import org.zinnia.client.grpc.NettyTransport;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.tls.TlsIdentity;
+import org.zinnia.io.NettyTransport;
+import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.node.hook.LinkShaper;
@@ -67,7 +68,7 @@ class ConnectionTest implements TransportListener {
       receiveBytes(new byte[] {value});
     }
 
-    assertThat(messages).containsExactly(new Message.Hello(7));
+    assertThat(messages).containsExactly(new GossipMessage.Hello(7));
     assertThat(counters.malformedFrames.sum()).isOne();
     assertThat(channel.isOpen()).isTrue();
   }
@@ -120,6 +121,6 @@ class ConnectionTest implements TransportListener {
   }
 
   private static byte[] encodeHello() {
-    return MessageCodec.writeMessage(new ByteWriter(), new Message.Hello(7)).toBytes();
+    return MessageCodec.writeMessage(new ByteWriter(), new GossipMessage.Hello(7)).toBytes();
   }
 }

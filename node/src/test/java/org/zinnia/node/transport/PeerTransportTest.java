@@ -14,7 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.LinkShaper;
 import org.zinnia.protocol.committee.Genesis;
@@ -48,7 +49,7 @@ class PeerTransportTest {
     second.sendMessages(first, batches);
     var receivedBatches =
         first.takeMessages(4).stream()
-            .map(message -> ((Message.BatchMessage) message).batch())
+            .map(message -> ((DisseminationMessage.BatchMessage) message).batch())
             .toList();
     assertThat(receivedBatches)
         .extracting(Batch::getDigest)
@@ -64,7 +65,7 @@ class PeerTransportTest {
     var random = new Random(1);
 
     first.delayMicros = () -> LinkShaper.DROP;
-    first.sendMessages(second, List.of(new Message.Hello(-1)));
+    first.sendMessages(second, List.of(new GossipMessage.Hello(-1)));
     first.delayMicros = () -> random.nextBoolean() ? 0 : random.nextInt(50_000);
     first.sendMessages(second, createHellos(500));
 
@@ -110,7 +111,7 @@ class PeerTransportTest {
 
     second.quarantinedPeers.clear();
     assertThat(second.takeMessages(41 - (int) droppedCount).subList(0, 3))
-        .contains(new Message.Hello(0));
+        .contains(new GossipMessage.Hello(0));
   }
 
   @Test
@@ -203,13 +204,13 @@ class PeerTransportTest {
     return endpoints.getLast();
   }
 
-  private static List<Message.Hello> createHellos(int count) {
-    return LongStream.range(0, count).mapToObj(Message.Hello::new).toList();
+  private static List<GossipMessage.Hello> createHellos(int count) {
+    return LongStream.range(0, count).mapToObj(GossipMessage.Hello::new).toList();
   }
 
-  private static Message.BatchMessage createBatchMessage(int entryCount) {
+  private static DisseminationMessage.BatchMessage createBatchMessage(int entryCount) {
     byte[] entries = new byte[entryCount * Entry.LENGTH];
     new Random(entryCount).nextBytes(entries);
-    return new Message.BatchMessage(new Batch(0, 0, entries));
+    return new DisseminationMessage.BatchMessage(new Batch(0, 0, entries));
   }
 }

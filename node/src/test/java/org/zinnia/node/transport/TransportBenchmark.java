@@ -5,7 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
-import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
@@ -44,9 +45,9 @@ final class TransportBenchmark {
                 == NODE_COUNT * (NODE_COUNT - 1));
     var key = network.banks().getFirst().replicaKey();
     var vote =
-        new Message.VoteMessage(
+        new OrderingMessage.VoteMessage(
             Vote.sign(Digest.ZERO, Statement.forTimeout(0, Instance.MAIN, 1), 0, key));
-    var batch = new Message.BatchMessage(new Batch(0, 0, new byte[20 * Entry.LENGTH]));
+    var batch = new DisseminationMessage.BatchMessage(new Batch(0, 0, new byte[20 * Entry.LENGTH]));
     long maximumDelayMicros = Long.parseLong(arguments[1]) * 1000;
     for (TestEndpoint endpoint : endpoints) {
       // Consecutive calls are for consecutive peers, so each link has its own constant delay.

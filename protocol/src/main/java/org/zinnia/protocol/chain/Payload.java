@@ -1,25 +1,13 @@
 package org.zinnia.protocol.chain;
 
-import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.hash.Digest;
 
 /** The content of a block: entries on the main chain, or the decision of an epoch change. */
 public interface Payload extends Encodable {
   int ENTRIES = 0;
   int DECISION = 1;
-
-  static Payload read(ByteReader reader) {
-    int type = reader.readByte();
-    return switch (type) {
-      case ENTRIES -> EntryPayload.read(reader);
-      case DECISION -> Decision.read(reader);
-      default -> throw new InvalidDataException("unknown payload type " + type);
-    };
-  }
 
   int getType();
 

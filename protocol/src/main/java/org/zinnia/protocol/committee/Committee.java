@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /**
@@ -87,10 +86,5 @@ public final class Committee implements SignerRule {
         return signers.intersect(banks).size() >= getSupermajority();
       }
     };
-  }
-
-  /** Returns the rule for a main-chain certificate of {@code kind}. */
-  public SignerRule getRule(StatementKind kind) {
-    return kind.isCheckpoint() ? getCheckpointRule() : this;
   }
 }

@@ -5,7 +5,7 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable byte string with value equality, ordered as unsigned bytes. */
-abstract sealed class FixedLengthBytes permits PublicKey, Signature {
+public abstract sealed class FixedLengthBytes permits PublicKey, Signature {
   /** Never modified and never exposed outside this package. */
   final byte[] bytes;
 

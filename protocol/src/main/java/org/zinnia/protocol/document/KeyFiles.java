@@ -15,6 +15,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.crypto.SigningKeyProvider;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.file.DurableFiles;
 
 /**
  * Key files. One holds either a private key, as unencrypted PKCS#8 in PEM form, or the URI of a key

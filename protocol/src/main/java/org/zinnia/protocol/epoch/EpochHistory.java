@@ -85,7 +85,7 @@ public final class EpochHistory {
   public void verifyBlockProof(BlockProof proof) {
     Statement statement = proof.certificate().statement();
     proof.verify(
-        verifier, Instance.MAIN, getCommittee(statement.epoch()).getRule(statement.kind()));
+        verifier, Instance.MAIN, statement.kind().selectRule(getCommittee(statement.epoch())));
   }
 
   public Genesis getGenesis() {

@@ -132,7 +132,7 @@ public record Report(Body body, int bank, Signature signature) implements Encoda
           "report of bank %d cites a certificate that is not a %s of this epoch's main chain",
           bank,
           kind);
-      verifier.verifyCertificate(cited, committee.getRule(kind));
+      verifier.verifyCertificate(cited, kind.selectRule(committee));
     }
   }
 }

@@ -35,7 +35,7 @@ class CertificateVerifierTest {
   @CsvSource({"PREPARE, 21", "COMMIT, 21", "TIMEOUT, 21", "ATTEST, 25", "CONFIRM, 25"})
   void requiresTheThresholdOfDistinctSigners(StatementKind kind, int threshold) {
     Statement statement = FIRST.getCommit().withKind(kind);
-    SignerRule rule = COMMITTEE.getRule(kind);
+    SignerRule rule = kind.selectRule(COMMITTEE);
     Certificate valid = CONSORTIUM.createCertificate(statement, createBankRange(0, threshold));
     Certificate tooSmall = valid.retainSigners(createBankRange(1, threshold));
     Certificate repeated =

@@ -9,7 +9,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Offense;
-import org.zinnia.testbed.adversary.MisbehaviorMode;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.Scenario;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.Scenario;

@@ -2,7 +2,7 @@ package org.zinnia.testbed.check;
 
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.record.GatewayRecord;

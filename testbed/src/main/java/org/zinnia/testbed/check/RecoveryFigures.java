@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.testbed.adversary.ForkMode;
+import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.Scenario;

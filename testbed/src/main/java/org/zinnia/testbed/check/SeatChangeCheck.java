@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;

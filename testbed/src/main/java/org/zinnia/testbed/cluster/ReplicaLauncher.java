@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.testbed.layout.ClusterDirectory;
+import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.record.ProcessUsage;
 import org.zinnia.testbed.replica.ReplicaMain;
 

@@ -1,7 +1,7 @@
 package org.zinnia.testbed.command;
 
 import java.nio.file.Path;
-import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.layout.ClusterDirectory;
 import picocli.CommandLine.Option;
 
 /** The option that names a cluster. */

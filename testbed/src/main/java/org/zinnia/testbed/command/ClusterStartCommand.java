@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.testbed.cluster.ReplicaLauncher;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.record.WallClock;

@@ -2,7 +2,7 @@ package org.zinnia.testbed.command;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.cluster.ClusterSpecification;
+import org.zinnia.testbed.layout.ClusterSpecification;
 import picocli.CommandLine.Option;
 
 /** The option that selects one machine's replicas. */

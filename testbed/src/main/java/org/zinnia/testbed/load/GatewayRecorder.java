@@ -17,7 +17,7 @@ import org.zinnia.client.EventFeed;
 import org.zinnia.client.GatewayListener;
 import org.zinnia.client.Submission;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.committee.BankSet;

@@ -1,6 +1,6 @@
 package org.zinnia.testbed.record;
 
-import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Outcome;

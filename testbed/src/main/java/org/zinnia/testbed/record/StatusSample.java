@@ -1,12 +1,12 @@
 package org.zinnia.testbed.record;
 
-import org.zinnia.consensus.ReplicaState;
-import org.zinnia.consensus.ReplicaStatus;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.adversary.MisbehaviorMode;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
 
 /**
  * What one replica reported about itself at one time.

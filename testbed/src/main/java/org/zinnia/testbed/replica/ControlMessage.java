@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.RecordMapper;
-import org.zinnia.testbed.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.testbed.wan.NetworkState;
 
 /**

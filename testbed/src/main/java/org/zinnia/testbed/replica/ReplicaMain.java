@@ -8,11 +8,11 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.slf4j.LoggerFactory;
 import org.zinnia.node.Node;
-import org.zinnia.node.NodeConfig;
-import org.zinnia.node.NodeHooks;
+import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.MessageInterceptor;
+import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.document.KeyFiles;
-import org.zinnia.testbed.cluster.ClusterDirectory;
+import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.record.BlockingTask;
 import org.zinnia.testbed.wan.NetworkState;
 

@@ -2,8 +2,8 @@ package org.zinnia.testbed.replica;
 
 import java.io.IOException;
 import java.util.function.LongSupplier;
-import org.zinnia.consensus.ReplicaStatus;
-import org.zinnia.node.ReplicaHost;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.testbed.record.ProcessUsage;
 import org.zinnia.testbed.record.StatusFile;
 import org.zinnia.testbed.record.StatusSample;

@@ -7,8 +7,8 @@ import java.util.random.RandomGenerator;
 import org.zinnia.node.hook.LinkShaper;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.testbed.cluster.ClusterSpecification;
-import org.zinnia.testbed.cluster.TestKeys;
+import org.zinnia.testbed.layout.ClusterSpecification;
+import org.zinnia.testbed.layout.TestKeys;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.wan.WanModel;
 

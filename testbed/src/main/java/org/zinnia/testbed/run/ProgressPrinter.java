@@ -3,7 +3,7 @@ package org.zinnia.testbed.run;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.zinnia.consensus.ReplicaState;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.scenario.Event;
 

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.adversary.ForkMode;
-import org.zinnia.testbed.adversary.MisbehaviorMode;
+import org.zinnia.simulator.adversary.ForkMode;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
 
 /** One fault, or the end of one. */
 public sealed interface Event {

@@ -5,8 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.testbed.adversary.ForkMode;
-import org.zinnia.testbed.adversary.MisbehaviorMode;
+import org.zinnia.simulator.adversary.ForkMode;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
 
 /** Reads the {@code events} of a scenario. */
 record EventParser(ClusterShape shape) {

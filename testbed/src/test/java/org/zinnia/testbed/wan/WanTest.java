@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.testbed.adversary.ForkMode;
+import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.testbed.replica.ControlMessage;
 import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.WanProfile;

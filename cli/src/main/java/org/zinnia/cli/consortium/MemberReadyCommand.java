@@ -1,0 +1,106 @@
+package org.zinnia.cli.consortium;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.option.GenesisOption;
+import org.zinnia.cli.option.OperatorOptions;
+import org.zinnia.cli.option.OutputOption;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.node.operator.ReadinessRoute;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.document.SeatDocument;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+    name = "ready",
+    description = {
+      "Wait until a running node has caught up, and have it sign its readiness with its new replica key.",
+      "The seat file goes into 'zinnia proposal create committee-change'."
+    },
+    footer =
+        "  zinnia member ready alpha-new.json --fresh --config new/node.toml --genesis genesis.json --output seat.json")
+final class MemberReadyCommand extends BaseCommand {
+  private static final long POLL_MILLIS = 500;
+
+  @Parameters(paramLabel = "MEMBER", description = "The member file with the new replica key.")
+  private Path memberFile;
+
+  @Option(names = "--fresh", description = "The node is a clean machine with a new transport key.")
+  private boolean isFresh;
+
+  @Option(names = "--continued", description = "The node keeps the seat's signer state and blocks.")
+  private boolean isContinued;
+
+  @Mixin private OperatorOptions operator;
+  @Mixin private GenesisOption genesis;
+
+  @Mixin private OutputOption output;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the node to catch up.")
+  private int timeoutSeconds = 60;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (isFresh == isContinued) {
+      throw new CommandException(ExitCodes.USAGE, "expected either --fresh or --continued");
+    }
+    MemberDocument statement = Documents.read(memberFile, MemberDocument.class);
+    try (ClientRuntime runtime = genesis.connectRuntime()) {
+      statement.verifyBank(runtime.getHistory());
+      SeatSurvey survey = new SeatSurvey(runtime);
+      waitUntilCaughtUp(survey.getEpoch(), survey.getCheckpointHeight());
+      byte[] request =
+          Documents.formatJson(RecordMapper.toJson(new ReadinessRoute.Request(statement, isFresh)))
+              .getBytes(StandardCharsets.UTF_8);
+      SeatDocument seat =
+          Documents.parse(operator.postResource(ReadinessRoute.PATH, request), SeatDocument.class);
+      List<String> findings = Documents.verify(seat, runtime.getHistory().getGenesis());
+      output.createFile(seat);
+      printResult(
+          createObject()
+              .put("file", output.file.toString())
+              .put("bank", seat.bank())
+              .put("epoch", seat.epoch())
+              .put("checkpoint_height", seat.occupant().checkpoint().height()),
+          findings);
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private void waitUntilCaughtUp(int epoch, long checkpointHeight)
+      throws IOException, InterruptedException {
+    for (long waitedMillis = 0; ; waitedMillis += POLL_MILLIS) {
+      JsonNode status = Documents.parseJson(operator.getResource("/v1/status"));
+      int nodeEpoch = status.path("epoch").asInt(0);
+      long nodeHeight = status.at("/checkpoint/height").asLong(0);
+      if (nodeEpoch >= epoch && nodeHeight >= checkpointHeight) {
+        return;
+      }
+      String progress =
+          "the node is at epoch %d and checkpoint %d, and the committee at epoch %d and checkpoint %d"
+              .formatted(nodeEpoch, nodeHeight, epoch, checkpointHeight);
+      if (waitedMillis >= 1000L * timeoutSeconds) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE, "after " + timeoutSeconds + " s " + progress);
+      }
+      if (waitedMillis % (10 * POLL_MILLIS) == 0) {
+        printProgress("Waiting: " + progress + ".");
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package org.zinnia.cli.consortium;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.option.AdminKeyOption;
+import org.zinnia.cli.option.OutputOption;
+import org.zinnia.cli.option.SignedCopyOption;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "proposal",
+    description =
+        "Decide committee changes, waivers and funding accounts with files that banks sign offline.",
+    subcommands = {
+      ProposalCreateCommand.class,
+      ProposalCommand.Show.class,
+      ProposalCommand.Sign.class,
+      ProposalCommand.Merge.class,
+      ProposalSubmitCommand.class
+    },
+    footer = "  zinnia proposal show proposal.json --genesis genesis.json")
+public final class ProposalCommand extends BaseCommand {
+  @Command(
+      name = "show",
+      description =
+          "Verify a proposal, and say what it does and whose signatures it lacks. Offline.",
+      footer = "  zinnia proposal show proposal.json --genesis genesis.json")
+  static final class Show extends ProposalFileCommand {
+    @Parameters(
+        paramLabel = "FILE",
+        arity = "1..*",
+        description = "The proposal, or signed copies of it.")
+    private List<Path> files;
+
+    @Override
+    public Integer call() throws IOException {
+      return printProposal(
+          files.getFirst(), VerifiedProposal.readCopies(files, genesis.readHistory()));
+    }
+  }
+
+  @Command(
+      name = "sign",
+      description = {
+        "Verify a proposal and add the bank's signature. Offline.",
+        "A waiver is recorded beside the key file, and a second one for the epoch is refused."
+      },
+      footer =
+          "  zinnia proposal sign proposal.json --admin-key admin.key --genesis genesis.json --output alpha.json")
+  static final class Sign extends ProposalFileCommand {
+    @Parameters(paramLabel = "FILE", description = "The proposal.")
+    private Path file;
+
+    @Mixin private AdminKeyOption adminKey;
+
+    @Option(
+        names = "--bank",
+        paramLabel = "BANK",
+        description =
+            "The signer's bank id. Needed only for a funding account after a key rotation.")
+    private @Nullable Integer bank;
+
+    @Mixin private SignedCopyOption copy;
+
+    @Override
+    public Integer call() throws IOException {
+      VerifiedProposal signed =
+          VerifiedProposal.readCopies(List.of(file), genesis.readHistory())
+              .addApproval(adminKey.file, bank);
+      return printProposal(copy.writeCopy(file, signed.document()), signed);
+    }
+  }
+
+  @Command(
+      name = "merge",
+      description = "Combine the signatures in signed copies of one proposal. Offline.",
+      footer =
+          "  zinnia proposal merge signed/*.json --genesis genesis.json --output complete.json")
+  static final class Merge extends ProposalFileCommand {
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = "The signed copies.")
+    private List<Path> files;
+
+    @Mixin private OutputOption output;
+
+    @Override
+    public Integer call() throws IOException {
+      VerifiedProposal merged = VerifiedProposal.readCopies(files, genesis.readHistory());
+      return printProposal(output.createFile(merged.document()), merged);
+    }
+  }
+}

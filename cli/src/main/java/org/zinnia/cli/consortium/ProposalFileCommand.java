@@ -1,0 +1,32 @@
+package org.zinnia.cli.consortium;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.option.GenesisOption;
+import org.zinnia.protocol.document.ProposalDocument;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A command whose result is a proposal file. */
+abstract class ProposalFileCommand extends BaseCommand {
+  @Mixin GenesisOption genesis;
+
+  final int printProposal(Path file, VerifiedProposal proposal) {
+    ProposalDocument document = proposal.document();
+    List<String> lines = proposal.listSentences();
+    ObjectNode json =
+        createObject()
+            .put("file", file.toString())
+            .put("id", document.computeId().toHex())
+            .put("epoch", document.proposal().epoch())
+            .put("complete", document.isComplete(proposal.history()))
+            .put("required_count", ProposalDocument.getRequiredCount(proposal.history()));
+    Arrays.stream(document.getSigners().toArray()).forEach(json.putArray("signers")::add);
+    lines.forEach(json.putArray("description")::add);
+    printResult(json, lines);
+    return ExitCodes.SUCCESS;
+  }
+}

@@ -1,0 +1,184 @@
+package org.zinnia.cli.consortium;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.option.GenesisOption;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.QueryClient;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.document.Proposal;
+import org.zinnia.protocol.document.ProposalDocument;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.protocol.hash.Digest;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "submit",
+    description = {
+      "Submit a signed proposal and wait for its result. It needs no key, and is safe to repeat.",
+      "A committee change stops writes, so it is sent only if enough seats can finish it.",
+      "Exit code 0: in force. 1: invalid, incomplete or obsolete. 3: not sent, or not finished in time."
+    },
+    footer = "  zinnia proposal submit signed/*.json --genesis genesis.json")
+final class ProposalSubmitCommand extends BaseCommand {
+  private static final long POLL_MILLIS = 250;
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "The proposal, or signed copies of it.")
+  private List<Path> files;
+
+  @Mixin private GenesisOption genesis;
+
+  @Option(
+      names = "--force",
+      description = "Send it although it may not finish. Writes can then stay stopped.")
+  private boolean isForced;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the result.")
+  private int timeoutSeconds = 60;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    VerifiedProposal verified = VerifiedProposal.readCopies(files, genesis.readHistory());
+    ProposalDocument document = verified.document();
+    InvalidDataException.require(
+        document.isComplete(verified.history()),
+        "%d banks have signed and %d must; of the banks whose seats change, %s have not signed",
+        document.getSigners().size(),
+        ProposalDocument.getRequiredCount(verified.history()),
+        document.proposal().getRequiredSigners().subtract(document.getSigners()));
+    try (ClientRuntime runtime = GenesisOption.connectRuntime(verified.history())) {
+      String result =
+          switch (document.proposal()) {
+            case Proposal.ChangeSeats change ->
+                submitChange(runtime, change.toChange(document.listSignatures()));
+            case Proposal.WaiveSupermajority waiver ->
+                submitWaiver(runtime, waiver.toWaiver(document.listSignatures()));
+            case Proposal.OpenFundingAccount funding ->
+                submitApprovals(runtime, funding, document.listSignatures());
+          };
+      Committee committee = runtime.getHistory().getCommittee();
+      printResult(
+          createObject()
+              .put("id", document.computeId().toHex())
+              .put("epoch", committee.getEpoch())
+              .put("committee_size", committee.getSize())
+              .put("result", result),
+          result);
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private String submitChange(ClientRuntime runtime, CommitteeChange change)
+      throws InterruptedException {
+    SeatSurvey survey = new SeatSurvey(runtime);
+    if (survey.getEpoch() == change.epoch()) {
+      // Writes have stopped already if the epoch is frozen, so the change cannot make that worse.
+      checkObstacle(survey.findObstacle(change), survey.isFrozen());
+      sendDocument(runtime, change.epoch(), client -> client.submitCommitteeChange(change));
+    }
+    CommitteeChange decided = waitForRecord(runtime, change.epoch()).decision().change();
+    Digest chainId = runtime.getHistory().getChainId();
+    InvalidDataException.require(
+        decided != null
+            && Arrays.equals(decided.createSignedBytes(chainId), change.createSignedBytes(chainId)),
+        "epoch %d closed without this change; create a new proposal for epoch %d",
+        change.epoch(),
+        runtime.getHistory().getEpoch());
+    return describeNextEpoch(runtime, change.epoch());
+  }
+
+  private String submitWaiver(ClientRuntime runtime, Waiver waiver) throws InterruptedException {
+    SeatSurvey survey = new SeatSurvey(runtime);
+    if (survey.getEpoch() == waiver.epoch()) {
+      checkObstacle(survey.findObstacle(waiver), false);
+      sendDocument(runtime, waiver.epoch(), client -> client.submitWaiver(waiver));
+    }
+    waitForRecord(runtime, waiver.epoch());
+    return describeNextEpoch(runtime, waiver.epoch());
+  }
+
+  private String submitApprovals(
+      ClientRuntime runtime, Proposal.OpenFundingAccount funding, List<AdminSignature> signatures)
+      throws InterruptedException, ExecutionException {
+    int epoch = runtime.getHistory().getEpoch();
+    InvalidDataException.require(
+        epoch == funding.epoch(),
+        "the proposal is for epoch %d, but the current epoch is %d; unless the account is open, create a new one",
+        funding.epoch(),
+        epoch);
+    new FundingSubmission(runtime, Duration.ofSeconds(timeoutSeconds))
+        .submitApprovals(funding, signatures);
+    return "The funding account %s is open.".formatted(Ids.formatAccountId(funding.accountId()));
+  }
+
+  private void checkObstacle(@Nullable String obstacle, boolean isHarmless) {
+    if (obstacle != null && !isForced && !isHarmless) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE, "nothing was sent: " + obstacle + " (--force sends it anyway)");
+    }
+    if (obstacle != null) {
+      printProgress("Warning: " + obstacle + ".");
+    }
+  }
+
+  /** A refusal because the epoch has closed meanwhile is no error. */
+  private void sendDocument(ClientRuntime runtime, int epoch, ToIntFunction<QueryClient> sender) {
+    QueryClient client = new QueryClient(runtime, null);
+    try {
+      printProgress(
+          sender.applyAsInt(client)
+              + " replicas accepted it. Waiting for epoch "
+              + (epoch + 1)
+              + ".");
+    } catch (InvalidDataException refusal) {
+      if (client.listEpochs().getEpoch() == epoch) {
+        throw refusal;
+      }
+    }
+  }
+
+  private EpochRecord waitForRecord(ClientRuntime runtime, int epoch) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    while (runtime.getHistory().getEpoch() == epoch) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "it was sent, but epoch %d has not closed within %d s; 'zinnia status' shows who is awaited"
+                .formatted(epoch, timeoutSeconds));
+      }
+      Thread.sleep(POLL_MILLIS);
+      new QueryClient(runtime, null).listEpochs();
+    }
+    return runtime.getHistory().getRecords().get(epoch);
+  }
+
+  private static String describeNextEpoch(ClientRuntime runtime, int closedEpoch) {
+    Committee next = runtime.getHistory().getCommittee(closedEpoch + 1);
+    return "Epoch %d has begun with %d seats: banks %s."
+        .formatted(next.getEpoch(), next.getSize(), next.getBanks());
+  }
+}

@@ -1,0 +1,213 @@
+package org.zinnia.cli.operations;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.consortium.GenesisCommand;
+import org.zinnia.cli.option.ConfigOption;
+import org.zinnia.cli.option.GenesisOption;
+import org.zinnia.node.Node;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.node.runner.NodeLayout;
+import org.zinnia.protocol.file.DurableFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = "Set up and run a replica or an observer.",
+    subcommands = {NodeCommand.Init.class, NodeCommand.Start.class, NodeCommand.Rejoin.class},
+    footer = "  zinnia node start --config bank0/node.toml")
+public final class NodeCommand extends BaseCommand {
+  @Command(
+      name = "init",
+      description = {
+        "Create node.toml, the data directory and the signer state. Run it once for each replica key;",
+        "after a disk loss use 'node rejoin'."
+      },
+      footer = {
+        "  zinnia node init --dir bank0 --genesis genesis.json \\",
+        "    --replica-key replica.key --transport-key transport.key"
+      })
+  static final class Init extends BaseCommand {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The node's directory.")
+    private Path directory;
+
+    @Mixin private GenesisOption genesis;
+
+    @Option(
+        names = "--transport-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "The key for TLS connections.")
+    private Path transportKeyFile;
+
+    @Option(
+        names = "--replica-key",
+        paramLabel = "FILE",
+        description = "The key for votes. It must never have signed.")
+    private @Nullable Path replicaKeyFile;
+
+    @Option(
+        names = "--observer",
+        description = "Follow the log without a replica key. Requires --member.")
+    private boolean isObserver;
+
+    @Option(
+        names = "--member",
+        paramLabel = "FILE",
+        description = "The member file of a node that is not in the genesis.")
+    private @Nullable Path memberFile;
+
+    @Option(
+        names = "--peer-listen",
+        paramLabel = "HOST:PORT",
+        description = "Default: the advertised peer address.")
+    private @Nullable String peerAddress;
+
+    @Option(
+        names = "--gateway-listen",
+        paramLabel = "HOST:PORT",
+        description = "Default: the advertised gateway address.")
+    private @Nullable String gatewayAddress;
+
+    @Option(
+        names = "--operator-listen",
+        paramLabel = "HOST:PORT",
+        description = "The operator API's address.")
+    private String operatorAddress = NodeConfig.DEFAULT_OPERATOR_ADDRESS;
+
+    @Override
+    public Integer call() throws IOException {
+      if (isObserver ? replicaKeyFile != null || memberFile == null : replicaKeyFile == null) {
+        throw new CommandException(
+            ExitCodes.USAGE, "expected either --replica-key, or --observer with --member");
+      }
+      // A second signer state for one key would let it sign proof against itself.
+      Path marker =
+          replicaKeyFile == null ? null : Path.of(replicaKeyFile.toRealPath() + ".initialized");
+      if (marker != null && Files.exists(marker)) {
+        throw new CommandException(
+            ExitCodes.INVALID,
+            "%s already has a signer state, as %s records. If that state is lost, run `zinnia node rejoin`"
+                .formatted(replicaKeyFile, marker));
+      }
+      GenesisCommand.requireApprovals(genesis.file);
+      Path configFile = NodeLayout.initialize(directory, genesis.file, createOptions());
+      if (marker != null) {
+        DurableFiles.createFile(
+            marker, (configFile.toAbsolutePath() + "\n").getBytes(StandardCharsets.UTF_8));
+      }
+      printResult(
+          createObject().put("config", configFile.toString()),
+          "Created "
+              + configFile
+              + ". Start the node with: zinnia node start --config "
+              + configFile);
+      return ExitCodes.SUCCESS;
+    }
+
+    private Map<String, Object> createOptions() {
+      Map<String, Object> options = new HashMap<>();
+      options.put("transport_key_file", formatPath(transportKeyFile));
+      options.put(
+          "replica_key_files",
+          replicaKeyFile == null ? List.of() : List.of(formatPath(replicaKeyFile)));
+      options.put("operator_listen_address", operatorAddress);
+      Optional.ofNullable(memberFile)
+          .ifPresent(file -> options.put("member_file", formatPath(file)));
+      Optional.ofNullable(peerAddress)
+          .ifPresent(address -> options.put("peer_listen_address", address));
+      Optional.ofNullable(gatewayAddress)
+          .ifPresent(address -> options.put("gateway_listen_address", address));
+      return options;
+    }
+
+    /** A file inside the node's directory is named relatively, so the directory can be moved. */
+    private String formatPath(Path file) {
+      Path base = directory.toAbsolutePath().normalize();
+      Path absoluteFile = file.toAbsolutePath().normalize();
+      return (absoluteFile.startsWith(base) ? base.relativize(absoluteFile) : absoluteFile)
+          .toString();
+    }
+  }
+
+  @Command(
+      name = "start",
+      description =
+          "Run the node until SIGTERM or Ctrl-C. Never creates state. Logs go to standard error.",
+      footer = "  zinnia node start --config bank0/node.toml")
+  static final class Start extends BaseCommand {
+    @Mixin private ConfigOption node;
+
+    @Option(names = "--observer", description = "Follow the log without loading any replica key.")
+    private boolean isObserver;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      NodeConfig config =
+          NodeConfig.read(
+              node.file, isObserver ? Map.of("replica_key_files", List.of()) : Map.of());
+      GenesisCommand.requireApprovals(config.genesisFile());
+      Node running = Node.start(config, NodeHooks.NONE);
+      Runtime.getRuntime().addShutdownHook(new Thread(running::close, "zinnia-shutdown"));
+      printResult(
+          createObject()
+              .put("peer_address", config.peerListenAddress())
+              .put("gateway_address", config.gatewayListenAddress())
+              .put("operator_address", config.operatorListenAddress()),
+          "The node is running. Its status is at http://"
+              + config.operatorListenAddress()
+              + "/v1/status");
+      new CountDownLatch(1).await();
+      return ExitCodes.SUCCESS;
+    }
+  }
+
+  @Command(
+      name = "rejoin",
+      description = {
+        "Prepare a stopped node whose disk is lost or restored from an older copy. Creates the missing",
+        "directories and discards the signer state. Deletes nothing. At its next start the node catches",
+        "up, and signs only once its peers have shown that this is safe."
+      },
+      footer =
+          "  zinnia node rejoin --config bank0/node.toml && zinnia node start --config bank0/node.toml")
+  static final class Rejoin extends BaseCommand {
+    @Mixin private ConfigOption node;
+
+    @Option(
+        names = "--keep-signer-state",
+        description = "Only the data is lost; the signer directory is current.")
+    private boolean keepsSignerState;
+
+    @Override
+    public Integer call() throws IOException {
+      Path discarded = NodeLayout.prepareRejoin(node.readConfig(), keepsSignerState);
+      printResult(
+          createObject()
+              .put("config", node.file.toString())
+              .put("discarded_signer_state", discarded == null ? null : discarded.toString()),
+          (discarded == null ? "" : "Moved the signer state to " + discarded + ". ")
+              + "Start the node with: zinnia node start --config "
+              + node.file);
+      return ExitCodes.SUCCESS;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package org.zinnia.cli.operations;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.option.OperatorOptions;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.document.Documents;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "status",
+    description = "Show the state of one node, or of every member's replica.",
+    footer = {
+      "  zinnia status --config bank0/node.toml",
+      "  zinnia status --all --genesis genesis.json --watch"
+    })
+public final class StatusCommand extends BaseCommand {
+  private static final long WATCH_INTERVAL_MILLIS = 1_000;
+  private static final String ROW_FORMAT = "%-5s %-14s %5s %10s %10s %-8s %-20s %s";
+
+  @Mixin private OperatorOptions operator;
+
+  @Option(
+      names = "--all",
+      description = "Ask every member's gateway API. Requires --genesis or --config.")
+  private boolean asksAllMembers;
+
+  @Option(names = "--genesis", paramLabel = "FILE", description = "The genesis file, for --all.")
+  private @Nullable Path genesisFile;
+
+  @Option(names = "--watch", description = "Repeat every second until Ctrl-C.")
+  private boolean isWatching;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ClientRuntime runtime = asksAllMembers ? new ClientRuntime(readGenesis()) : null) {
+      while (true) {
+        try {
+          int exitCode = runtime == null ? printNodeStatus() : printMemberStatuses(runtime);
+          if (!isWatching) {
+            return exitCode;
+          }
+        } catch (CommandException exception) {
+          if (!isWatching) {
+            throw exception;
+          }
+          printProgress(String.valueOf(exception.getMessage()));
+        }
+        Thread.sleep(WATCH_INTERVAL_MILLIS);
+        printProgress("");
+      }
+    }
+  }
+
+  private Genesis readGenesis() throws IOException {
+    if (genesisFile != null) {
+      return Documents.readGenesis(genesisFile);
+    }
+    NodeConfig config = operator.readConfig();
+    if (config == null) {
+      throw new CommandException(ExitCodes.USAGE, "--all requires --genesis or --config");
+    }
+    return Documents.readGenesis(config.genesisFile());
+  }
+
+  private int printNodeStatus() throws IOException, InterruptedException {
+    JsonNode status = Documents.parseJson(operator.getResource("/v1/status"));
+    printResult(status, FieldTable.formatFields(status));
+    return ExitCodes.SUCCESS;
+  }
+
+  private int printMemberStatuses(ClientRuntime runtime) {
+    ObjectNode json = createObject();
+    ArrayNode members = json.putArray("members");
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, runtime.getHistory().getGenesis().members().size())
+          .mapToObj(
+              bank ->
+                  CompletableFuture.supplyAsync(() -> fetchMemberStatus(runtime, bank), executor))
+          .toList()
+          .forEach(member -> members.add(member.join()));
+    }
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        ROW_FORMAT.formatted(
+            "BANK", "STATE", "EPOCH", "HEIGHT", "CHECKPOINT", "SIGNING", "NAME", "REASON"));
+    for (JsonNode member : members) {
+      lines.add(
+          ROW_FORMAT
+              .formatted(
+                  Stream.of(
+                          "bank",
+                          "state",
+                          "epoch",
+                          "height",
+                          "checkpoint_height",
+                          "signing",
+                          "name",
+                          "reason")
+                      .map(field -> member.path(field).asString("-"))
+                      .toArray())
+              .stripTrailing());
+    }
+    printResult(json, lines);
+    return members.valueStream().anyMatch(member -> member.has("height"))
+        ? ExitCodes.SUCCESS
+        : ExitCodes.UNAVAILABLE;
+  }
+
+  private static ObjectNode fetchMemberStatus(ClientRuntime runtime, int bank) {
+    ObjectNode json =
+        createObject()
+            .put("bank", bank)
+            .put("name", runtime.getHistory().getGenesis().members().get(bank).name());
+    try {
+      Wire.GetStatusResponse status = new QueryClient(runtime, null).atBank(bank).getStatus();
+      return json.put("state", status.getView().getState().name().replace("REPLICA_STATE_", ""))
+          .put("since", Instant.ofEpochMilli(status.getSinceMillis()).toString())
+          .put("reason", status.getReason())
+          .put("next_action", status.getNextAction())
+          .put("writable", status.getWritable())
+          .put("stale", status.getView().getStale())
+          .put("signing", status.getSigning())
+          .put("epoch", status.getView().getEpoch())
+          .put("height", status.getView().getHeight())
+          .put("checkpoint_height", status.getCheckpointHeight());
+    } catch (UnavailableException | InvalidDataException exception) {
+      return json.put("state", "UNREACHABLE").put("reason", exception.getMessage());
+    }
+  }
+}

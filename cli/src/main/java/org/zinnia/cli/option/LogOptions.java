@@ -1,0 +1,42 @@
+package org.zinnia.cli.option;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.history.audit.StoredChain;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.protocol.document.Documents;
+import picocli.CommandLine.Option;
+
+/** The options that name a stored log: a node's, running or stopped, or a backup. */
+public final class LogOptions {
+  @Option(names = "--config", paramLabel = "FILE", description = "The node's configuration.")
+  private @Nullable Path configFile;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "A backup or a data directory, instead of --config. Requires --genesis.")
+  private @Nullable Path dataDirectory;
+
+  @Option(names = "--genesis", paramLabel = "FILE", description = "The genesis file.")
+  private @Nullable Path genesisFile;
+
+  public StoredChain openChain() throws IOException {
+    if (configFile != null && dataDirectory == null) {
+      NodeConfig config = NodeConfig.read(configFile);
+      return StoredChain.open(
+          config.dataDirectory(),
+          config.archiveDirectory(),
+          Documents.readGenesis(Objects.requireNonNullElse(genesisFile, config.genesisFile())));
+    }
+    if (configFile == null && dataDirectory != null && genesisFile != null) {
+      return StoredChain.open(dataDirectory, null, Documents.readGenesis(genesisFile));
+    }
+    throw new CommandException(
+        ExitCodes.USAGE, "expected either --config, or --data-dir with --genesis");
+  }
+}

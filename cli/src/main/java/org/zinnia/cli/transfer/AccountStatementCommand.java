@@ -1,0 +1,197 @@
+package org.zinnia.cli.transfer;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.UUID;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.base.ThrottledProgress;
+import org.zinnia.cli.option.CallerOptions;
+import org.zinnia.cli.payment.GenesisAccounts;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.EventFeed;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "statement",
+    description = {
+      "List an account's final debits and credits up to the last checkpoint, in minor units.",
+      "Each transfer and the closing balance are verified. One replica supplies the list."
+    },
+    footer =
+        "  zinnia account statement 0:7 --genesis genesis.json --gateway 0:1 --key gateway.key")
+final class AccountStatementCommand extends BaseCommand {
+  private static final int MAXIMUM_LINE_COUNT = 1_000_000;
+
+  /** {@code change} is negative for a debit. */
+  private record Line(
+      long height, int leafIndex, long timeMillis, long counterparty, long change, UUID reference) {
+    static final Comparator<Line> LOG_ORDER =
+        Comparator.comparingLong(Line::height)
+            .thenComparingInt(Line::leafIndex)
+            .thenComparingLong(Line::change);
+  }
+
+  @Parameters(paramLabel = "BANK:INDEX", description = "The account.")
+  private String account;
+
+  @Option(
+      names = "--after-height",
+      paramLabel = "HEIGHT",
+      description = "Start after this block, such as the closing_height of the last statement.")
+  private long afterHeight;
+
+  @Mixin private CallerOptions caller;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long accountId = IdParser.parseAccountId(account);
+    try (ClientRuntime runtime = caller.createRuntime()) {
+      QueryClient.ProvenAccount closing =
+          AccountCommand.fetchProvenAccount(caller.createQueryClient(runtime), accountId);
+      long closingHeight = closing.checkpoint().statement().getHeight();
+      InvalidDataException.require(
+          afterHeight >= 0 && afterHeight <= closingHeight,
+          "--after-height %d is not from 0 to the last checkpoint, %d",
+          afterHeight,
+          closingHeight);
+      Genesis genesis = runtime.getHistory().getGenesis();
+      Collection<Line> lines =
+          caller.readFromOneReplica(
+              runtime,
+              client -> {
+                Collection<Line> supplied = readLines(client, accountId, closingHeight);
+                if (afterHeight == 0) {
+                  checkOpeningBalance(genesis, accountId, computeOpeningBalance(closing, supplied));
+                }
+                return supplied;
+              });
+      long openingBalance = computeOpeningBalance(closing, lines);
+      printStatement(
+          createObject()
+              .put("account", account)
+              .put("currency", Currency.formatCode(closing.proof().getCurrency()))
+              .put("opening_height", afterHeight)
+              .put("opening_balance", Long.toString(openingBalance))
+              .put("closing_height", closingHeight)
+              .put("closing_balance", Long.toString(closing.proof().getBalance()))
+              .put("stale", closing.isStale()),
+          openingBalance,
+          lines);
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  /** The sum may wrap around, but the result is exact because a balance fits in a long. */
+  private static long computeOpeningBalance(
+      QueryClient.ProvenAccount closing, Collection<Line> lines) {
+    return closing.proof().getBalance() - lines.stream().mapToLong(Line::change).sum();
+  }
+
+  /** Returns a sorted set, so a replica cannot repeat or reorder its valid receipts. */
+  private Collection<Line> readLines(QueryClient client, long accountId, long closingHeight)
+      throws InterruptedException {
+    Collection<Line> lines = new TreeSet<>(Line.LOG_ORDER);
+    Wire.EventCursor cursor = Wire.EventCursor.newBuilder().setStartHeight(afterHeight).build();
+    ThrottledProgress progress = new ThrottledProgress(this::printProgress);
+    try (EventFeed feed = client.watchEvents(cursor, false)) {
+      for (long height = afterHeight; height < closingHeight; ) {
+        EventFeed.Batch batch = feed.readBatch();
+        batch.transfers().forEach(receipt -> addLines(lines, receipt, accountId, closingHeight));
+        InvalidDataException.require(
+            lines.size() <= MAXIMUM_LINE_COUNT,
+            "the statement has more than %d lines; raise --after-height",
+            MAXIMUM_LINE_COUNT);
+        height = batch.cursor().getHeight();
+        progress.accept("Read up to block " + height + " of " + closingHeight);
+      }
+    }
+    return lines;
+  }
+
+  private void addLines(
+      Collection<Line> lines, Receipt receipt, long accountId, long closingHeight) {
+    BlockHeader header = receipt.blockProof().header();
+    if (header.height() > afterHeight
+        && header.height() <= closingHeight
+        && receipt.content().operation()
+            instanceof Operation.Transfer(long debit, long credit, long amount, UUID reference)) {
+      if (debit == accountId) {
+        lines.add(
+            new Line(
+                header.height(),
+                receipt.leafIndex(),
+                header.timestampMillis(),
+                credit,
+                -amount,
+                reference));
+      }
+      if (credit == accountId) {
+        lines.add(
+            new Line(
+                header.height(),
+                receipt.leafIndex(),
+                header.timestampMillis(),
+                debit,
+                amount,
+                reference));
+      }
+    }
+  }
+
+  private static void checkOpeningBalance(Genesis genesis, long accountId, long openingBalance) {
+    Genesis.AccountRange range = new GenesisAccounts(genesis).findRange(accountId);
+    long expectedBalance = range == null ? 0 : range.balance();
+    if (openingBalance != expectedBalance) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE,
+          "the replica's list is incomplete: it implies an opening balance of %d instead of %d"
+              .formatted(openingBalance, expectedBalance));
+    }
+  }
+
+  private void printStatement(ObjectNode json, long openingBalance, Collection<Line> lines) {
+    String rowFormat = "%10s  %-24s  %-14s  %16s  %16s  %s";
+    List<String> text = new ArrayList<>(FieldTable.formatFields(json));
+    text.add(
+        rowFormat.formatted("height", "time", "counterparty", "amount", "balance", "reference"));
+    ArrayNode rows = json.putArray("transfers");
+    long balance = openingBalance;
+    for (Line line : lines) {
+      balance += line.change;
+      ObjectNode row =
+          rows.addObject()
+              .put("height", line.height)
+              .put("time", Instant.ofEpochMilli(line.timeMillis).toString())
+              .put("counterparty", Ids.formatAccountId(line.counterparty))
+              .put("amount", Long.toString(line.change))
+              .put("balance", Long.toString(balance))
+              .put("reference", line.reference.toString());
+      text.add(rowFormat.formatted(row.valueStream().map(JsonNode::asString).toArray()));
+    }
+    printResult(json, text);
+  }
+}

@@ -1,0 +1,135 @@
+package org.zinnia.cli.transfer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.payment.BankDirectory;
+import org.zinnia.cli.payment.CsvPaymentReader;
+import org.zinnia.cli.payment.PacsMessage;
+import org.zinnia.cli.payment.PacsReader;
+import org.zinnia.cli.payment.Payment;
+import org.zinnia.cli.payment.PaymentResult;
+import org.zinnia.cli.payment.ResultsCsv;
+import org.zinnia.cli.payment.StatusReport;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.file.DurableFiles;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The options that name a payment file and the files for its results. */
+final class PaymentFileOptions {
+  /** {@code message} is null for a CSV file. */
+  record Content(List<Payment> payments, @Nullable PacsMessage message) {}
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "A pacs.008 or pacs.009 message if the name ends in .xml, otherwise CSV.")
+  private Path file;
+
+  @Option(
+      names = "--settlement-accounts",
+      paramLabel = "FILE",
+      description =
+          "CSV with the columns bic, currency, index: the accounts for a message that states none.")
+  private @Nullable Path settlementAccountsFile;
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "CHARACTER",
+      description = "Separates the columns of CSV input. Default: a comma.")
+  private @Nullable Character delimiter;
+
+  @Option(names = "--decimal-comma", description = "CSV amounts are written as 12,50.")
+  private boolean hasDecimalComma;
+
+  @Option(
+      names = "--results",
+      paramLabel = "FILE",
+      description = "The result of each transfer, as CSV. Default: FILE.results.csv.")
+  private @Nullable Path resultsFile;
+
+  @Option(
+      names = "--status-report",
+      paramLabel = "FILE",
+      description = "The pacs.002 for a message. Default: FILE.pacs002.xml.")
+  private @Nullable Path statusReportFile;
+
+  @Option(
+      names = "--dry-run",
+      description = "Validate the file and print its totals. Send nothing.")
+  boolean isDryRun;
+
+  Content readContent(Genesis genesis, int gatewayId) throws IOException {
+    char separator = Objects.requireNonNullElse(delimiter, ',');
+    BankDirectory banks = new BankDirectory(genesis.members());
+    if (!isXml()) {
+      if (settlementAccountsFile != null || statusReportFile != null) {
+        throw new CommandException(
+            ExitCodes.USAGE,
+            "--settlement-accounts and --status-report need a FILE that ends in .xml");
+      }
+      return new Content(
+          new CsvPaymentReader(banks, gatewayId, separator, hasDecimalComma).readPayments(file),
+          null);
+    }
+    if (settlementAccountsFile != null) {
+      banks.readSettlementAccounts(settlementAccountsFile, separator);
+    }
+    PacsMessage message = new PacsReader(banks, gatewayId).readMessage(file);
+    return new Content(message.payments(), message);
+  }
+
+  /** Detects an unusable output path while nothing has been paid. */
+  void checkOutputFiles() throws IOException {
+    Set<Path> usedPaths = new HashSet<>(Set.of(file.toRealPath()));
+    if (settlementAccountsFile != null) {
+      usedPaths.add(settlementAccountsFile.toRealPath());
+    }
+    for (Path output :
+        isXml() ? List.of(getResultsFile(), getStatusReportFile()) : List.of(getResultsFile())) {
+      if (Files.exists(output) && !Files.isRegularFile(output)) {
+        throw new CommandException(ExitCodes.USAGE, output + " is not a regular file");
+      }
+      Path directory = Objects.requireNonNull(output.toAbsolutePath().getParent()).toRealPath();
+      if (!Files.isWritable(directory) || !usedPaths.add(directory.resolve(output.getFileName()))) {
+        throw new CommandException(
+            ExitCodes.USAGE,
+            output
+                + " is not writable or is another file of this command; see --results and --status-report");
+      }
+    }
+  }
+
+  /** Adds the name of each file to {@code summary}. */
+  void writeResults(Content content, List<PaymentResult> results, ObjectNode summary)
+      throws IOException {
+    DurableFiles.replaceFile(getResultsFile(), ResultsCsv.formatResults(results));
+    summary.put("results", getResultsFile().toString());
+    if (content.message != null) {
+      DurableFiles.replaceFile(
+          getStatusReportFile(), StatusReport.formatResults(content.message, results));
+      summary.put("status_report", getStatusReportFile().toString());
+    }
+  }
+
+  private boolean isXml() {
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(".xml");
+  }
+
+  private Path getResultsFile() {
+    return resultsFile == null ? Path.of(file + ".results.csv") : resultsFile;
+  }
+
+  private Path getStatusReportFile() {
+    return statusReportFile == null ? Path.of(file + ".pacs002.xml") : statusReportFile;
+  }
+}

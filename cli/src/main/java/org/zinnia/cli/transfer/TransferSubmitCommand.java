@@ -1,0 +1,175 @@
+package org.zinnia.cli.transfer;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.payment.DebitAccountCheck;
+import org.zinnia.cli.payment.Payment;
+import org.zinnia.cli.payment.PaymentResult;
+import org.zinnia.cli.payment.PaymentRun;
+import org.zinnia.cli.payment.PaymentSummary;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.SubmissionResult;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "submit",
+    description = {
+      "Submit one transfer or a payment file, and wait for the verified receipts.",
+      "A CSV file has the columns id, debit_index, credit_bic, credit_index, amount, currency and optionally reference. Submitting a file again pays nothing twice.",
+      "Exit code 0: all applied. 1: invalid, or one is rejected or cancelled. 3: an outcome is unknown."
+    },
+    footer = {
+      "  zinnia transfer submit --from 0:7 --to 2:4 --amount 1250 --idempotency-key invoice-17 \\",
+      "    --genesis genesis.json --gateway 0:1 --key gateway.key --receipt receipt.json",
+      "  zinnia transfer submit payments.csv --genesis genesis.json --gateway 0:1 --key gateway.key"
+    })
+final class TransferSubmitCommand extends SubmissionCommand {
+  @ArgGroup(exclusive = false, heading = "One transfer:%n")
+  private @Nullable TransferOptions transferOptions;
+
+  @ArgGroup(exclusive = false, heading = "A payment file:%n")
+  private @Nullable PaymentFileOptions fileOptions;
+
+  static final class TransferOptions {
+    @Option(
+        names = "--from",
+        required = true,
+        paramLabel = "BANK:INDEX",
+        description = "The account to debit.")
+    private String debitAccount;
+
+    @Option(
+        names = "--to",
+        required = true,
+        paramLabel = "BANK:INDEX",
+        description = "The account to credit.")
+    private String creditAccount;
+
+    @Option(
+        names = "--amount",
+        required = true,
+        paramLabel = "N",
+        description = "The amount in minor units, such as cents.")
+    private Long amount;
+
+    @Option(
+        names = "--idempotency-key",
+        paramLabel = "TEXT",
+        description = "Repeating a key never repeats the transfer. Default: a random one.")
+    private @Nullable String idempotencyKey;
+
+    @Option(
+        names = "--reference",
+        paramLabel = "UUID",
+        description = "Such as a UETR. Default: derived from the idempotency key.")
+    private @Nullable UUID reference;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (transferOptions != null && fileOptions == null) {
+      return submitTransfer(transferOptions);
+    }
+    if (fileOptions != null && transferOptions == null && receiptFile == null) {
+      return submitFile(fileOptions);
+    }
+    throw new CommandException(
+        ExitCodes.USAGE,
+        "expected either FILE, or --from, --to and --amount; --receipt is for one transfer");
+  }
+
+  private int submitTransfer(TransferOptions options) throws IOException, InterruptedException {
+    InvalidDataException.require(options.amount > 0, "--amount %d is not positive", options.amount);
+    String key =
+        options.idempotencyKey == null ? UUID.randomUUID().toString() : options.idempotencyKey;
+    Operation transfer =
+        new Operation.Transfer(
+            IdParser.parseAccountId(options.debitAccount),
+            IdParser.parseAccountId(options.creditAccount),
+            options.amount,
+            options.reference == null
+                ? Payment.deriveReference(caller.getGatewayId(), key)
+                : options.reference);
+    if (options.idempotencyKey == null) {
+      printProgress("To retry safely, add --idempotency-key " + key);
+    }
+    try (ClientRuntime runtime = caller.createRuntime();
+        GatewayClient client = openClient(runtime)) {
+      return awaitResult(
+          runtime, client, client.submit(key, transfer), SubmissionResult.Kind.APPLIED);
+    }
+  }
+
+  private int submitFile(PaymentFileOptions options) throws IOException, InterruptedException {
+    try (ClientRuntime runtime = caller.createRuntime()) {
+      Genesis genesis = runtime.getHistory().getGenesis();
+      PaymentFileOptions.Content content = options.readContent(genesis, caller.getGatewayId());
+      DebitAccountCheck.checkPayments(
+          content.payments(),
+          Ids.getGatewayBank(caller.getGatewayId()),
+          genesis,
+          caller.createQueryClient(runtime));
+      ObjectNode summary = createObject();
+      PaymentSummary.putTotals(summary, content.payments());
+      int exitCode = ExitCodes.SUCCESS;
+      if (!options.isDryRun) {
+        options.checkOutputFiles();
+        exitCode = submitPayments(runtime, options, content, summary);
+      }
+      printResult(summary, FieldTable.formatFields(summary));
+      return exitCode;
+    }
+  }
+
+  private int submitPayments(
+      ClientRuntime runtime,
+      PaymentFileOptions options,
+      PaymentFileOptions.Content content,
+      ObjectNode summary)
+      throws IOException, InterruptedException {
+    SubmissionResult.Finality finality = getFinality(SubmissionResult.Finality.FINAL);
+    try (GatewayClient client = openClient(runtime)) {
+      List<PaymentResult> results =
+          new PaymentRun(client, content.payments(), this::printProgress)
+              .awaitResults(finality, getTimeout());
+      PaymentSummary.putCounts(summary, results);
+      try {
+        options.writeResults(content, results, summary);
+      } catch (IOException exception) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "the transfers were sent, but their results cannot be written ("
+                + exception
+                + "); submit the same file again");
+      }
+      if (!results.stream().allMatch(row -> row.hasFinality(finality))) {
+        printProgress(
+            "Some transfers have no %s receipt and may still execute. %s Submit the same file again, with the same ids and journal."
+                .formatted(finality, client.getStatus().lastError()));
+        return ExitCodes.UNAVAILABLE;
+      }
+      return results.stream()
+              .allMatch(row -> row.result().getOutcome() == SubmissionResult.Kind.APPLIED)
+          ? ExitCodes.SUCCESS
+          : ExitCodes.INVALID;
+    }
+  }
+
+  private GatewayClient openClient(ClientRuntime runtime) throws IOException {
+    return caller.openGatewayClient(runtime, journalDirectory, caller.findNextSequence(runtime));
+  }
+}

@@ -1,6 +1,0 @@
-package org.zinnia.client.tls;
-
-import org.zinnia.protocol.crypto.PublicKey;
-
-/** The verified identity of the other end of a TLS connection, and the bytes that it attached. */
-public record RemoteIdentity(PublicKey key, byte[] attachment) {}

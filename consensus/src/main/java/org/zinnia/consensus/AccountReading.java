@@ -1,7 +1,0 @@
-package org.zinnia.consensus;
-
-import org.jspecify.annotations.Nullable;
-import org.zinnia.ledger.Account;
-
-/** An account as of one committed height; null if it does not exist there. */
-public record AccountReading(@Nullable Account account, int epoch, long height, boolean isStale) {}

@@ -1,0 +1,90 @@
+package org.zinnia.consensus;
+
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.SignerRule;
+
+/** Hands each certificate, from a peer or a receipt, to the parts that it concerns. */
+final class CertificateRouter {
+  private final ReplicaParts parts;
+  private final EpochManager epochs;
+  private final ReplicaContext context;
+
+  CertificateRouter(ReplicaParts parts, EpochManager epochs) {
+    this.parts = parts;
+    this.epochs = epochs;
+    context = parts.context;
+  }
+
+  /**
+   * Takes the certificate of a presented receipt. Invalid signatures are dropped first, so that an
+   * appended one cannot shield the real signers.
+   */
+  void routeReceiptCertificate(Certificate presented) {
+    Statement statement = presented.statement();
+    InvalidDataException.require(
+        statement.instance() == Instance.MAIN
+            && (statement.kind().isBlockVote() || statement.kind() == StatementKind.CONFIRM),
+        "a %s certificate is not part of a receipt",
+        statement.kind());
+    if (isKnown(presented)) {
+      return;
+    }
+    SignerRule rule =
+        statement.kind().selectRule(context.getHistory().getCommittee(statement.epoch()));
+    Certificate certificate =
+        presented.retainSigners(context.getVerifier().findValidSigners(presented, rule));
+    InvalidDataException.require(
+        rule.isSufficient(certificate.signers()),
+        "certificate has only %d valid signatures",
+        certificate.signers().size());
+    routeCertificate(certificate);
+    if (statement.kind().isBlockVote()) {
+      parts.detector.examineCertificate(certificate);
+    }
+  }
+
+  void routeCertificate(Certificate certificate) {
+    Statement statement = certificate.statement();
+    parts.rejoin.observeCertificate(certificate);
+    if (statement.epoch() > context.getEpoch()) {
+      return;
+    }
+    if (statement.kind() == StatementKind.CONFIRM) {
+      parts.checkpointer.onCertificate(certificate);
+      return;
+    }
+    ConsensusInstance consensus = epochs.findConsensus(statement.epoch(), statement.instance());
+    if (consensus != null) {
+      consensus.onCertificate(certificate);
+    }
+    if (statement.instance() == Instance.MAIN && statement.kind().isBlockVote()) {
+      BlockHeader tip = parts.executor.getCommittedHeader();
+      // The committer finds out whether a higher certificate extends the tip.
+      boolean isAhead =
+          consensus != null
+              && statement.getHeight() > tip.height()
+              && tip.getRank(statement.epoch()).isBelow(statement.rank());
+      if (!isAhead && !isKnown(certificate)) {
+        context
+            .getVerifier()
+            .verifyCertificate(certificate, context.getHistory().getCommittee(statement.epoch()));
+        parts.detector.examineCertificate(certificate);
+        parts.displacedCommits.addCertificate(certificate);
+        if (statement.epoch() == context.getEpoch()) {
+          epochs.observeCertificate(certificate);
+        }
+      }
+    }
+  }
+
+  private boolean isKnown(Certificate certificate) {
+    return parts.detector.isKnown(certificate) && !parts.displacedCommits.isNew(certificate);
+  }
+}

@@ -1,0 +1,68 @@
+package org.zinnia.consensus;
+
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.recovery.EpochChange;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.protocol.evidence.Proof;
+
+/** Hands statuses, proofs, reports and documents to the parts that keep them. */
+final class GossipRouter {
+  private final ReplicaParts parts;
+  private final EpochManager epochs;
+  private final Gossip gossip;
+  private final CertificateRouter certificates;
+  private final OrderingRouter ordering;
+  private final ReplicaContext context;
+
+  GossipRouter(
+      ReplicaParts parts,
+      EpochManager epochs,
+      Gossip gossip,
+      CertificateRouter certificates,
+      OrderingRouter ordering) {
+    this.parts = parts;
+    this.epochs = epochs;
+    this.gossip = gossip;
+    this.certificates = certificates;
+    this.ordering = ordering;
+    context = parts.context;
+  }
+
+  void routeMessage(Peer peer, GossipMessage message) {
+    switch (message) {
+      case GossipMessage.Hello(long nonce) -> gossip.onHello(peer, nonce);
+      case GossipMessage.Status status -> {
+        parts.frozenSeats.onStatus(peer, status);
+        gossip.sendMissingDocuments(peer, status);
+        status.certificates().forEach(certificates::routeCertificate);
+        parts.rejoin.onAnswer(peer, status);
+      }
+      case GossipMessage.ProofMessage(Proof proof) -> parts.proofs.addProof(proof);
+      case GossipMessage.ReportMessage(Report report) -> routeReport(peer, report);
+      case GossipMessage.EpochRecordMessage(EpochRecord record) ->
+          runInEpoch(record.getClosedEpoch(), () -> epochs.adoptRecord(record));
+      case GossipMessage.CommitteeChangeMessage(CommitteeChange change) ->
+          runInEpoch(change.epoch(), () -> parts.governance.addChange(change));
+      case GossipMessage.WaiverMessage(Waiver waiver) ->
+          runInEpoch(waiver.epoch(), () -> parts.governance.addWaiver(waiver));
+    }
+  }
+
+  private void routeReport(Peer peer, Report report) {
+    EpochChange change = epochs.getChange();
+    if (ordering.acceptOwnVote(peer, report.toVote()) && change != null) {
+      change.onReport(report);
+    }
+  }
+
+  private void runInEpoch(int epoch, Runnable action) {
+    if (epoch == context.getEpoch()) {
+      action.run();
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package org.zinnia.consensus;
+
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.consensus.recovery.EpochChange;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.InvalidDataException;
+
+/** Hands requests for stored data to the server, and responses to the fetchers. */
+final class SyncRouter {
+  private final ReplicaParts parts;
+  private final EpochManager epochs;
+
+  SyncRouter(ReplicaParts parts, EpochManager epochs) {
+    this.parts = parts;
+    this.epochs = epochs;
+  }
+
+  void routeMessage(Peer peer, SyncMessage message) {
+    switch (message) {
+      case SyncMessage.HeaderRequest request -> parts.syncServer.onHeaderRequest(peer, request);
+      case SyncMessage.HeaderResponse response -> parts.fetcher.onHeaderResponse(peer, response);
+      case SyncMessage.BlockRequest request -> routeBlockRequest(peer, request);
+      case SyncMessage.BlockResponse response -> {
+        EpochChange change = epochs.getChange();
+        if (change == null || !change.onBlockResponse(response)) {
+          parts.fetcher.onBlockResponse(peer, response);
+        }
+      }
+      case SyncMessage.AncestorRequest request -> parts.syncServer.onAncestorRequest(peer, request);
+      case SyncMessage.AncestorResponse response ->
+          parts.fetcher.onAncestorResponse(peer, response);
+      case SyncMessage.ManifestRequest _ ->
+          parts.syncServer.onManifestRequest(peer, parts.checkpointer.getCheckpoint());
+      case SyncMessage.ManifestResponse response ->
+          parts.snapshotFetcher.onManifestResponse(peer, response);
+      case SyncMessage.ChunkRequest request ->
+          parts.syncServer.onChunkRequest(peer, request, parts.checkpointer.getCheckpoint());
+      case SyncMessage.ChunkResponse response ->
+          parts.snapshotFetcher.onChunkResponse(peer, response);
+    }
+  }
+
+  private void routeBlockRequest(Peer peer, SyncMessage.BlockRequest request) {
+    InvalidDataException.require(!request.ids().isEmpty(), "block request names no block");
+    EpochChange change = epochs.getChange();
+    if (request.instance() == Instance.MAIN) {
+      parts.syncServer.onBlockRequest(peer, request.ids());
+    } else if (change != null) {
+      change.onBlockRequest(peer, request.ids().getFirst());
+    }
+  }
+}

@@ -1,0 +1,7 @@
+package org.zinnia.consensus.api;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.Account;
+
+/** An account as of one committed height; null if it does not exist there. */
+public record AccountReading(@Nullable Account account, int epoch, long height, boolean isStale) {}

@@ -1,0 +1,40 @@
+package org.zinnia.consensus.api;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.crypto.PublicKey;
+
+/**
+ * The core's time, randomness, network and background work. The core calls these on its own thread.
+ * The host runs each callback later on that thread, never inside the call, and then calls {@code
+ * Replica.runTasks}.
+ */
+public interface Environment {
+  /** Returns a monotonic time. No safety property depends on it. */
+  long getTimeMillis();
+
+  /** Returns the time since 1970, for information only. */
+  long getWallClockMillis();
+
+  /** Returns a value that peers cannot predict. */
+  long createNonce();
+
+  /**
+   * Sends to the peers with these transport keys. A message to a disconnected or backlogged peer is
+   * dropped. Messages of one lane ({@link Message#isBulk}) should arrive in order.
+   */
+  void send(List<PublicKey> peers, Message message);
+
+  /**
+   * Makes every earlier {@link ChainStore} write durable, then {@code signerState} if it is not
+   * null, and then runs {@code onDurable}. The core has at most one call outstanding. After a
+   * failure the host never runs the callback and discards the replica.
+   */
+  void syncStorage(byte @Nullable [] signerState, Runnable onDurable);
+
+  /** Runs {@code work}, which reads only immutable data and the store, on another thread. */
+  <T> void runInBackground(Supplier<T> work, Consumer<T> onResult);
+}

@@ -1,0 +1,42 @@
+package org.zinnia.consensus.api;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+
+/**
+ * The stored document of commit certificates that were presented to a replica and that it
+ * displaced.
+ */
+public final class LateCertificates {
+  public static final String DOCUMENT_NAME = "late-certificates";
+  public static final int MAXIMUM_COUNT = 256;
+  private static final int FORMAT_VERSION = 1;
+
+  private LateCertificates() {}
+
+  public static byte[] encodeDocument(List<Certificate> certificates) {
+    return new ByteWriter().writeByte(FORMAT_VERSION).writeList(certificates).toBytes();
+  }
+
+  /** {@code documents} returns a stored document by its name. */
+  public static List<Certificate> load(Function<String, byte @Nullable []> documents) {
+    return decodeDocument(documents.apply(DOCUMENT_NAME));
+  }
+
+  /** An absent document has no certificates. */
+  public static List<Certificate> decodeDocument(byte @Nullable [] document) {
+    if (document == null) {
+      return List.of();
+    }
+    return ByteReader.decode(
+        document,
+        reader -> {
+          reader.readVersion(DOCUMENT_NAME, FORMAT_VERSION);
+          return reader.readList("certificates", MAXIMUM_COUNT, Certificate::read);
+        });
+  }
+}

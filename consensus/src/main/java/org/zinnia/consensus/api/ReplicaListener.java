@@ -1,0 +1,35 @@
+package org.zinnia.consensus.api;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.hash.MerkleTree;
+
+/** Notifications from the core, on its thread. They must be quick and must not call the core. */
+public interface ReplicaListener {
+  /**
+   * The block joined the committed chain. Not repeated for stored blocks at a restart.
+   *
+   * @param results the block's results tree, if the core has it at hand
+   */
+  default void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {}
+
+  /** A recovery removed the committed blocks above {@code height}. */
+  default void onRolledBack(long height) {}
+
+  /**
+   * {@code certificate} commits blocks of a closed epoch that are displaced and are now stored.
+   * Those that the host adds to the late certificates' document are gossiped.
+   */
+  default void onDisplacedCommit(Certificate certificate) {}
+
+  /** The epochs, certificates, proofs or state that reads are served from have changed. */
+  default void onHeadChanged(ChainHead head) {}
+
+  /** The state, epoch, recovery phase or signing flag has changed. */
+  default void onStatusChanged(ReplicaStatus status) {}
+
+  /** A peer's message failed verification or exceeded a budget. This is never evidence. */
+  default void onMessageRejected(PublicKey peer, String messageType, String reason) {}
+}

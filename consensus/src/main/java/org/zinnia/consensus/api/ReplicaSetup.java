@@ -1,0 +1,27 @@
+package org.zinnia.consensus.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/**
+ * Everything from which a replica is constructed.
+ *
+ * @param genesisHistory the history that holds only the genesis; the core loads later epochs
+ * @param replicaKeys the keys that this machine may sign with: none for a plain observer, two while
+ *     its seat is being re-keyed. It signs only with a key that holds a seat.
+ * @param signerState the last state given to {@link Environment#syncStorage}, the result of {@code
+ *     SignerState.createInitial().encode()} for a new key, or null if it is lost or corrupt
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record ReplicaSetup(
+    ReplicaConfig config,
+    EpochHistory genesisHistory,
+    PublicKey transportKey,
+    List<SigningKey> replicaKeys,
+    byte @Nullable [] signerState,
+    ChainStore store,
+    Environment environment,
+    ReplicaListener listener) {}

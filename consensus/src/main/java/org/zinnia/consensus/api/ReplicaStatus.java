@@ -1,0 +1,56 @@
+package org.zinnia.consensus.api;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+
+/**
+ * A summary of one replica. {@code unreachable} and {@code provenFaulty} never overlap.
+ *
+ * @param sinceMillis the wall-clock time at which {@code state} began
+ * @param leader the bank that leads the view, or -1
+ * @param checkpointMillis the wall-clock time at which the checkpoint was learned, or 0
+ * @param provenFaulty the banks with a proven key in any epoch and no seat under a newer key
+ * @param lowestHeight the lowest stored height; above 0 during a backfill
+ * @param fetchedBytes the bytes of blocks and state fetched since the start
+ */
+public record ReplicaStatus(
+    ReplicaState state,
+    long sinceMillis,
+    String reason,
+    String nextAction,
+    boolean isStale,
+    boolean isSigning,
+    int epoch,
+    long view,
+    int leader,
+    BlockId committedTip,
+    long entryCount,
+    long checkpointHeight,
+    long checkpointMillis,
+    Committee committee,
+    BankSet unreachable,
+    BankSet provenFaulty,
+    @Nullable Recovery recovery,
+    long lowestHeight,
+    long fetchedBytes) {
+
+  public enum Phase {
+    REPORTING,
+    DECIDING,
+    RECONCILING,
+    REPLAYING
+  }
+
+  /**
+   * {@code signers} have reported, or have frozen while too few have for anyone to report. With the
+   * proven culprits they must number {@code required}.
+   */
+  public record Recovery(
+      Phase phase, BankSet signers, int required, BankSet waitingFor, long blocksRemaining) {}
+
+  public boolean isWritable() {
+    return state == ReplicaState.ACTIVE;
+  }
+}

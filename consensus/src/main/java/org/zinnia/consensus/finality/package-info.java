@@ -1,0 +1,5 @@
+/** Checkpoint attestation and certification. */
+@NullMarked
+package org.zinnia.consensus.finality;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,133 @@
+package org.zinnia.consensus.message;
+
+import java.util.List;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.protocol.evidence.Proof;
+
+/** A replica's status, and the proofs and documents that a peer lacks. */
+public sealed interface GossipMessage extends Message {
+  static List<MessageType> listTypes() {
+    return List.of(
+        new MessageType(4, Hello.class, reader -> new Hello(reader.readLong())),
+        new MessageType(5, Status.class, Status::read),
+        new MessageType(6, ProofMessage.class, reader -> new ProofMessage(Proof.read(reader))),
+        new MessageType(7, ReportMessage.class, reader -> new ReportMessage(Report.read(reader))),
+        new MessageType(
+            8,
+            EpochRecordMessage.class,
+            reader -> new EpochRecordMessage(EpochRecord.read(reader))),
+        new MessageType(
+            9,
+            CommitteeChangeMessage.class,
+            reader -> new CommitteeChangeMessage(CommitteeChange.read(reader))),
+        new MessageType(10, WaiverMessage.class, reader -> new WaiverMessage(Waiver.read(reader))));
+  }
+
+  /**
+   * Asks a peer for its status with {@code nonce} and the newest votes that it holds from the
+   * sender.
+   */
+  record Hello(long nonce) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(nonce);
+    }
+  }
+
+  /**
+   * Periodic gossip and the answer to a {@link Hello}. A receiver that knows more answers with the
+   * missing epoch records, proofs, documents and its report.
+   *
+   * @param nonce the nonce of the answered hello, or 0
+   * @param provenSeats the seats of {@code epoch} that the sender has proven
+   * @param proofCount how many keys the sender has proven over all epochs
+   * @param reporters the other seats whose report the sender holds, and its own seat once its
+   *     freeze is durable
+   * @param changeNumber the highest committee change that the sender holds, or -1
+   * @param certificates the sender's highest certificates, and the cause of its freeze
+   * @param receiverVotes in an answer, the newest votes of the receiver
+   */
+  record Status(
+      long nonce,
+      int epoch,
+      BankSet provenSeats,
+      int proofCount,
+      BankSet reporters,
+      int changeNumber,
+      boolean hasWaiver,
+      List<Certificate> certificates,
+      List<Vote> receiverVotes)
+      implements GossipMessage {
+    private static final int MAXIMUM_ITEM_COUNT = 16;
+
+    static Status read(ByteReader reader) {
+      return new Status(
+          reader.readLong(),
+          reader.readEpoch(),
+          BankSet.read(reader),
+          reader.readInt(),
+          BankSet.read(reader),
+          reader.readInt(),
+          reader.readBoolean(),
+          reader.readList("certificates", MAXIMUM_ITEM_COUNT, Certificate::read),
+          reader.readList("receiverVotes", MAXIMUM_ITEM_COUNT, Vote::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeLong(nonce)
+          .writeInt(epoch)
+          .write(provenSeats)
+          .writeInt(proofCount)
+          .write(reporters)
+          .writeInt(changeNumber)
+          .writeBoolean(hasWaiver)
+          .writeList(certificates)
+          .writeList(receiverVotes);
+    }
+  }
+
+  record ProofMessage(Proof proof) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(proof);
+    }
+  }
+
+  record ReportMessage(Report report) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(report);
+    }
+  }
+
+  record EpochRecordMessage(EpochRecord record) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(record);
+    }
+  }
+
+  record CommitteeChangeMessage(CommitteeChange change) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(change);
+    }
+  }
+
+  record WaiverMessage(Waiver waiver) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(waiver);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package org.zinnia.consensus.message;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+
+/** Proposals, votes, view changes and round-trip probes. */
+public sealed interface OrderingMessage extends Message {
+  static List<MessageType> listTypes() {
+    return List.of(
+        new MessageType(0, Proposal.class, Proposal::read),
+        new MessageType(1, VoteMessage.class, reader -> new VoteMessage(Vote.read(reader))),
+        new MessageType(2, Timeout.class, Timeout::read),
+        new MessageType(3, NewView.class, NewView::read),
+        new MessageType(24, Ping.class, reader -> new Ping(reader.readLong())),
+        new MessageType(25, Pong.class, reader -> new Pong(reader.readLong())));
+  }
+
+  /** A block with its leader's PREPARE vote. */
+  record Proposal(Block block, Vote leaderVote) implements OrderingMessage {
+    static Proposal read(ByteReader reader) {
+      return new Proposal(Block.read(reader), Vote.read(reader));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(block).write(leaderVote);
+    }
+  }
+
+  /** The sender's own PREPARE, COMMIT, ATTEST or CONFIRM vote. */
+  record VoteMessage(Vote vote) implements OrderingMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(vote);
+    }
+  }
+
+  /** The sender's TIMEOUT vote, with the certificate by which it entered that view. */
+  record Timeout(Vote vote, @Nullable Certificate viewEntry) implements OrderingMessage {
+    static Timeout read(ByteReader reader) {
+      return new Timeout(Vote.read(reader), reader.readOptional(Certificate::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(vote).writeOptional(viewEntry);
+    }
+  }
+
+  /** Sent to the next leader after entering its view by a timeout certificate. */
+  record NewView(Certificate viewEntry, @Nullable Certificate highestPrepare)
+      implements OrderingMessage {
+    static NewView read(ByteReader reader) {
+      return new NewView(Certificate.read(reader), reader.readOptional(Certificate::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(viewEntry).writeOptional(highestPrepare);
+    }
+  }
+
+  /** Asks for a {@link Pong} with {@code nonce} at once, to measure the round trip. */
+  record Ping(long nonce) implements OrderingMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(nonce);
+    }
+  }
+
+  record Pong(long nonce) implements OrderingMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(nonce);
+    }
+  }
+}

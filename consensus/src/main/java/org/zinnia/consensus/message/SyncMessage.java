@@ -1,0 +1,200 @@
+package org.zinnia.consensus.message;
+
+import java.util.List;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.hash.MerkleFrontier;
+
+/** Requests and responses for stored headers, blocks and state. */
+public sealed interface SyncMessage extends Message {
+  static List<MessageType> listTypes() {
+    return List.of(
+        new MessageType(
+            14,
+            HeaderRequest.class,
+            reader ->
+                new HeaderRequest(
+                    BlockId.read(reader), reader.readInt("count", MAXIMUM_HEADER_COUNT))),
+        new MessageType(15, HeaderResponse.class, HeaderResponse::read),
+        new MessageType(16, BlockRequest.class, BlockRequest::read),
+        new MessageType(17, BlockResponse.class, BlockResponse::read),
+        new MessageType(18, ManifestRequest.class, _ -> new ManifestRequest()),
+        new MessageType(19, ManifestResponse.class, ManifestResponse::read),
+        new MessageType(20, ChunkRequest.class, ChunkRequest::read),
+        new MessageType(21, ChunkResponse.class, ChunkResponse::read),
+        new MessageType(22, AncestorRequest.class, AncestorRequest::read),
+        new MessageType(23, AncestorResponse.class, AncestorResponse::read));
+  }
+
+  /** Asks for the header of {@code tip} and those of its ancestors, {@code count} in all. */
+  record HeaderRequest(BlockId tip, int count) implements SyncMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(tip).writeInt(count);
+    }
+  }
+
+  /** Headers in descending order from {@code tip}; none if the sender lacks it. */
+  record HeaderResponse(BlockId tip, List<BlockHeader> headers) implements SyncMessage {
+    static HeaderResponse read(ByteReader reader) {
+      return new HeaderResponse(
+          BlockId.read(reader),
+          reader.readList("headers", MAXIMUM_HEADER_COUNT, BlockHeader::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(tip).writeList(headers);
+    }
+
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
+
+  record BlockRequest(Instance instance, List<BlockId> ids) implements SyncMessage {
+    static BlockRequest read(ByteReader reader) {
+      return new BlockRequest(
+          reader.readEnum(Instance.values()),
+          reader.readList("ids", MAXIMUM_BLOCK_COUNT, BlockId::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(instance.ordinal()).writeList(ids);
+    }
+  }
+
+  /**
+   * Those requested blocks that the sender holds and that fit; {@code firstId} names the request.
+   */
+  record BlockResponse(BlockId firstId, List<FullBlock> blocks) implements SyncMessage {
+    static BlockResponse read(ByteReader reader) {
+      return new BlockResponse(
+          BlockId.read(reader), reader.readList("blocks", MAXIMUM_BLOCK_COUNT, FullBlock::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(firstId).writeList(blocks);
+    }
+
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
+
+  /** Asks for the manifest of the receiver's highest certified checkpoint. */
+  record ManifestRequest() implements SyncMessage {
+    @Override
+    public void write(ByteWriter writer) {}
+  }
+
+  /**
+   * A checkpoint's certificate, its block, the history below it, and the leaves of its state root.
+   */
+  record ManifestResponse(
+      Certificate checkpoint, FullBlock block, MerkleFrontier history, List<Digest> chunkHashes)
+      implements SyncMessage {
+    static ManifestResponse read(ByteReader reader) {
+      return new ManifestResponse(
+          Certificate.read(reader),
+          FullBlock.read(reader),
+          MerkleFrontier.read(reader),
+          reader.readList("chunkHashes", MAXIMUM_LENGTH / Digest.LENGTH, Digest::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(checkpoint).write(block).write(history).writeList(chunkHashes);
+    }
+
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
+
+  record ChunkRequest(Digest stateRoot, int firstIndex, int count) implements SyncMessage {
+    static ChunkRequest read(ByteReader reader) {
+      return new ChunkRequest(
+          Digest.read(reader),
+          reader.readInt("firstIndex", 1 << 30),
+          reader.readInt("count", MAXIMUM_CHUNK_COUNT));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(stateRoot).writeInt(firstIndex).writeInt(count);
+    }
+  }
+
+  /** A prefix of the requested chunks; none if the sender no longer holds that state. */
+  record ChunkResponse(Digest stateRoot, int firstIndex, List<byte[]> chunks)
+      implements SyncMessage {
+    static ChunkResponse read(ByteReader reader) {
+      return new ChunkResponse(
+          Digest.read(reader),
+          reader.readInt("firstIndex", 1 << 30),
+          reader.readList(
+              "chunks",
+              MAXIMUM_CHUNK_COUNT,
+              chunk -> chunk.readSizedBytes("chunk", MAXIMUM_LENGTH)));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(stateRoot).writeInt(firstIndex).writeList(chunks, ByteWriter::writeSizedBytes);
+    }
+
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
+
+  /** Asks which block has {@code height} in the history of the block at {@code treeSize}. */
+  record AncestorRequest(long height, long treeSize) implements SyncMessage {
+    static AncestorRequest read(ByteReader reader) {
+      AncestorRequest request =
+          new AncestorRequest(reader.readCounter("height"), reader.readCounter("treeSize"));
+      InvalidDataException.require(
+          request.height < request.treeSize,
+          "height=%d is not below treeSize=%d",
+          request.height,
+          request.treeSize);
+      return request;
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(height).writeLong(treeSize);
+    }
+  }
+
+  /** The block's hash and history path; a zero hash if the sender lacks the block. */
+  record AncestorResponse(AncestorRequest request, Digest hash, List<Digest> path)
+      implements SyncMessage {
+    static AncestorResponse read(ByteReader reader) {
+      return new AncestorResponse(
+          AncestorRequest.read(reader),
+          Digest.read(reader),
+          reader.readList("path", Merkle.MAXIMUM_PATH_LENGTH, Digest::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(request).write(hash).writeList(path);
+    }
+  }
+}

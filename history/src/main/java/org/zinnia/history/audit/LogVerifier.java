@@ -1,0 +1,79 @@
+package org.zinnia.history.audit;
+
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.MerkleFrontier;
+
+/** Executes a stored log from the genesis, and checks every signature, outcome and certificate. */
+public final class LogVerifier {
+
+  /** {@code checkpointHeight} is that of the checkpoint whose state root was recomputed, or 0. */
+  public record Result(BlockId tip, long entryCount, int epoch, long checkpointHeight) {}
+
+  private LogVerifier() {}
+
+  /** Throws {@link InvalidDataException} for the first fault. {@code progress} receives heights. */
+  public static Result verifyLog(StoredChain chain, LongConsumer progress) {
+    EpochHistory history = chain.history();
+    Certificate committed = chain.findCommitCertificate();
+    if (committed != null) {
+      ChainChecker.verifyCertificate(committed, StatementKind.COMMIT, history);
+    }
+    Certificate checkpoint = chain.findCheckpointCertificate();
+    long checkpointHeight = checkpoint == null ? 0 : checkpoint.getRank().height();
+    long tipHeight = chain.findCertifiedHeight();
+    Ledger ledger = Ledger.fromGenesis(history.getGenesis(), history.getVerifier());
+    ChainChecker checker = new ChainChecker(history, MerkleFrontier.EMPTY);
+    FullBlock block = FullBlock.createGenesis(history.getChainId());
+    BlockId id = checker.appendBlock(block);
+    for (long height = 1; height <= tipHeight; height++) {
+      block = chain.readCommittedBlock(height);
+      id = checker.appendBlock(block);
+      InvalidDataException.require(
+          Branch.isCommitted(chain.store(), id),
+          "the block at height %d is stored under another hash",
+          height);
+      chain.beginEpochs(ledger);
+      executeBlock(ledger, block);
+      if (checkpoint != null && height == checkpointHeight) {
+        ChainChecker.verifyState(new CertifiedSnapshot(checkpoint, ledger.takeSnapshot()), history);
+      }
+      progress.accept(height);
+    }
+    chain.beginEpochs(ledger);
+    InvalidDataException.require(
+        ledger.getEpoch() == history.getEpoch(),
+        "the log lacks the branch that the change of epoch %d chose; a recovery may be in progress",
+        ledger.getEpoch());
+    return new Result(id, block.getHeader().entryCount(), ledger.getEpoch(), checkpointHeight);
+  }
+
+  private static void executeBlock(Ledger ledger, FullBlock block) {
+    BlockHeader header = block.getHeader();
+    InvalidDataException.require(
+        header.epoch() == ledger.getEpoch(),
+        "the block at height %d is of epoch %d, expected %d",
+        header.height(),
+        header.epoch(),
+        ledger.getEpoch());
+    if (!ledger.isReplaying()) {
+      block.batches().parallelStream().forEach(ledger.getGatewayKeys()::checkSignatures);
+    }
+    int index = Arrays.mismatch(ledger.execute(block.batches()), block.getOutcomes());
+    InvalidDataException.require(
+        index < 0,
+        "entry %d at height %d executes with another outcome than the block states",
+        index,
+        header.height());
+  }
+}

@@ -1,0 +1,137 @@
+package org.zinnia.history.audit;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.evidence.ProofPool;
+import org.zinnia.consensus.finality.Checkpointer;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.signature.GatewayKeys;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.storage.FileChainStore;
+
+/** A read-only view of a running or stopped replica's data directory, or of a backup. */
+public record StoredChain(FileChainStore store, EpochHistory history) implements Closeable {
+
+  /** Verifies the stored epoch records, and throws unless the directory is of this genesis. */
+  public static StoredChain open(
+      Path dataDirectory, @Nullable Path archiveDirectory, Genesis genesis) throws IOException {
+    FileChainStore store = FileChainStore.openReadOnly(dataDirectory, archiveDirectory);
+    try {
+      EpochHistory history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
+      InvalidDataException.require(
+          store.getChainId().equals(history.getChainId()),
+          "%s is of chain %s, but the genesis is chain %s",
+          dataDirectory,
+          store.getChainId().toHex(),
+          history.getChainId().toHex());
+      return new StoredChain(
+          store, Documents.appendRecords(history, ReplicaContext.loadEpochRecords(store)));
+    } catch (RuntimeException exception) {
+      store.close();
+      throw exception;
+    }
+  }
+
+  /** Throws {@link InvalidDataException} if the block is missing or corrupt. */
+  public FullBlock readCommittedBlock(long height) {
+    FullBlock block = store.getCommittedBlock(height);
+    if (block == null) {
+      throw new InvalidDataException("the block at height " + height + " is missing or corrupt");
+    }
+    return block;
+  }
+
+  /** Returns the highest height that a stored certificate or an epoch record commits. */
+  public long findCertifiedHeight() {
+    Stream<BlockId> certified =
+        Stream.of(findCommitCertificate(), findCheckpointCertificate())
+            .filter(Objects::nonNull)
+            .map(Certificate::getBlockId);
+    Stream<BlockId> winners =
+        history.getRecords().stream().map(record -> record.decision().winner().computeId());
+    return Stream.concat(certified, winners)
+        .filter(id -> Branch.isCommitted(store, id))
+        .mapToLong(BlockId::height)
+        .max()
+        .orElse(0);
+  }
+
+  @Nullable Certificate findCommitCertificate() {
+    return findCertificate(Committer.CERTIFICATE_DOCUMENT);
+  }
+
+  @Nullable Certificate findCheckpointCertificate() {
+    return findCertificate(Checkpointer.CERTIFICATE_DOCUMENT);
+  }
+
+  List<Proof> listProofs() {
+    return ProofPool.loadProofs(store);
+  }
+
+  /** Returns the newest checkpoint's state, by executing the blocks above the saved snapshot. */
+  @Nullable CertifiedSnapshot computeCheckpoint() {
+    Certificate checkpoint = findCheckpointCertificate();
+    CertifiedSnapshot saved = store.loadSnapshot();
+    if (saved != null && !Branch.isCommitted(store, saved.checkpoint().getBlockId())) {
+      saved = null;
+    }
+    if (checkpoint == null
+        || (saved != null && saved.snapshot().getHeight() >= checkpoint.getRank().height())) {
+      return saved;
+    }
+    CertificateVerifier verifier = history.getVerifier();
+    Ledger ledger =
+        saved == null
+            ? Ledger.fromGenesis(history.getGenesis(), verifier)
+            : Ledger.fromSnapshot(saved.snapshot(), verifier, new GatewayKeys(verifier));
+    while (ledger.getHeight() < checkpoint.getRank().height()) {
+      beginEpochs(ledger);
+      FullBlock block = readCommittedBlock(ledger.getHeight() + 1);
+      ledger.executeCertified(block.batches(), block.getOutcomes());
+    }
+    return new CertifiedSnapshot(checkpoint, ledger.takeSnapshot());
+  }
+
+  /** Starts each epoch whose starting block is the last one that {@code ledger} executed. */
+  void beginEpochs(Ledger ledger) {
+    while (ledger.getEpoch() < history.getEpoch()) {
+      Decision decision = history.getRecords().get(ledger.getEpoch()).decision();
+      if (!decision.winner().computeId().equals(store.getCommittedId(ledger.getHeight()))) {
+        return;
+      }
+      ledger.beginEpoch(decision, store);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    store.close();
+  }
+
+  /** Returns null unless the certificate's block is on the committed chain. */
+  private @Nullable Certificate findCertificate(String documentName) {
+    Certificate certificate = store.decodeDocument(documentName, Certificate::read);
+    return certificate != null && Branch.isCommitted(store, certificate.getBlockId())
+        ? certificate
+        : null;
+  }
+}

@@ -1,0 +1,91 @@
+package org.zinnia.history.branch;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+
+/**
+ * Displaced blocks under one commit certificate.
+ *
+ * @param chain the certified block and its ancestors above the fork, in ascending order
+ * @param firstIndex the index in {@code chain} of the first block that no earlier branch contains
+ */
+public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int firstIndex) {
+  /**
+   * Returns the disjoint branches of the closed epochs, oldest epoch first. The committed chain
+   * must contain the last winner. A certificate whose blocks are not all stored gives no branch.
+   *
+   * @param lateCertificates verified commit certificates that the epoch records may lack
+   */
+  public static List<DisplacedBranch> listBranches(
+      EpochHistory history, List<Certificate> lateCertificates, BlockSource blocks) {
+    List<DisplacedBranch> branches = new ArrayList<>();
+    for (EpochRecord record : history.getRecords()) {
+      Stream<Certificate> reported =
+          record.decision().reports().stream()
+              .map(report -> report.body().committedTip())
+              .filter(Objects::nonNull)
+              .sorted(Comparator.comparing(Certificate::getRank).reversed());
+      Stream<Certificate> late =
+          lateCertificates.stream()
+              .filter(certificate -> certificate.statement().epoch() == record.getClosedEpoch());
+      Set<BlockId> covered = new HashSet<>();
+      for (Certificate certificate : Stream.concat(reported, late).toList()) {
+        List<BlockId> chain =
+            covered.contains(certificate.getBlockId())
+                ? List.of()
+                : readChain(certificate.getBlockId(), blocks);
+        if (!chain.isEmpty()) {
+          branches.add(
+              new DisplacedBranch(
+                  certificate, chain, (int) chain.stream().filter(covered::contains).count()));
+          covered.addAll(chain);
+        }
+      }
+    }
+    return branches;
+  }
+
+  /** Returns the epoch whose change displaced this branch. */
+  public int getEpoch() {
+    return certificate.statement().epoch();
+  }
+
+  /** Returns the height of the last block that this branch shares with the surviving history. */
+  public long getForkHeight() {
+    return chain.getFirst().height() - 1;
+  }
+
+  public List<BlockId> listOwnBlocks() {
+    return chain.subList(firstIndex, chain.size());
+  }
+
+  /** Returns whether the certificate commits {@code id} as a displaced block. */
+  public boolean containsBlock(BlockId id) {
+    long index = id.height() - chain.getFirst().height();
+    return index >= 0 && index < chain.size() && chain.get((int) index).equals(id);
+  }
+
+  private static List<BlockId> readChain(BlockId tip, BlockSource blocks) {
+    List<BlockId> chain = new ArrayList<>();
+    for (BlockId id = tip; !id.equals(blocks.getCommittedId(id.height())); ) {
+      BlockHeader header = blocks.getHeader(id);
+      if (header == null || id.height() == 0) {
+        return List.of();
+      }
+      chain.add(id);
+      id = header.getParentId();
+    }
+    return List.copyOf(chain.reversed());
+  }
+}

@@ -1,0 +1,57 @@
+package org.zinnia.history.incident;
+
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import org.zinnia.ledger.api.Account;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+
+/** The currency of an account, which a displaced branch may have opened differently or alone. */
+final class BranchCurrencies {
+  private final LedgerSnapshot survivingState;
+  private final Long2IntMap openedAccounts = new Long2IntOpenHashMap();
+  private final Long2IntMap approvedAccounts = new Long2IntOpenHashMap();
+
+  BranchCurrencies(LedgerSnapshot survivingState) {
+    this.survivingState = survivingState;
+  }
+
+  /** Takes the displaced blocks of one branch, in order. */
+  void recordOpenings(FullBlock block) {
+    block.visitResults(
+        (batch, index, outcome, _) -> {
+          if (outcome == Outcome.APPLIED && batch.getOperationKind(index) != Operation.TRANSFER) {
+            switch (batch.getEntry(index).content().operation()) {
+              case Operation.OpenAccount opening ->
+                  openedAccounts.put(opening.accountId(), opening.currency());
+              case Operation.ApproveFundingAccount approval ->
+                  approvedAccounts.put(approval.accountId(), approval.currency());
+              default -> {}
+            }
+          }
+        });
+  }
+
+  int findDisplacedCurrency(long accountId) {
+    if (openedAccounts.containsKey(accountId)) {
+      return openedAccounts.get(accountId);
+    }
+    // One approval opens nothing, so it counts only for an account that is otherwise unknown.
+    return survivingState.getAccount(accountId) == null && approvedAccounts.containsKey(accountId)
+        ? approvedAccounts.get(accountId)
+        : findSurvivingCurrency(accountId);
+  }
+
+  int findSurvivingCurrency(long accountId) {
+    Account account = survivingState.getAccount(accountId);
+    if (account == null) {
+      throw new IllegalStateException(
+          "the checkpoint at height %d lacks account %s; a later checkpoint is required"
+              .formatted(survivingState.getHeight(), Ids.formatAccountId(accountId)));
+    }
+    return account.currency();
+  }
+}

@@ -1,0 +1,25 @@
+package org.zinnia.history.incident;
+
+import org.zinnia.history.branch.DisplacedEntry;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+
+/**
+ * A reverted entry.
+ *
+ * @param direction -1 if the displaced transfer was applied and no longer is, 1 for the opposite,
+ *     and 0 if no money is affected
+ * @param currency the transfer's currency, or 0 if {@code direction} is 0
+ */
+public record Reversal(DisplacedEntry entry, int direction, int currency) {
+
+  /** Returns the change of the balances of {@code bank}, in minor units. */
+  public long computeNetChange(int bank) {
+    if (!(entry.previous().getContent().operation() instanceof Operation.Transfer transfer)) {
+      return 0;
+    }
+    int creditSign = Ids.getAccountBank(transfer.creditAccount()) == bank ? 1 : 0;
+    int debitSign = Ids.getAccountBank(transfer.debitAccount()) == bank ? 1 : 0;
+    return transfer.amount() * direction * (creditSign - debitSign);
+  }
+}

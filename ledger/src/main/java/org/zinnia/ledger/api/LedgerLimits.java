@@ -1,0 +1,30 @@
+package org.zinnia.ledger.api;
+
+/** Limits that decide outcomes or block content. Changing one is a change of the protocol. */
+public final class LedgerLimits {
+  /** How far above its first unused sequence number a gateway may go. */
+  public static final int SEQUENCE_GAP_BOUND = 65_536;
+
+  public static final int MAXIMUM_ADMIN_INTERVALS = 65_536;
+  public static final int MAXIMUM_INTERVALS_PER_BANK = 262_144;
+
+  /** Revoked gateways count, the admin identity does not. */
+  public static final int MAXIMUM_GATEWAYS_PER_BANK = 16_384;
+
+  public static final int MAXIMUM_PAGES_PER_BANK = 32_768;
+  public static final int MAXIMUM_ADMIN_KEYS_PER_BANK = 4096;
+  public static final int MAXIMUM_APPROVALS_PER_BANK = 16_384;
+
+  /** Bounds the curve arithmetic that one bank can demand of the executing thread in one block. */
+  public static final int MAXIMUM_NEW_KEYS_PER_BANK_AND_BLOCK = 256;
+
+  public static final int MAXIMUM_REPLAY_BLOCK_ENTRIES = 32_768;
+
+  /** The queue entries that one replay block consumes, including those that it leaves out. */
+  public static final int MAXIMUM_REPLAY_BLOCK_SCAN = 262_144;
+
+  /** How often a replayed transfer that lacks funds is tried again. */
+  public static final int MAXIMUM_RETRY_PASSES = 8;
+
+  private LedgerLimits() {}
+}

@@ -1,0 +1,220 @@
+package org.zinnia.ledger.execution;
+
+import java.util.Arrays;
+import java.util.List;
+import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.signature.GatewayKeys;
+import org.zinnia.ledger.state.AccountTable;
+import org.zinnia.ledger.state.AccountTerms;
+import org.zinnia.ledger.state.Bank;
+import org.zinnia.ledger.state.BankRecord.AdminKey;
+import org.zinnia.ledger.state.Gateway;
+import org.zinnia.ledger.state.GatewayRecord;
+import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Operation.ApproveFundingAccount;
+import org.zinnia.protocol.entry.Operation.OpenAccount;
+import org.zinnia.protocol.entry.Operation.RegisterGateway;
+import org.zinnia.protocol.entry.Operation.RevokeGateway;
+import org.zinnia.protocol.entry.Operation.RotateAdminKey;
+import org.zinnia.protocol.entry.Outcome;
+
+/**
+ * Applies and undoes administrative operations. One that would change nothing is rejected, so an
+ * applied one can be undone from its own bytes.
+ */
+public final class AdminExecutor {
+  private final LedgerState state;
+  private final AccountTable accounts;
+  private final GatewayKeys keys;
+  private final SignatureVerifier verifier;
+  private final int[] remainingKeyCounts;
+  private long height;
+
+  public AdminExecutor(LedgerState state, GatewayKeys keys, SignatureVerifier verifier) {
+    this.state = state;
+    this.keys = keys;
+    this.verifier = verifier;
+    accounts = state.getAccounts();
+    remainingKeyCounts = new int[state.getBanks().size()];
+  }
+
+  /** A replay block merges many blocks that each kept the limit of new keys, so it has none. */
+  public void beginBlock(long blockHeight, boolean isReplay) {
+    height = blockHeight;
+    Arrays.fill(
+        remainingKeyCounts,
+        isReplay ? Integer.MAX_VALUE : LedgerLimits.MAXIMUM_NEW_KEYS_PER_BANK_AND_BLOCK);
+  }
+
+  Outcome applyOperation(Gateway admin, Operation operation) {
+    return switch (operation) {
+      case RegisterGateway(int gatewayId, PublicKey key) -> registerGateway(admin, gatewayId, key);
+      case RevokeGateway(int gatewayId) -> revokeGateway(admin, gatewayId);
+      case OpenAccount(long accountId, int currency) ->
+          openAccount(admin, accountId, new AccountTerms(currency, 0));
+      case RotateAdminKey(PublicKey key) -> rotateAdminKey(admin, key);
+      case ApproveFundingAccount approval -> approveFundingAccount(admin.getBank(), approval);
+      default -> throw new IllegalArgumentException(operation + " is not administrative");
+    };
+  }
+
+  /** {@code operation} must be the last one applied. */
+  void undoOperation(Gateway admin, Operation operation) {
+    Bank bank = admin.getBank();
+    switch (operation) {
+      case RegisterGateway registration -> {
+        bank.removeGateway(registration.gatewayId());
+        keys.removeKey(registration.gatewayId());
+      }
+      case RevokeGateway(int gatewayId) -> {
+        Gateway gateway = state.getGateway(gatewayId);
+        gateway.setRevoked(false);
+        keys.putKey(gatewayId, gateway.getKey());
+      }
+      case OpenAccount opening -> accounts.removeAccount(opening.accountId());
+      case RotateAdminKey _ -> {
+        bank.getAdminKeys().removeLast();
+        installCurrentKey(admin);
+      }
+      case ApproveFundingAccount approval -> {
+        if (countApprovals(approval) == getQuorum()) {
+          accounts.removeAccount(approval.accountId());
+        }
+        bank.getApprovals().remove(approval);
+      }
+      default -> throw new IllegalArgumentException(operation + " is not administrative");
+    }
+  }
+
+  private Outcome registerGateway(Gateway admin, int gatewayId, PublicKey key) {
+    Bank bank = admin.getBank();
+    if (!isOwnGateway(admin, gatewayId)) {
+      return Outcome.REJECTED_NOT_AUTHORIZED;
+    }
+    if (bank.findGateway(gatewayId) != null) {
+      return Outcome.REJECTED_ALREADY_EXISTS;
+    }
+    Outcome outcome =
+        bank.hasGatewayCapacity() ? admitKey(admin, key) : Outcome.REJECTED_LIMIT_EXCEEDED;
+    if (outcome == Outcome.APPLIED) {
+      bank.addGateway(GatewayRecord.createUnused(gatewayId, key, height));
+      keys.putKey(gatewayId, key);
+    }
+    return outcome;
+  }
+
+  private Outcome revokeGateway(Gateway admin, int gatewayId) {
+    if (!isOwnGateway(admin, gatewayId)) {
+      return Outcome.REJECTED_NOT_AUTHORIZED;
+    }
+    Gateway gateway = state.findGateway(gatewayId);
+    if (gateway == null || gateway.isRevoked()) {
+      return Outcome.REJECTED_UNKNOWN_GATEWAY;
+    }
+    gateway.setRevoked(true);
+    keys.removeKey(gatewayId);
+    return Outcome.APPLIED;
+  }
+
+  private Outcome openAccount(Gateway admin, long accountId, AccountTerms terms) {
+    if (Ids.getAccountBank(accountId) != Ids.getGatewayBank(admin.getId())) {
+      return Outcome.REJECTED_NOT_AUTHORIZED;
+    }
+    Outcome outcome = checkNewAccount(accountId, terms);
+    if (outcome == Outcome.APPLIED) {
+      accounts.openAccount(accountId, terms);
+    }
+    return outcome;
+  }
+
+  private Outcome rotateAdminKey(Gateway admin, PublicKey key) {
+    List<AdminKey> history = admin.getBank().getAdminKeys();
+    // A returning key would make its old signatures valid again.
+    if (history.stream().anyMatch(earlier -> earlier.key().equals(key))) {
+      return Outcome.REJECTED_ALREADY_EXISTS;
+    }
+    Outcome outcome =
+        history.size() < LedgerLimits.MAXIMUM_ADMIN_KEYS_PER_BANK
+            ? admitKey(admin, key)
+            : Outcome.REJECTED_LIMIT_EXCEEDED;
+    if (outcome == Outcome.APPLIED) {
+      history.add(new AdminKey(height, key));
+      installCurrentKey(admin);
+    }
+    return outcome;
+  }
+
+  /**
+   * An approval beyond the quorum is applied too, so that its outcome does not depend on a race.
+   */
+  private Outcome approveFundingAccount(Bank bank, ApproveFundingAccount approval) {
+    if (bank.getApprovals().contains(approval)) {
+      return Outcome.REJECTED_ALREADY_EXISTS;
+    }
+    if (bank.getApprovals().size() >= LedgerLimits.MAXIMUM_APPROVALS_PER_BANK) {
+      return Outcome.REJECTED_LIMIT_EXCEEDED;
+    }
+    AccountTerms terms = new AccountTerms(approval.currency(), approval.creditLimit());
+    int approvalCount = countApprovals(approval) + 1;
+    Outcome outcome =
+        approvalCount > getQuorum()
+            ? Outcome.APPLIED
+            : checkNewAccount(approval.accountId(), terms);
+    if (outcome == Outcome.APPLIED) {
+      bank.getApprovals().add(approval);
+      if (approvalCount == getQuorum()) {
+        accounts.openAccount(approval.accountId(), terms);
+      }
+    }
+    return outcome;
+  }
+
+  private Outcome checkNewAccount(long accountId, AccountTerms terms) {
+    if (!accounts.hasBank(accountId) || !terms.isValid()) {
+      return Outcome.REJECTED_MALFORMED;
+    }
+    if (accounts.getAccount(accountId) != null) {
+      return Outcome.REJECTED_ALREADY_EXISTS;
+    }
+    return accounts.hasCapacity(accountId) ? Outcome.APPLIED : Outcome.REJECTED_LIMIT_EXCEEDED;
+  }
+
+  private Outcome admitKey(Gateway admin, PublicKey key) {
+    if (remainingKeyCounts[Ids.getGatewayBank(admin.getId())]-- <= 0) {
+      return Outcome.REJECTED_LIMIT_EXCEEDED;
+    }
+    if (!verifier.isValidKey(key)) {
+      return Outcome.REJECTED_MALFORMED;
+    }
+    verifier.registerKey(key);
+    return Outcome.APPLIED;
+  }
+
+  private void installCurrentKey(Gateway admin) {
+    admin.setKey(admin.getBank().getAdminKeys().getLast().key());
+    keys.putKey(admin.getId(), admin.getKey());
+  }
+
+  public int countSurplusApprovals(ApproveFundingAccount approval) {
+    return countApprovals(approval) - getQuorum();
+  }
+
+  private int countApprovals(ApproveFundingAccount approval) {
+    return (int)
+        state.getBanks().stream().filter(bank -> bank.getApprovals().contains(approval)).count();
+  }
+
+  private int getQuorum() {
+    return Thresholds.getQuorum(state.getBanks().size());
+  }
+
+  private static boolean isOwnGateway(Gateway admin, int gatewayId) {
+    return gatewayId != admin.getId()
+        && Ids.getGatewayBank(gatewayId) == Ids.getGatewayBank(admin.getId());
+  }
+}

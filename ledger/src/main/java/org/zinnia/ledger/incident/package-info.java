@@ -1,5 +1,0 @@
-/** What a recovery did with the entries that it displaced, derived from the stored blocks. */
-@NullMarked
-package org.zinnia.ledger.incident;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,203 @@
+package org.zinnia.ledger.replay;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.execution.BlockExecutor;
+import org.zinnia.ledger.signature.SignatureVerdicts;
+import org.zinnia.ledger.state.Gateway;
+import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Outcome;
+
+/**
+ * The replay of one decision: a pass over its displaced blocks, then passes over deferred entries.
+ */
+public final class Replay {
+  /**
+   * @param offset see {@link ReplayBlock#getNextOffset}
+   * @param hasProgress whether this pass has applied an entry
+   * @param isFinalPass whether this pass rejects instead of deferring
+   * @param deferredCount how many entries this pass has deferred
+   */
+  private record Cursor(
+      int pass,
+      long offset,
+      boolean hasProgress,
+      boolean isFinalPass,
+      int deferredCount,
+      boolean isFinished) {}
+
+  private final DisplacedBlocks blocks;
+  private final LedgerState state;
+  private final BlockExecutor executor;
+
+  /** The initial cursor and the cursor after each executed block. */
+  private final List<Cursor> cursors =
+      new ArrayList<>(List.of(new Cursor(0, 0, false, false, 0, false)));
+
+  /** The addresses that each pass deferred. */
+  private final List<LongArrayList> deferredByPass = new ArrayList<>();
+
+  /** The payments that must not be repeated, as a set and in the order of their discovery. */
+  private final BitSet paidPayments = new BitSet();
+
+  private final IntArrayList paidOrder = new IntArrayList();
+
+  /** The size of {@link #paidOrder} before each executed block. */
+  private final IntArrayList paidCounts = new IntArrayList();
+
+  private final DeferredEntryCache deferredEntries = new DeferredEntryCache();
+  private final RepaymentIndex repaymentIndex;
+
+  public Replay(DisplacedBlocks blocks, LedgerState state, BlockExecutor executor) {
+    this.blocks = blocks;
+    this.state = state;
+    this.executor = executor;
+    repaymentIndex = new RepaymentIndex(blocks, state);
+    for (int pass = 0; pass <= LedgerLimits.MAXIMUM_RETRY_PASSES; pass++) {
+      deferredByPass.add(new LongArrayList());
+    }
+  }
+
+  RepaymentIndex getRepaymentIndex() {
+    return repaymentIndex;
+  }
+
+  boolean isFinished() {
+    return cursors.getLast().isFinished;
+  }
+
+  /** Returns the displaced blocks that the first pass has not finished, and 1 in a retry pass. */
+  long getBlocksRemaining() {
+    Cursor cursor = cursors.getLast();
+    if (cursor.isFinished) {
+      return 0;
+    }
+    return cursor.pass == 0 ? blocks.getBlockCount() - ReplayBlock.getBlockIndex(cursor.offset) : 1;
+  }
+
+  /** Reads every stored block that the result needs, so that its execution cannot fail halfway. */
+  ReplayBlock createNextBlock(int epoch) {
+    repaymentIndex.indexBlocks(Long.MAX_VALUE);
+    Cursor cursor = cursors.getLast();
+    return cursor.pass == 0
+        ? ReplayBlock.createForFirstPass(epoch, blocks, state, cursor.offset)
+        : ReplayBlock.createForRetryPass(
+            epoch,
+            blocks,
+            state,
+            deferredByPass.get(cursor.pass - 1),
+            deferredEntries,
+            (int) cursor.offset);
+  }
+
+  byte[] executeBlock(ReplayBlock block, SignatureVerdicts verdicts) {
+    paidCounts.add(paidOrder.size());
+    byte[] outcomes =
+        executor.executeEntries(
+            block.getBatches(),
+            (batch, index, position) -> replayEntry(block, batch, index, position, verdicts));
+    advanceCursor(block, outcomes);
+    return outcomes;
+  }
+
+  /** Restores the cursor from before the last executed block. */
+  void rewindCursor() {
+    cursors.removeLast();
+    Cursor cursor = cursors.getLast();
+    deferredByPass.get(cursor.pass).size(cursor.deferredCount);
+    for (int count = paidCounts.popInt(); paidOrder.size() > count; ) {
+      paidPayments.clear(paidOrder.popInt());
+    }
+  }
+
+  private Outcome replayEntry(
+      ReplayBlock block, Batch batch, int index, int position, SignatureVerdicts verdicts) {
+    Gateway gateway = state.findGateway(batch.getGatewayId(index));
+    if (gateway == null) {
+      return Outcome.SKIPPED_UNKNOWN_KEY;
+    }
+    long sequence = batch.getSequence(index);
+    Outcome original = block.getOriginalOutcome(position);
+    if (gateway.isUsed(sequence)) {
+      if (original != Outcome.APPLIED) {
+        recordPaidPayment(batch, index);
+      }
+      return Outcome.SKIPPED_SEQUENCE_USED;
+    }
+    if (block.needsSignatureCheck(gateway, position)
+        && !verdicts.isSigned(batch, index, position, gateway.getKey())) {
+      return Outcome.SKIPPED_INVALID_SIGNATURE;
+    }
+    // A rejected or cancelled entry keeps its outcome, because its sender may have paid again.
+    Outcome outcome = original == Outcome.APPLIED ? reapplyEntry(gateway, batch, index) : original;
+    if (outcome == Outcome.SKIPPED_DEFERRED) {
+      deferredEntries.addEntry(block.getAddress(position), batch, index);
+    } else {
+      gateway.consumeSequence(sequence);
+    }
+    return outcome;
+  }
+
+  private Outcome reapplyEntry(Gateway gateway, Batch batch, int index) {
+    if (gateway.isRevoked()) {
+      return Outcome.REJECTED_GATEWAY_REVOKED;
+    }
+    Cursor cursor = cursors.getLast();
+    // The rule concerns transfers after the rejection, and a deferred one has already passed it.
+    if (cursor.pass == 0 && isPaid(repaymentIndex.findPayment(batch, index))) {
+      return Outcome.REJECTED_DUPLICATE_REPAYMENT;
+    }
+    Outcome outcome = executor.applyOperation(gateway, batch, index);
+    return outcome == Outcome.REJECTED_INSUFFICIENT_FUNDS && !cursor.isFinalPass
+        ? Outcome.SKIPPED_DEFERRED
+        : outcome;
+  }
+
+  private void recordPaidPayment(Batch batch, int index) {
+    int payment = repaymentIndex.findAppliedPayment(batch, index);
+    if (payment != PaymentTable.ABSENT && !isPaid(payment)) {
+      paidPayments.set(payment);
+      paidOrder.add(payment);
+    }
+  }
+
+  private boolean isPaid(int payment) {
+    return payment != PaymentTable.ABSENT && paidPayments.get(payment);
+  }
+
+  private void advanceCursor(ReplayBlock block, byte[] outcomes) {
+    Cursor cursor = cursors.getLast();
+    LongArrayList deferred = deferredByPass.get(cursor.pass);
+    boolean hasProgress = cursor.hasProgress;
+    for (int position = 0; position < outcomes.length; position++) {
+      hasProgress |= outcomes[position] == Outcome.APPLIED.getCode();
+      if (outcomes[position] == Outcome.SKIPPED_DEFERRED.getCode()) {
+        deferred.add(block.getAddress(position));
+      } else if (cursor.pass > 0) {
+        deferredEntries.removeEntry(block.getAddress(position));
+      }
+    }
+    if (block.isEndOfPass()) {
+      int nextPass = cursor.pass + 1;
+      boolean isFinalPass = !hasProgress || nextPass == LedgerLimits.MAXIMUM_RETRY_PASSES;
+      cursors.add(new Cursor(nextPass, 0, false, isFinalPass, 0, deferred.isEmpty()));
+      if (deferred.isEmpty()) {
+        deferredEntries.clear();
+      }
+    } else {
+      cursors.add(
+          new Cursor(
+              cursor.pass,
+              block.getNextOffset(),
+              hasProgress,
+              cursor.isFinalPass,
+              deferred.size(),
+              false));
+    }
+  }
+}

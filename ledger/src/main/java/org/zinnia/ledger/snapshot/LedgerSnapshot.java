@@ -1,0 +1,167 @@
+package org.zinnia.ledger.snapshot;
+
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.Account;
+import org.zinnia.ledger.api.GatewayState;
+import org.zinnia.ledger.state.AccountPage;
+import org.zinnia.ledger.state.GatewayRecord;
+import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.protocol.receipt.AccountProof;
+
+/**
+ * The ledger at one height: immutable, for any thread. Encoding and hashing happen on first use, on
+ * the calling thread; reading an account or a gateway never waits for them.
+ */
+public final class LedgerSnapshot {
+  private record Commitment(List<Digest> chunkHashes, MerkleTree tree) {}
+
+  private final SnapshotContent content;
+  private volatile @Nullable List<byte[]> leadingChunks;
+  private @Nullable Commitment commitment;
+
+  public LedgerSnapshot(SnapshotContent content) {
+    this.content = content;
+  }
+
+  /**
+   * Throws {@link InvalidDataException} unless {@code chunks} are a canonical encoding. The caller
+   * compares the state root with a certified one.
+   */
+  public static LedgerSnapshot fromChunks(List<byte[]> chunks) {
+    return new LedgerSnapshot(SnapshotContent.decodeChunks(chunks));
+  }
+
+  public long getHeight() {
+    return content.height();
+  }
+
+  public int getEpoch() {
+    return content.epoch();
+  }
+
+  /** Returns the root of the Merkle tree over {@link #getChunkHashes}. */
+  public Digest getStateRoot() {
+    return getCommitment().tree.getRoot();
+  }
+
+  /**
+   * Hashes up to {@code count} account pages ahead of {@link #getStateRoot}, so that a caller can
+   * spread the work over time. Returns whether pages remain.
+   */
+  public boolean hashPages(int firstIndex, int count) {
+    List<AccountPage> pages = content.pages();
+    int end = Math.min(pages.size(), firstIndex + count);
+    pages.subList(firstIndex, end).forEach(AccountPage::getChunkHash);
+    return end < pages.size();
+  }
+
+  /** Returns the Merkle leaf hash of each chunk. */
+  public List<Digest> getChunkHashes() {
+    return getCommitment().chunkHashes;
+  }
+
+  public int getChunkCount() {
+    return getLeadingChunks().size() + content.pages().size();
+  }
+
+  public byte[] getChunk(int index) {
+    List<byte[]> chunks = getLeadingChunks();
+    return index < chunks.size()
+        ? chunks.get(index).clone()
+        : content.pages().get(index - chunks.size()).toChunk().encode();
+  }
+
+  public @Nullable Account getAccount(long accountId) {
+    int pageIndex = findPageIndex(accountId);
+    return pageIndex < 0 ? null : content.pages().get(pageIndex).getAccount(accountId);
+  }
+
+  public @Nullable GatewayState getGateway(int gatewayId) {
+    List<GatewayRecord> gateways = getGatewayRecords(Ids.getGatewayBank(gatewayId));
+    int index = searchIndex(gateways, gateway -> gateway.state().gatewayId(), gatewayId);
+    return index < 0 ? null : gateways.get(index).state();
+  }
+
+  /**
+   * Returns the bank's gateways by ascending id, with revoked ones and without the admin identity.
+   */
+  public List<GatewayState> listGateways(int bank) {
+    return getGatewayRecords(bank).stream().skip(1).map(GatewayRecord::state).toList();
+  }
+
+  /** Returns null if the account is not open. */
+  public @Nullable AccountProof proveAccount(long accountId) {
+    if (getAccount(accountId) == null) {
+      return null;
+    }
+    int chunkIndex = getLeadingChunks().size() + findPageIndex(accountId);
+    // Decoding gives the caller its own array instead of the one that ledgers share.
+    AccountProof.Page page = ByteReader.decode(getChunk(chunkIndex), AccountProof.Page::read);
+    return new AccountProof(
+        accountId, page, chunkIndex, getChunkCount(), getCommitment().tree.getPath(chunkIndex));
+  }
+
+  public Digest getChainId() {
+    return content.chainId();
+  }
+
+  public LedgerState createState() {
+    return new LedgerState(content.banks(), content.pages());
+  }
+
+  /** A race only repeats the encoding. */
+  private List<byte[]> getLeadingChunks() {
+    List<byte[]> chunks = leadingChunks;
+    if (chunks == null) {
+      chunks = content.encodeLeadingChunks();
+      leadingChunks = chunks;
+    }
+    return chunks;
+  }
+
+  private synchronized Commitment getCommitment() {
+    if (commitment == null) {
+      List<Digest> hashes =
+          Stream.concat(
+                  getLeadingChunks().stream().map(Merkle::hashLeaf),
+                  content.pages().stream().map(AccountPage::getChunkHash))
+              .toList();
+      commitment = new Commitment(hashes, MerkleTree.fromLeafHashes(hashes));
+    }
+    return commitment;
+  }
+
+  private List<GatewayRecord> getGatewayRecords(int bank) {
+    return bank >= 0 && bank < content.banks().size()
+        ? content.banks().get(bank).gateways()
+        : List.of();
+  }
+
+  private int findPageIndex(long accountId) {
+    return searchIndex(
+        content.pages(), AccountPage::getFirstAccountId, AccountPage.getFirstAccountId(accountId));
+  }
+
+  /** Returns the index of the element with {@code key} in a list sorted by key, or -1. */
+  private static <T> int searchIndex(List<T> elements, ToLongFunction<T> keyFunction, long key) {
+    int low = 0;
+    int high = elements.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (keyFunction.applyAsLong(elements.get(middle)) < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < elements.size() && keyFunction.applyAsLong(elements.get(low)) == key ? low : -1;
+  }
+}

@@ -1,0 +1,138 @@
+package org.zinnia.ledger.snapshot;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.state.AccountPage;
+import org.zinnia.ledger.state.BankRecord;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.AccountProof;
+
+/**
+ * All replicated state, and its encoding as chunks: the header, each bank's registry in fragments,
+ * and the account pages.
+ *
+ * @param pages frozen, in ascending order of account id
+ */
+public record SnapshotContent(
+    Digest chainId, int epoch, long height, List<BankRecord> banks, List<AccountPage> pages) {
+  private static final int FORMAT_VERSION = AccountProof.Page.FORMAT_VERSION;
+  private static final int HEADER_TYPE = 1;
+  private static final int REGISTRY_TYPE = 2;
+  private static final int FRAGMENT_LENGTH = 65_536;
+
+  private record Header(Digest chainId, int epoch, long height, int bankCount, int pageCount)
+      implements Encodable {
+    static Header read(ByteReader reader) {
+      readPrefix(reader, HEADER_TYPE);
+      return new Header(
+          Digest.read(reader),
+          reader.readEpoch(),
+          reader.readCounter("height"),
+          reader.readInt("bankCount", Ids.MAXIMUM_BANK_COUNT),
+          reader.readInt(
+              "pageCount", Ids.MAXIMUM_BANK_COUNT * LedgerLimits.MAXIMUM_PAGES_PER_BANK));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(FORMAT_VERSION)
+          .writeByte(HEADER_TYPE)
+          .write(chainId)
+          .writeInt(epoch)
+          .writeLong(height)
+          .writeInt(bankCount)
+          .writeInt(pageCount);
+    }
+  }
+
+  /** A part of a bank's registry. Exactly the last part is shorter than the fragment length. */
+  private record Fragment(int bank, byte[] bytes) implements Encodable {
+    static Fragment read(ByteReader reader) {
+      readPrefix(reader, REGISTRY_TYPE);
+      return new Fragment(
+          reader.readByte(), reader.readSizedBytes("fragment length", FRAGMENT_LENGTH));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(FORMAT_VERSION)
+          .writeByte(REGISTRY_TYPE)
+          .writeByte(bank)
+          .writeSizedBytes(bytes);
+    }
+  }
+
+  /** Accepts only the canonical encoding; throws {@link InvalidDataException} otherwise. */
+  static SnapshotContent decodeChunks(List<byte[]> chunks) {
+    Iterator<byte[]> iterator = chunks.iterator();
+    Header header = decodeNext(iterator, Header::read);
+    InvalidDataException.require(header.bankCount > 0, "snapshot has no bank");
+    List<BankRecord> banks = new ArrayList<>();
+    while (banks.size() < header.bankCount) {
+      banks.add(decodeBank(iterator, banks.size()));
+    }
+    List<AccountPage> pages = new ArrayList<>();
+    while (pages.size() < header.pageCount) {
+      AccountPage page = AccountPage.fromChunk(decodeNext(iterator, AccountProof.Page::read));
+      long firstId = page.getFirstAccountId();
+      InvalidDataException.require(
+          firstId >>> 32 < header.bankCount
+              && (pages.isEmpty() || pages.getLast().getFirstAccountId() < firstId),
+          "the page of account %s is out of order or of no bank",
+          Ids.formatAccountId(firstId));
+      pages.add(page);
+    }
+    InvalidDataException.require(
+        !iterator.hasNext(), "snapshot has chunks after its %d pages", header.pageCount);
+    return new SnapshotContent(header.chainId, header.epoch, header.height, banks, pages);
+  }
+
+  /** Returns the chunks that precede the pages. */
+  List<byte[]> encodeLeadingChunks() {
+    List<byte[]> chunks = new ArrayList<>();
+    chunks.add(new Header(chainId, epoch, height, banks.size(), pages.size()).encode());
+    for (int bank = 0; bank < banks.size(); bank++) {
+      byte[] registry = banks.get(bank).encode();
+      for (int start = 0; start <= registry.length; start += FRAGMENT_LENGTH) {
+        int end = Math.min(registry.length, start + FRAGMENT_LENGTH);
+        chunks.add(new Fragment(bank, Arrays.copyOfRange(registry, start, end)).encode());
+      }
+    }
+    return chunks;
+  }
+
+  private static BankRecord decodeBank(Iterator<byte[]> chunks, int bank) {
+    ByteWriter registry = new ByteWriter();
+    Fragment fragment;
+    do {
+      fragment = decodeNext(chunks, Fragment::read);
+      InvalidDataException.require(
+          fragment.bank == bank, "registry chunk is of bank %d, expected %d", fragment.bank, bank);
+      registry.writeBytes(fragment.bytes);
+    } while (fragment.bytes.length == FRAGMENT_LENGTH);
+    return ByteReader.decode(registry.toBuffer(), reader -> BankRecord.read(reader, bank));
+  }
+
+  private static <T> T decodeNext(Iterator<byte[]> chunks, Function<ByteReader, T> decoder) {
+    InvalidDataException.require(chunks.hasNext(), "snapshot lacks a chunk");
+    return ByteReader.decode(chunks.next(), decoder);
+  }
+
+  private static void readPrefix(ByteReader reader, int expectedType) {
+    reader.readVersion("state chunk", FORMAT_VERSION);
+    int type = reader.readByte();
+    InvalidDataException.require(
+        type == expectedType, "state chunk has type %d, expected %d", type, expectedType);
+  }
+}

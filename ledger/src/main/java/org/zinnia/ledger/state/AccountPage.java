@@ -1,0 +1,236 @@
+package org.zinnia.ledger.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.Account;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.receipt.AccountProof.Run;
+
+/**
+ * The accounts of {@link #SIZE} consecutive ids. A frozen page is immutable and may be shared with
+ * snapshots and other ledgers; the writer replaces it with a copy. Between two checkpoints at full
+ * load nearly every page changes in a few slots, so the copy shares the {@link BalanceArrays
+ * balances}.
+ */
+public final class AccountPage {
+  public static final int SIZE = AccountProof.Page.SIZE;
+
+  private static final ThreadLocal<ByteWriter> CHUNK_WRITERS =
+      ThreadLocal.withInitial(ByteWriter::new);
+
+  private static final ThreadLocal<long[]> CHUNK_BALANCES =
+      ThreadLocal.withInitial(() -> new long[SIZE]);
+
+  private final long firstAccountId;
+  private long[] balances;
+
+  /** Where this version of {@link #balances} ends in their undo log, and its number. */
+  private int logPosition = BalanceArrays.NEWEST;
+
+  private long version;
+
+  private AccountTerms uniformTerms;
+
+  /** Null while all slots have {@link #uniformTerms}. */
+  private AccountTerms @Nullable [] slotTerms;
+
+  /** False while a frozen page has the same {@link #slotTerms}. */
+  private boolean ownsSlotTerms = true;
+
+  /** A race only repeats the computation: Digest is immutable. */
+  private @Nullable Digest chunkHash;
+
+  /** {@code balances} is a {@link BalanceArrays} array, which only frozen pages may share. */
+  AccountPage(long firstAccountId, long[] balances, AccountTerms uniformTerms) {
+    this.firstAccountId = firstAccountId;
+    this.balances = balances;
+    this.uniformTerms = uniformTerms;
+  }
+
+  /** Returns an array in which every slot has {@code balance}. */
+  static long[] createBalances(long balance) {
+    long[] values = new long[SIZE];
+    Arrays.fill(values, balance);
+    return BalanceArrays.createArray(values);
+  }
+
+  static int getSlot(long accountId) {
+    return (int) accountId & (SIZE - 1);
+  }
+
+  public static long getFirstAccountId(long accountId) {
+    return accountId & -SIZE;
+  }
+
+  /** Returns a frozen page, or throws if {@code chunk} is empty or exceeds a credit limit. */
+  public static AccountPage fromChunk(AccountProof.Page chunk) {
+    AccountPage page =
+        new AccountPage(
+            chunk.firstAccountId(),
+            BalanceArrays.createArray(chunk.balances()),
+            AccountTerms.NOT_OPEN);
+    int start = 0;
+    for (Run run : chunk.runs()) {
+      page.setTerms(
+          start, start + run.count(), new AccountTerms(run.currency(), run.creditLimit()));
+      start += run.count();
+    }
+    boolean isValid = !page.isEmpty() && page.toChunk().runs().equals(chunk.runs());
+    for (int slot = 0; slot < SIZE; slot++) {
+      isValid &= page.getBalance(slot) >= -page.getTerms(slot).creditLimit();
+    }
+    InvalidDataException.require(
+        isValid,
+        "the page of account %s is empty, repeats a run or exceeds a credit limit",
+        Ids.formatAccountId(chunk.firstAccountId()));
+    page.freeze();
+    return page;
+  }
+
+  public long getFirstAccountId() {
+    return firstAccountId;
+  }
+
+  long getBalance(int slot) {
+    return BalanceArrays.getBalance(balances, logPosition, slot);
+  }
+
+  long prefetchBalance(int slot) {
+    return BalanceArrays.prefetchBalance(balances, slot);
+  }
+
+  AccountTerms getTerms(int slot) {
+    return slotTerms == null ? uniformTerms : slotTerms[slot];
+  }
+
+  public @Nullable Account getAccount(long accountId) {
+    int slot = getSlot(accountId);
+    AccountTerms terms = getTerms(slot);
+    return terms.isOpen()
+        ? new Account(accountId, terms.currency(), getBalance(slot), terms.creditLimit())
+        : null;
+  }
+
+  boolean isEmpty() {
+    return !isAnyOpen(0, SIZE);
+  }
+
+  boolean isAnyOpen(int startSlot, int endSlot) {
+    for (int slot = startSlot; slot < endSlot; slot++) {
+      if (getTerms(slot).isOpen()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isFrozen() {
+    return logPosition != BalanceArrays.NEWEST;
+  }
+
+  void freeze() {
+    if (isFrozen()) {
+      return;
+    }
+    if (slotTerms != null && findRunEnd(0) == SIZE) {
+      setTerms(0, SIZE, slotTerms[0]);
+    }
+    logPosition = BalanceArrays.getRecordCount(balances);
+    version = BalanceArrays.getVersion(balances);
+  }
+
+  AccountPage createWritableCopy() {
+    AccountPage copy =
+        new AccountPage(
+            firstAccountId,
+            BalanceArrays.tryStartVersion(balances, version)
+                ? balances
+                : BalanceArrays.copyArray(balances, logPosition),
+            uniformTerms);
+    copy.slotTerms = slotTerms;
+    copy.ownsSlotTerms = false;
+    return copy;
+  }
+
+  void addToBalance(int slot, long amount) {
+    setBalance(slot, getBalance(slot) + amount);
+  }
+
+  void setAccounts(int startSlot, int endSlot, AccountTerms terms, long balance) {
+    setTerms(startSlot, endSlot, terms);
+    for (int slot = startSlot; slot < endSlot; slot++) {
+      setBalance(slot, balance);
+    }
+  }
+
+  public AccountProof.Page toChunk() {
+    return toChunk(new long[SIZE]);
+  }
+
+  /** The result holds {@code values}, which this fills. */
+  private AccountProof.Page toChunk(long[] values) {
+    BalanceArrays.copyBalances(balances, logPosition, values, 0);
+    List<Run> runs = new ArrayList<>();
+    int start = 0;
+    while (start < SIZE) {
+      int end = findRunEnd(start);
+      AccountTerms terms = getTerms(start);
+      runs.add(new Run(end - start, terms.currency(), terms.creditLimit()));
+      start = end;
+    }
+    return new AccountProof.Page(firstAccountId, runs, values);
+  }
+
+  /** The page must be frozen. */
+  public Digest getChunkHash() {
+    Digest result = chunkHash;
+    if (result == null) {
+      result =
+          Merkle.hashLeaf(
+              CHUNK_WRITERS.get().clear().write(toChunk(CHUNK_BALANCES.get())).toBuffer());
+      chunkHash = result;
+    }
+    return result;
+  }
+
+  private void setBalance(int slot, long balance) {
+    while (!BalanceArrays.trySetBalance(balances, slot, balance)) {
+      balances = BalanceArrays.copyArray(balances, logPosition);
+    }
+  }
+
+  private void setTerms(int startSlot, int endSlot, AccountTerms terms) {
+    if (endSlot - startSlot == SIZE) {
+      uniformTerms = terms;
+      slotTerms = null;
+      return;
+    }
+    if (slotTerms == null) {
+      slotTerms = new AccountTerms[SIZE];
+      Arrays.fill(slotTerms, uniformTerms);
+    } else if (!ownsSlotTerms) {
+      slotTerms = slotTerms.clone();
+    }
+    ownsSlotTerms = true;
+    Arrays.fill(slotTerms, startSlot, endSlot, terms);
+  }
+
+  private int findRunEnd(int startSlot) {
+    if (slotTerms == null) {
+      return SIZE;
+    }
+    AccountTerms terms = slotTerms[startSlot];
+    int end = startSlot + 1;
+    while (end < SIZE && (slotTerms[end] == terms || slotTerms[end].equals(terms))) {
+      end++;
+    }
+    return end;
+  }
+}

@@ -1,0 +1,154 @@
+package org.zinnia.ledger.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.Account;
+import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Outcome;
+
+/**
+ * The accounts of all banks, in copy-on-write pages. A page exists only while it has an account.
+ */
+public final class AccountTable {
+  private static final int SLOT_BITS = Integer.numberOfTrailingZeros(AccountPage.SIZE);
+
+  private final SparseArray<AccountPage>[] pagesByBank;
+
+  /** Written so that the compiler keeps the loads of {@link #prefetchAccounts}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
+
+  @SuppressWarnings({"unchecked", "rawtypes"}) // Java cannot create a generic array.
+  AccountTable(int bankCount) {
+    pagesByBank = new SparseArray[bankCount];
+    Arrays.setAll(pagesByBank, _ -> new SparseArray<>());
+  }
+
+  public @Nullable Account getAccount(long accountId) {
+    AccountPage page = findPage(accountId);
+    return page == null ? null : page.getAccount(accountId);
+  }
+
+  public boolean hasBank(long accountId) {
+    return accountId >>> 32 < pagesByBank.length;
+  }
+
+  @Nullable AccountPage findPage(long accountId) {
+    return hasBank(accountId) ? getPages(accountId).get(getPageIndex(accountId)) : null;
+  }
+
+  /** Returns whether the account's page exists or its bank may have another one. */
+  public boolean hasCapacity(long accountId) {
+    return findPage(accountId) != null
+        || getPages(accountId).getSize() < LedgerLimits.MAXIMUM_PAGES_PER_BANK;
+  }
+
+  void putPage(AccountPage page) {
+    long accountId = page.getFirstAccountId();
+    getPages(accountId).put(getPageIndex(accountId), page);
+  }
+
+  /** Returns the writable page of the account, which it creates or copies if necessary. */
+  AccountPage getWritablePage(long accountId) {
+    AccountPage page = findPage(accountId);
+    if (page == null || page.isFrozen()) {
+      page =
+          page != null
+              ? page.createWritableCopy()
+              : new AccountPage(
+                  AccountPage.getFirstAccountId(accountId),
+                  AccountPage.createBalances(0),
+                  AccountTerms.NOT_OPEN);
+      putPage(page);
+    }
+    return page;
+  }
+
+  public void openAccount(long accountId, AccountTerms terms) {
+    int slot = AccountPage.getSlot(accountId);
+    getWritablePage(accountId).setAccounts(slot, slot + 1, terms, 0);
+  }
+
+  public void removeAccount(long accountId) {
+    openAccount(accountId, AccountTerms.NOT_OPEN);
+    if (getWritablePage(accountId).isEmpty()) {
+      getPages(accountId).put(getPageIndex(accountId), null);
+    }
+  }
+
+  /** Moves a positive {@code amount}, or returns why not and changes nothing. */
+  public Outcome transferFunds(long debitAccount, long creditAccount, long amount) {
+    AccountPage debitPage = findPage(debitAccount);
+    AccountPage creditPage = findPage(creditAccount);
+    if (debitPage == null || creditPage == null) {
+      return Outcome.REJECTED_UNKNOWN_ACCOUNT;
+    }
+    int debitSlot = AccountPage.getSlot(debitAccount);
+    int creditSlot = AccountPage.getSlot(creditAccount);
+    AccountTerms debitTerms = debitPage.getTerms(debitSlot);
+    AccountTerms creditTerms = creditPage.getTerms(creditSlot);
+    if (!debitTerms.isOpen() || !creditTerms.isOpen()) {
+      return Outcome.REJECTED_UNKNOWN_ACCOUNT;
+    }
+    if (debitTerms.currency() != creditTerms.currency()) {
+      return Outcome.REJECTED_CURRENCY_MISMATCH;
+    }
+    // Neither subtraction can overflow, because amount and creditLimit are not negative.
+    if (debitPage.getBalance(debitSlot) < amount - debitTerms.creditLimit()) {
+      return Outcome.REJECTED_INSUFFICIENT_FUNDS;
+    }
+    if (creditPage.getBalance(creditSlot) > Long.MAX_VALUE - amount
+        && debitAccount != creditAccount) {
+      return Outcome.REJECTED_BALANCE_OVERFLOW;
+    }
+    if (debitPage.isFrozen() || creditPage.isFrozen()) {
+      moveFunds(debitAccount, creditAccount, amount);
+    } else {
+      debitPage.addToBalance(debitSlot, -amount);
+      creditPage.addToBalance(creditSlot, amount);
+    }
+    return Outcome.APPLIED;
+  }
+
+  /** Moves {@code amount} between two open accounts without any check. */
+  public void moveFunds(long debitAccount, long creditAccount, long amount) {
+    getWritablePage(debitAccount).addToBalance(AccountPage.getSlot(debitAccount), -amount);
+    getWritablePage(creditAccount).addToBalance(AccountPage.getSlot(creditAccount), amount);
+  }
+
+  /** Loads the balances that the entries name, in a loop short enough to overlap cache misses. */
+  public void prefetchAccounts(Batch batch, int startIndex, int endIndex) {
+    long sum = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      sum += loadBalance(batch.getDebitAccount(index)) + loadBalance(batch.getCreditAccount(index));
+    }
+    prefetchSum = sum;
+  }
+
+  /** Returns all pages in ascending order of account id. */
+  public List<AccountPage> freezePages() {
+    List<AccountPage> pages = new ArrayList<>();
+    for (SparseArray<AccountPage> bankPages : pagesByBank) {
+      pages.addAll(bankPages.listValues());
+    }
+    pages.forEach(AccountPage::freeze);
+    return pages;
+  }
+
+  private long loadBalance(long accountId) {
+    AccountPage page = findPage(accountId);
+    return page == null ? 0 : page.prefetchBalance(AccountPage.getSlot(accountId));
+  }
+
+  private SparseArray<AccountPage> getPages(long accountId) {
+    return pagesByBank[Ids.getAccountBank(accountId)];
+  }
+
+  private static int getPageIndex(long accountId) {
+    return Ids.getAccountIndex(accountId) >>> SLOT_BITS;
+  }
+}

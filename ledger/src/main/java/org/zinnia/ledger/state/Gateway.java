@@ -1,0 +1,111 @@
+package org.zinnia.ledger.state;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.GatewayState;
+import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Outcome;
+
+/** The mutable state of a gateway or of a bank's admin identity. */
+public final class Gateway {
+  private final Bank bank;
+  private final int gatewayId;
+  private final long registrationHeight;
+  private final SequenceSet usedSequences;
+  private PublicKey key;
+  private boolean isRevoked;
+
+  Gateway(Bank bank, GatewayRecord record) {
+    GatewayState state = record.state();
+    this.bank = bank;
+    gatewayId = state.gatewayId();
+    registrationHeight = record.registrationHeight();
+    usedSequences = new SequenceSet(state.usedIntervals());
+    key = state.key();
+    isRevoked = state.isRevoked();
+  }
+
+  public Bank getBank() {
+    return bank;
+  }
+
+  public int getId() {
+    return gatewayId;
+  }
+
+  public boolean isAdmin() {
+    return Ids.getGatewayIndex(gatewayId) == 0;
+  }
+
+  public long getRegistrationHeight() {
+    return registrationHeight;
+  }
+
+  public PublicKey getKey() {
+    return key;
+  }
+
+  public void setKey(PublicKey newKey) {
+    key = newKey;
+  }
+
+  public boolean isRevoked() {
+    return isRevoked;
+  }
+
+  public void setRevoked(boolean value) {
+    isRevoked = value;
+  }
+
+  public boolean isUsed(long sequence) {
+    return usedSequences.contains(sequence);
+  }
+
+  int getDetachedIntervalCount() {
+    return usedSequences.getDetachedIntervalCount();
+  }
+
+  /** Returns why {@code sequence} cannot be consumed outside a replay, or null if it can. */
+  public @Nullable Outcome checkSequence(long sequence) {
+    if (sequence < 0 || sequence == Long.MAX_VALUE) {
+      return Outcome.SKIPPED_SEQUENCE_GAP;
+    }
+    long gap = sequence - usedSequences.getFirstUnused();
+    if (gap == 0) {
+      return null;
+    }
+    if (isUsed(sequence)) {
+      return Outcome.SKIPPED_SEQUENCE_USED;
+    }
+    boolean isBeyondBound = !isAdmin() && gap > LedgerLimits.SEQUENCE_GAP_BOUND;
+    boolean exceedsIntervalLimit =
+        isAtIntervalLimit() && !isUsed(sequence - 1) && !isUsed(sequence + 1);
+    return isBeyondBound || exceedsIntervalLimit ? Outcome.SKIPPED_SEQUENCE_GAP : null;
+  }
+
+  public void consumeSequence(long sequence) {
+    int oldCount = getDetachedIntervalCount();
+    usedSequences.add(sequence);
+    bank.addToIntervalCount(getDetachedIntervalCount() - oldCount);
+  }
+
+  public void releaseSequence(long sequence) {
+    int oldCount = getDetachedIntervalCount();
+    usedSequences.remove(sequence);
+    bank.addToIntervalCount(getDetachedIntervalCount() - oldCount);
+  }
+
+  public GatewayRecord toRecord() {
+    return new GatewayRecord(
+        new GatewayState(gatewayId, key, isRevoked, usedSequences.listIntervals()),
+        registrationHeight);
+  }
+
+  /** The admin has its own limit, so that a bank's gateways cannot obstruct their revocation. */
+  private boolean isAtIntervalLimit() {
+    return isAdmin()
+        ? getDetachedIntervalCount() >= LedgerLimits.MAXIMUM_ADMIN_INTERVALS
+        : bank.getIntervalCount() >= LedgerLimits.MAXIMUM_INTERVALS_PER_BANK;
+  }
+}

@@ -1,0 +1,94 @@
+package org.zinnia.ledger.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.ledger.Fixtures;
+
+class AccountPageTest {
+  private static final AccountTerms TERMS = new AccountTerms(Fixtures.EUR, 0);
+
+  /** A frozen page and the balances that it must keep. */
+  private static final class Version {
+    final AccountPage page;
+    final long[] balances;
+
+    Version(AccountPage page, long[] balances) {
+      page.freeze();
+      this.page = page;
+      this.balances = balances;
+    }
+
+    Version createSuccessor(SplittableRandom random, int writeCount) {
+      AccountPage copy = page.createWritableCopy();
+      long[] expected = balances.clone();
+      for (int index = 0; index < writeCount; index++) {
+        int slot = random.nextInt(AccountPage.SIZE);
+        long amount = random.nextLong();
+        copy.addToBalance(slot, amount);
+        expected[slot] += amount;
+      }
+      return new Version(copy, expected);
+    }
+
+    void assertBalances() {
+      assertThat(page.toChunk().balances()).isEqualTo(balances);
+      assertThat(IntStream.range(0, AccountPage.SIZE).mapToLong(page::getBalance).toArray())
+          .isEqualTo(balances);
+    }
+  }
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Version first =
+      new Version(
+          new AccountPage(0, AccountPage.createBalances(0), TERMS), new long[AccountPage.SIZE]);
+
+  @Test
+  void keepsEveryVersionAcrossFullLogsAndSeveralSuccessors() {
+    List<Version> versions = new ArrayList<>(List.of(first));
+    for (int index = 0; index < 2_000; index++) {
+      Version parent =
+          random.nextInt(20) == 0
+              ? versions.get(random.nextInt(versions.size()))
+              : versions.getLast();
+      int writeCount = random.nextInt(index % 50 == 0 ? 3 * BalanceArrays.LOG_CAPACITY : 30);
+      versions.add(parent.createSuccessor(random, writeCount));
+    }
+
+    versions.forEach(Version::assertBalances);
+  }
+
+  @Test
+  void keepsAVersionWhileAnotherThreadWritesItsSuccessors() {
+    var published = new AtomicReference<>(first);
+    var writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int index = 0; index < 200_000; index++) {
+                published.set(published.get().createSuccessor(random, 20));
+              }
+            });
+
+    do {
+      published.get().assertBalances();
+    } while (!writer.isDone());
+    writer.join();
+  }
+
+  @Test
+  void keepsTheTermsOfAFrozenPage() {
+    AccountPage page = first.page.createWritableCopy();
+    page.setAccounts(1, 2, AccountTerms.NOT_OPEN, 0);
+    page.freeze();
+
+    page.createWritableCopy().setAccounts(1, 2, TERMS, 5);
+
+    assertThat(page.getAccount(1)).isNull();
+  }
+}

@@ -1,5 +1,0 @@
-/** Offline checks of a stored log, and the incident bundle. */
-@NullMarked
-package org.zinnia.node.audit;
-
-import org.jspecify.annotations.NullMarked;

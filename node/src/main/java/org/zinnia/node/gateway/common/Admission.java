@@ -1,0 +1,81 @@
+package org.zinnia.node.gateway.common;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.Replica;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Outcome;
+
+/**
+ * The core's answer to a batch of candidates.
+ *
+ * @param skipReasons null for each entry that passed the ledger's checks
+ * @param batchRefusal why the entries that passed were not submitted, or null
+ */
+public record Admission(
+    @Nullable Outcome[] skipReasons, Wire.Refusal.@Nullable Reason batchRefusal) {
+  /** Submits the entries that the ledger would not skip. Runs on the core thread. */
+  public static Admission admitEntries(Replica replica, Batch candidates) {
+    @Nullable Outcome[] skipReasons = new Outcome[candidates.getEntryCount()];
+    if (replica.getBank() < 0) {
+      return new Admission(skipReasons, Wire.Refusal.Reason.REASON_NOT_WRITABLE);
+    }
+    Arrays.setAll(skipReasons, index -> replica.checkAdmission(candidates, index));
+    int[] admitted =
+        IntStream.range(0, skipReasons.length)
+            .filter(index -> skipReasons[index] == null)
+            .toArray();
+    if (admitted.length == 0
+        || replica.submitBatch(selectEntries(candidates, admitted, replica.getBank()))) {
+      return new Admission(skipReasons, null);
+    }
+    return new Admission(
+        skipReasons,
+        replica.getStatus().isWritable()
+            ? Wire.Refusal.Reason.REASON_OVERLOADED
+            : Wire.Refusal.Reason.REASON_NOT_WRITABLE);
+  }
+
+  public boolean isUsed(int index) {
+    return skipReasons[index] == Outcome.SKIPPED_SEQUENCE_USED;
+  }
+
+  /** Returns null if the entry is in a batch, or its sequence number is used. */
+  public Wire.Refusal.@Nullable Reason findRefusal(int index) {
+    return switch (skipReasons[index]) {
+      case null -> batchRefusal;
+      case SKIPPED_SEQUENCE_USED -> null;
+      case SKIPPED_WRONG_EPOCH -> Wire.Refusal.Reason.REASON_WRONG_EPOCH;
+      case SKIPPED_SEQUENCE_GAP -> Wire.Refusal.Reason.REASON_SEQUENCE_GAP;
+      case SKIPPED_UNKNOWN_KEY -> Wire.Refusal.Reason.REASON_UNKNOWN_KEY;
+      default -> Wire.Refusal.Reason.REASON_INVALID_SIGNATURE;
+    };
+  }
+
+  /** Carries the signature verdicts over, so that execution does not verify again. */
+  private static Batch selectEntries(Batch candidates, int[] indexes, int origin) {
+    Batch.SignatureChecks checks = Objects.requireNonNull(candidates.getSignatureChecks());
+    byte[] entries = new byte[indexes.length * Entry.LENGTH];
+    @Nullable PublicKey[] keys = new PublicKey[indexes.length];
+    boolean[] results = new boolean[indexes.length];
+    for (int target = 0; target < indexes.length; target++) {
+      int source = indexes[target];
+      System.arraycopy(
+          candidates.getEntryBytes(),
+          source * Entry.LENGTH,
+          entries,
+          target * Entry.LENGTH,
+          Entry.LENGTH);
+      keys[target] = checks.keys()[source];
+      results[target] = checks.results()[source];
+    }
+    Batch batch = new Batch(candidates.getEpoch(), origin, entries);
+    batch.setSignatureChecks(new Batch.SignatureChecks(keys, results));
+    return batch;
+  }
+}

@@ -1,0 +1,76 @@
+package org.zinnia.node.gateway.common;
+
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.tls.AccessToken;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
+
+/** Verifies the access token of each call and sets {@link Caller#CURRENT}. It refuses no call. */
+public final class Authenticator implements ServerInterceptor {
+  private final ReplicaHost host;
+
+  public Authenticator(ReplicaHost host) {
+    this.host = host;
+  }
+
+  @Override
+  public <RequestT, ResponseT> ServerCall.Listener<RequestT> interceptCall(
+      ServerCall<RequestT, ResponseT> call,
+      Metadata headers,
+      ServerCallHandler<RequestT, ResponseT> next) {
+    Caller caller =
+        identifyCaller(
+            headers.get(AccessToken.HEADER),
+            call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)
+                    instanceof InetSocketAddress remote
+                ? remote.getAddress()
+                : null);
+    return Contexts.interceptCall(
+        Context.current().withValue(Caller.CURRENT, caller), call, headers, next);
+  }
+
+  public Caller identifyCaller(@Nullable String authorization, @Nullable InetAddress address) {
+    if (authorization == null) {
+      return new Caller(null, describeFailure("the call has no authorization header"), address);
+    }
+    try {
+      return new Caller(verifyToken(AccessToken.parseHeader(authorization)), Status.OK, address);
+    } catch (InvalidDataException exception) {
+      return new Caller(null, describeFailure(exception.getMessage()), address);
+    }
+  }
+
+  private Principal verifyToken(AccessToken token) {
+    PublicKey key = host.getGatewayKeys().getKey(token.gatewayId());
+    if (key == null) {
+      throw new InvalidDataException(
+          "gateway " + Ids.formatGatewayId(token.gatewayId()) + " is unknown or revoked");
+    }
+    token.verify(
+        host.getHead().history().getVerifier(),
+        host.getTransportKey().getPublicKey(),
+        key,
+        Instant.now());
+    return new Principal(token.gatewayId(), key);
+  }
+
+  private Status describeFailure(@Nullable String reason) {
+    return host.getStatus().state() == ReplicaState.SYNCING
+        ? Status.FAILED_PRECONDITION.withDescription(reason + "; the replica is SYNCING")
+        : Status.UNAUTHENTICATED.withDescription(reason);
+  }
+}

@@ -1,0 +1,38 @@
+package org.zinnia.node.gateway.common;
+
+import io.grpc.Context;
+import io.grpc.Status;
+import java.net.InetAddress;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who makes a call: a verified principal, or only an address.
+ *
+ * @param failure why there is no principal
+ */
+public record Caller(@Nullable Principal principal, Status failure, @Nullable InetAddress address) {
+  static final Context.Key<Caller> CURRENT = Context.key("caller");
+
+  /** Call this on the thread that gRPC called. */
+  public static Caller getCurrent() {
+    return Objects.requireNonNull(CURRENT.get());
+  }
+
+  /** Throws {@link StatusRuntimeException} unless the call has a valid token. */
+  public Principal requirePrincipal() {
+    if (principal == null) {
+      throw failure.asRuntimeException();
+    }
+    return principal;
+  }
+
+  public boolean isOfBank(int bank) {
+    return principal != null && principal.getBank() == bank;
+  }
+
+  /** Returns the party that pays for the call. A bank can register gateways at will. */
+  public String getParty() {
+    return principal != null ? "bank " + principal.getBank() : "address " + address;
+  }
+}

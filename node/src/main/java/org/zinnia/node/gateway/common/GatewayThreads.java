@@ -1,0 +1,47 @@
+package org.zinnia.node.gateway.common;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts and stops the threads of the gateway API. */
+public final class GatewayThreads {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayThreads.class);
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private GatewayThreads() {}
+
+  /** Closes the connections of {@code loops}. */
+  public static void stopLoops(EventLoopGroup loops) {
+    loops
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** After {@link #stopScheduler}, new tasks are dropped. */
+  public static ScheduledThreadPoolExecutor createScheduler(String threadName, int threadCount) {
+    ScheduledThreadPoolExecutor scheduler =
+        new ScheduledThreadPoolExecutor(
+            threadCount,
+            new DefaultThreadFactory(threadName, true),
+            new ThreadPoolExecutor.DiscardPolicy());
+    scheduler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    return scheduler;
+  }
+
+  /** Does not interrupt, because an interrupt closes the file channel that a thread is reading. */
+  public static void stopScheduler(ScheduledThreadPoolExecutor scheduler) {
+    scheduler.shutdown();
+    scheduler.getQueue().clear();
+    if (!Uninterruptibles.awaitTerminationUninterruptibly(
+        scheduler, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      LOGGER.warn(
+          "a gateway thread is still running {} s after the shutdown", SHUTDOWN_TIMEOUT_SECONDS);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package org.zinnia.node.gateway.common;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/** What the API tells callers about this replica's state. Thread-safe. */
+public final class ReplicaViews {
+  private static final int MAXIMUM_RECORD_BYTES = Limits.MAXIMUM_RESPONSE_BYTES / 4;
+
+  private record EncodedRecords(EpochHistory history, List<ByteString> records) {}
+
+  private final ReplicaHost host;
+
+  private volatile @Nullable EncodedRecords encodedRecords;
+
+  public ReplicaViews(ReplicaHost host) {
+    this.host = host;
+  }
+
+  public static Wire.ReplicaState encodeState(ReplicaState state) {
+    return Wire.ReplicaState.valueOf("REPLICA_STATE_" + state);
+  }
+
+  public boolean isWritable(ReplicaStatus status) {
+    return host.isWritable(status);
+  }
+
+  /** Throws while the replica is catching up, when its answers could be outdated without a mark. */
+  public ChainHead getReadableHead() {
+    ReplicaStatus status = host.getStatus();
+    if (status.state() == ReplicaState.SYNCING) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("the replica is SYNCING: " + status.reason())
+          .asRuntimeException();
+    }
+    return host.getHead();
+  }
+
+  /** Returns the view with the epoch records that a caller at {@code knownEpoch} lacks. */
+  public Wire.ReplicaView.Builder createView(ChainHead head, int knownEpoch) {
+    return addRecords(
+        createView(head, host.getStatus().state()).toBuilder(), head.history(), knownEpoch);
+  }
+
+  public Wire.ReplicaView createView(ChainHead head, ReplicaState state) {
+    return Wire.ReplicaView.newBuilder()
+        .setState(encodeState(state))
+        .setEpoch(head.history().getEpoch())
+        .setHeight(new ChainReader(host.getStore(), head).getReadableHeight())
+        .setStale(head.isStale())
+        .build();
+  }
+
+  public Wire.ReplicaView.Builder addRecords(
+      Wire.ReplicaView.Builder view, EpochHistory history, int knownEpoch) {
+    int byteCount = 0;
+    // knownEpoch is unsigned on the wire, so a negative value is above every epoch.
+    for (int epoch = knownEpoch;
+        epoch >= 0 && epoch < history.getEpoch() && byteCount < MAXIMUM_RECORD_BYTES;
+        epoch++) {
+      ByteString record = encodeRecords(history).get(epoch);
+      view.addEpochRecords(record);
+      byteCount += record.size();
+    }
+    return view;
+  }
+
+  private List<ByteString> encodeRecords(EpochHistory history) {
+    EncodedRecords encoded = encodedRecords;
+    if (encoded == null || encoded.history != history) {
+      encoded = new EncodedRecords(history, WireCodec.encodeValues(history.getRecords()));
+      encodedRecords = encoded;
+    }
+    return encoded.records;
+  }
+}

@@ -1,0 +1,218 @@
+package org.zinnia.node.gateway.query;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.consensus.api.AccountReading;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.history.branch.BranchView;
+import org.zinnia.history.branch.DisplacedEntry;
+import org.zinnia.history.receipt.ResultReader;
+import org.zinnia.ledger.api.Account;
+import org.zinnia.ledger.api.GatewayState;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * The reads of transfers, gateways, accounts and status. All but the status run on query threads.
+ */
+public final class StateQueries {
+  private final ReplicaHost host;
+  private final ReplicaViews views;
+  private final ChainAccess chain;
+  private final BranchRegistry branches;
+
+  public StateQueries(
+      ReplicaHost host, ReplicaViews views, ChainAccess chain, BranchRegistry branches) {
+    this.host = host;
+    this.views = views;
+    this.chain = chain;
+    this.branches = branches;
+  }
+
+  public Wire.GetStatusResponse getStatus(Wire.GetStatusRequest request) {
+    ReplicaStatus status = host.getStatus();
+    ChainHead head = host.getHead();
+    return Wire.GetStatusResponse.newBuilder()
+        .setView(
+            views.addRecords(
+                views.createView(head, status.state()).toBuilder(),
+                head.history(),
+                request.getKnownEpoch()))
+        .setChainId(WireCodec.encodeValue(head.history().getChainId()))
+        .setWritable(views.isWritable(status))
+        .setSigning(status.isSigning())
+        .setReason(status.reason())
+        .setNextAction(status.nextAction())
+        .setSinceMillis(status.sinceMillis())
+        .setCommittedTip(WireCodec.encodeValue(status.committedTip()))
+        .setCheckpointHeight(status.checkpointHeight())
+        .addAllUnreachableBanks(Arrays.stream(status.unreachable().toArray()).boxed().toList())
+        .addAllProvenFaultyBanks(Arrays.stream(status.provenFaulty().toArray()).boxed().toList())
+        .build();
+  }
+
+  public Wire.ListEpochsResponse listEpochs(Wire.ListEpochsRequest request) {
+    ChainHead head = host.getHead();
+    return Wire.ListEpochsResponse.newBuilder()
+        .setView(views.createView(head, request.getKnownEpoch()))
+        .addAllProofs(WireCodec.encodeValues(head.proofs()))
+        .build();
+  }
+
+  public Wire.GetTransferResponse getTransfer(
+      Wire.GetTransferRequest request, Principal principal) {
+    principal.requireBank(Ids.getGatewayBank(request.getGatewayId()));
+    InvalidDataException.require(request.getSequence() >= 0, "sequence is not below 2^63");
+    ChainHead head = views.getReadableHead();
+    Wire.GetTransferResponse.Builder response =
+        Wire.GetTransferResponse.newBuilder()
+            .setView(views.createView(head, request.getKnownEpoch()));
+    ResultReader.Result result =
+        chain.getResults().findCommittedResult(request.getGatewayId(), request.getSequence());
+    BlockProof proof =
+        result == null ? null : chain.createReader(head).findBlockProof(result.getHeader());
+    if (result == null || proof == null) {
+      return response.build();
+    }
+    Receipt receipt =
+        new Receipt(
+            result.getContent(),
+            result.getOutcome(),
+            result.leafIndex(),
+            result.block().getPath(result.leafIndex()),
+            proof);
+    response
+        .setOutcome(WireCodec.encodeOutcome(receipt.outcome()))
+        .setReason(WireCodec.encodeReason(receipt.outcome()))
+        .setFinality(WireCodec.encodeFinality(proof))
+        .setReceipt(WireCodec.encodeValue(receipt));
+    for (BranchView branch : branches.listBranches(head)) {
+      ResultReader.Result previous =
+          branch.getBranch().getForkHeight() < result.getHeader().height()
+              ? branch.findResult(request.getGatewayId(), request.getSequence())
+              : null;
+      if (previous != null && response.getDisposition() != Wire.Disposition.DISPOSITION_REVERTED) {
+        DisplacedEntry entry = new DisplacedEntry(branch.getBranch().getEpoch(), previous, result);
+        response
+            .setDisposition(WireCodec.encodeDisposition(entry.getDisposition()))
+            .setPreviousOutcome(WireCodec.encodeOutcome(previous.getOutcome()));
+      }
+    }
+    return response.build();
+  }
+
+  public Wire.GetGatewayResponse getGateway(Wire.GetGatewayRequest request, Principal principal) {
+    if (request.hasGatewayId()) {
+      principal.requireBank(Ids.getGatewayBank(request.getGatewayId()));
+    }
+    ChainHead head = views.getReadableHead();
+    Wire.GetGatewayResponse.Builder response = Wire.GetGatewayResponse.newBuilder();
+    if (request.hasGatewayId()) {
+      // The head is read on the core thread, so that a freeze cannot come between it and the read.
+      record Reading(ChainHead head, @Nullable GatewayState gateway) {}
+      Reading reading =
+          host.callReplica(
+                  replica ->
+                      new Reading(replica.getHead(), replica.readGateway(request.getGatewayId())))
+              .join();
+      head = reading.head;
+      GatewayState gateway =
+          head.isStale()
+              ? requireCheckpoint(head).snapshot().getGateway(request.getGatewayId())
+              : reading.gateway;
+      if (gateway != null) {
+        response.addGateways(encodeGateway(gateway));
+      }
+      return response.setView(views.createView(head, request.getKnownEpoch())).build();
+    }
+    LedgerSnapshot snapshot = requireCheckpoint(head).snapshot();
+    snapshot
+        .listGateways(principal.getBank())
+        .forEach(gateway -> response.addGateways(encodeGateway(gateway)));
+    return response
+        .setView(views.createView(head, request.getKnownEpoch()).setHeight(snapshot.getHeight()))
+        .build();
+  }
+
+  public Wire.GetAccountResponse getAccount(Wire.GetAccountRequest request, Principal principal) {
+    long accountId = request.getAccountId();
+    principal.requireBank(Ids.getAccountBank(accountId));
+    ChainHead head = views.getReadableHead();
+    Wire.GetAccountResponse.Builder response = Wire.GetAccountResponse.newBuilder();
+    Wire.ReplicaView.Builder view = views.createView(head, request.getKnownEpoch());
+    Account account;
+    if (request.getWithProof()) {
+      CertifiedSnapshot checkpoint = requireCheckpoint(head);
+      account = checkpoint.snapshot().getAccount(accountId);
+      AccountProof proof = checkpoint.snapshot().proveAccount(accountId);
+      response
+          .setAccountProof(proof == null ? ByteString.EMPTY : WireCodec.encodeValue(proof))
+          .setCheckpoint(WireCodec.encodeValue(checkpoint.checkpoint()));
+      view.setHeight(checkpoint.snapshot().getHeight());
+    } else {
+      record Reading(AccountReading account, ReplicaState state) {}
+      Reading reading =
+          host.callReplica(
+                  replica ->
+                      new Reading(replica.readAccount(accountId), replica.getStatus().state()))
+              .join();
+      account = reading.account.account();
+      view.setHeight(reading.account.height())
+          .setStale(reading.account.isStale())
+          .setState(ReplicaViews.encodeState(reading.state));
+    }
+    if (account != null) {
+      response.setAccount(
+          Wire.Account.newBuilder()
+              .setAccountId(accountId)
+              .setCurrency(Currency.formatCode(account.currency()))
+              .setBalance(account.balance())
+              .setCreditLimit(account.creditLimit()));
+    }
+    return response.setView(view).build();
+  }
+
+  private static CertifiedSnapshot requireCheckpoint(ChainHead head) {
+    CertifiedSnapshot checkpoint = head.checkpoint();
+    if (checkpoint == null) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("the replica has no certified checkpoint yet")
+          .asRuntimeException();
+    }
+    return checkpoint;
+  }
+
+  private static Wire.Gateway.Builder encodeGateway(GatewayState gateway) {
+    Wire.Gateway.Builder message =
+        Wire.Gateway.newBuilder()
+            .setGatewayId(gateway.gatewayId())
+            .setPublicKey(ByteString.copyFrom(gateway.key().toBytes()))
+            .setRevoked(gateway.isRevoked());
+    gateway
+        .usedIntervals()
+        .forEach(
+            interval ->
+                message.addUsedSequences(
+                    Wire.Gateway.Interval.newBuilder()
+                        .setStart(interval.start())
+                        .setEnd(interval.end())));
+    return message;
+  }
+}

@@ -1,0 +1,240 @@
+package org.zinnia.node.gateway.submit;
+
+import io.grpc.Status;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.io.NettyTransport;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.GatewayThreads;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.hash.MerkleTree;
+
+/**
+ * The thread that owns the submit streams and their pending entries. Requests wait in their
+ * sockets, or in a queue if they come through the general gRPC server, until it drains them once
+ * for each batch interval. Each of its tasks ends with one message for each stream that has news.
+ */
+public final class Intake implements ReplicaListener, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Intake.class);
+
+  private static final long RETRY_INTERVAL_MILLIS = 250;
+
+  /** {@code request} is null at the end of the caller's input. */
+  private record QueuedRequest(SubmitSession session, Wire.@Nullable SubmitRequest request) {}
+
+  private record CommittedBlock(FullBlock block, @Nullable MerkleTree results) {}
+
+  private final ReplicaHost host;
+  private final ReplicaViews views;
+  private final EventLoop thread;
+  private final ScheduledThreadPoolExecutor lookupThread =
+      GatewayThreads.createScheduler("zinnia-gateway-lookup", 1);
+  private final Queue<QueuedRequest> requests = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queuedCount = new AtomicInteger();
+  private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
+  private final PendingTable pending = new PendingTable();
+  private final SessionTable sessions;
+  private final Responder responder;
+  private final Batcher batcher;
+
+  /** Core thread only: the committed blocks that no head has proven yet. */
+  private final List<CommittedBlock> committedBlocks = new ArrayList<>();
+
+  private ReplicaState announcedState;
+  private int announcedEpoch;
+
+  public Intake(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
+    this.host = host;
+    this.views = views;
+    thread =
+        NettyTransport.createDeferringLoops(
+                "zinnia-gateway",
+                1,
+                Duration.ofMillis(host.getConfig().batchIntervalMillis()),
+                false)
+            .next();
+    sessions = new SessionTable(views);
+    responder = new Responder(host, pending, sessions);
+    ReceiptLookup lookup =
+        new ReceiptLookup(host, chain, responder, lookupThread, this::executeTask);
+    batcher = new Batcher(host, pending, sessions, responder, lookup, this::executeTask);
+    announcedState = host.getStatus().state();
+    announcedEpoch = host.getStatus().epoch();
+    thread.scheduleWithFixedDelay(() -> runTask(this::enforceLimits), 1, 1, TimeUnit.SECONDS);
+    thread.scheduleWithFixedDelay(
+        () -> runTask(() -> batcher.retryUncommittedEntries(announcedEpoch)),
+        RETRY_INTERVAL_MILLIS,
+        RETRY_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  public EventLoop getLoop() {
+    return thread;
+  }
+
+  void openSession(SubmitSession session) {
+    executeTask(() -> sessions.addSession(session));
+  }
+
+  public void closeSession(SubmitSession session) {
+    executeTask(() -> sessions.closeSession(session, Status.CANCELLED));
+  }
+
+  void queueRequest(SubmitSession session, Wire.@Nullable SubmitRequest request) {
+    requests.add(new QueuedRequest(session, request));
+    queuedCount.incrementAndGet();
+    if (!isDrainScheduled.get() && isDrainScheduled.compareAndSet(false, true)) {
+      executeTask(this::drainRequests);
+    }
+  }
+
+  @Override
+  public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
+    // An entry that becomes pending later finds this block through its used sequence number.
+    if (pending.hasEntries() && block.getHeader().resultCount() > 0) {
+      committedBlocks.add(new CommittedBlock(block, results));
+    }
+  }
+
+  @Override
+  public void onHeadChanged(ChainHead head) {
+    if (committedBlocks.isEmpty()) {
+      return;
+    }
+    ChainReader reader = new ChainReader(host.getStore(), head);
+    // A replica that catches up commits a certified block's ancestors before it has their proof.
+    long endHeight = head.isStale() ? Long.MAX_VALUE : reader.getReadableHeight();
+    Predicate<CommittedBlock> isDue = entry -> entry.block.getHeader().height() <= endHeight;
+    List<CommittedBlock> blocks = committedBlocks.stream().filter(isDue).toList();
+    committedBlocks.removeIf(isDue);
+    executeTask(
+        () ->
+            blocks.forEach(
+                committed ->
+                    responder.addBlockReceipts(committed.block, committed.results, reader)));
+  }
+
+  @Override
+  public void onStatusChanged(ReplicaStatus status) {
+    executeTask(() -> announceStatus(status));
+  }
+
+  @Override
+  public void close() {
+    GatewayThreads.stopLoops(thread.parent());
+    GatewayThreads.stopScheduler(lookupThread);
+  }
+
+  private void executeTask(Runnable task) {
+    try {
+      thread.execute(() -> runTask(task));
+    } catch (RejectedExecutionException exception) {
+      LOGGER.debug("dropped a task because the gateway server is closed");
+    }
+  }
+
+  private void runTask(Runnable task) {
+    try {
+      task.run();
+      sessions.sendResponses(host.getHead(), announcedState);
+    } catch (RuntimeException exception) {
+      LOGGER.error("a gateway task failed; its entries will expire", exception);
+    }
+  }
+
+  /** The first request after a pause is batched at once; later ones wait for the batch interval. */
+  private void drainRequests() {
+    int count = queuedCount.getAndSet(0);
+    if (count == 0 && !pending.hasQueuedEntries()) {
+      isDrainScheduled.set(false);
+      if (queuedCount.get() > 0 && isDrainScheduled.compareAndSet(false, true)) {
+        executeTask(this::drainRequests);
+      }
+      return;
+    }
+    thread.schedule(
+        () -> runTask(this::drainRequests),
+        host.getConfig().batchIntervalMillis(),
+        TimeUnit.MILLISECONDS);
+    ReplicaStatus status = host.getStatus();
+    boolean isWritable = views.isWritable(status);
+    long nowMillis = getTimeMillis();
+    batcher.addQueuedEntries(status.epoch(), nowMillis);
+    for (; count > 0; count--) {
+      handleRequest(requests.remove(), isWritable, status.epoch(), nowMillis);
+    }
+    batcher.flushRequests(status.epoch());
+  }
+
+  private void handleRequest(QueuedRequest queued, boolean isWritable, int epoch, long nowMillis) {
+    SubmitSession session = queued.session;
+    if (queued.request == null) {
+      sessions.beginResponse(session).recordEndOfInput();
+    } else if (!session.isClosed()) {
+      if (!session.hasStarted()) {
+        sessions.beginResponse(session);
+      }
+      session.recordRequest(queued.request);
+      try {
+        batcher.addRequest(session, queued.request, isWritable, epoch, nowMillis);
+      } catch (InvalidDataException exception) {
+        sessions.closeSession(
+            session, Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
+      }
+    }
+  }
+
+  private void announceStatus(ReplicaStatus status) {
+    if (status.state() == announcedState && status.epoch() == announcedEpoch) {
+      return;
+    }
+    // An epoch change drops the unordered batches.
+    if (!status.isWritable() || status.epoch() != announcedEpoch) {
+      pending
+          .listEntries(_ -> true)
+          .forEach(entry -> responder.refuseEntry(entry, Wire.Refusal.Reason.REASON_NOT_WRITABLE));
+    }
+    announcedState = status.state();
+    announcedEpoch = status.epoch();
+    sessions.beginAllResponses();
+  }
+
+  private void enforceLimits() {
+    long nowMillis = getTimeMillis();
+    for (PendingEntry entry : pending.listEntries(entry -> entry.hasExpired(nowMillis))) {
+      responder.refuseEntry(
+          entry,
+          entry.stage == PendingEntry.Stage.QUEUED
+              ? Wire.Refusal.Reason.REASON_OVERLOADED
+              : Wire.Refusal.Reason.REASON_EXPIRED);
+    }
+    pending.decayLimit();
+    sessions.closeSlowSessions();
+  }
+
+  private static long getTimeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

@@ -1,0 +1,109 @@
+package org.zinnia.node.gateway.submit;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.hash.MerkleTree;
+
+/** Answers pending entries, each once, with a receipt or a refusal. Intake thread only. */
+final class Responder {
+  private final ReplicaHost host;
+  private final PendingTable pending;
+  private final SessionTable sessions;
+  private final List<PendingEntry> uncommittedEntries = new ArrayList<>();
+
+  Responder(ReplicaHost host, PendingTable pending, SessionTable sessions) {
+    this.host = host;
+    this.pending = pending;
+    this.sessions = sessions;
+  }
+
+  void refuseSequence(SubmitSession session, long sequence, Wire.Refusal.Reason reason) {
+    sessions
+        .beginResponse(session)
+        .addRefusal(sequence, reason, ReplicaViews.encodeState(host.getStatus().state()));
+  }
+
+  void refuseEntry(PendingEntry entry, Wire.Refusal.Reason reason) {
+    if (pending.removeEntry(entry)) {
+      refuseSequence(entry.session, entry.sequence, reason);
+    }
+  }
+
+  /** A submitted entry stays pending: an uncommitted block has used its number. */
+  void reportUnused(PendingEntry entry) {
+    if (!entry.isLookup()) {
+      uncommittedEntries.add(entry);
+    } else if (pending.removeEntry(entry)) {
+      sessions.beginResponse(entry.session).getResponse().addUnusedSequences(entry.sequence);
+    }
+  }
+
+  /**
+   * Returns and forgets the submitted entries that {@link #reportUnused} left without an answer.
+   */
+  List<PendingEntry> takeUncommittedEntries() {
+    List<PendingEntry> entries = uncommittedEntries.stream().filter(pending::isPending).toList();
+    uncommittedEntries.clear();
+    return entries;
+  }
+
+  void addReceipt(
+      PendingEntry entry, Wire.BlockReceipts blockProof, Wire.EntryResult.Builder result) {
+    if (pending.removeEntry(entry)) {
+      if (!entry.isLookup()) {
+        pending.recordReceipt();
+        result.setConflict(!entry.content.equals(result.getContent()));
+      }
+      sessions.beginResponse(entry.session).addResult(blockProof, result);
+    }
+  }
+
+  /**
+   * Adds the receipts of a newly committed block. The block's proof is encoded once for all of
+   * them.
+   */
+  void addBlockReceipts(FullBlock block, @Nullable MerkleTree knownResults, ChainReader reader) {
+    record Match(PendingEntry entry, ByteString content, Outcome outcome, int leafIndex) {}
+    List<Match> matches = new ArrayList<>();
+    block.visitResults(
+        (batch, index, outcome, leafIndex) -> {
+          PendingEntry entry =
+              pending.findEntry(batch.getGatewayId(index), batch.getSequence(index));
+          if (entry != null) {
+            byte[] content = new byte[EntryContent.LENGTH];
+            batch.copyContent(index, content, 0);
+            matches.add(
+                new Match(entry, UnsafeByteOperations.unsafeWrap(content), outcome, leafIndex));
+          }
+        });
+    BlockProof proof = matches.isEmpty() ? null : reader.findBlockProof(block.getHeader());
+    if (proof == null) {
+      return;
+    }
+    Wire.BlockReceipts blockProof = WireCodec.encodeBlockProof(proof);
+    MerkleTree results =
+        knownResults != null
+            ? knownResults
+            : ResultsTree.build(block.batches(), block.getOutcomes());
+    for (Match match : matches) {
+      addReceipt(
+          match.entry,
+          blockProof,
+          WireCodec.encodeResult(
+              match.content, match.outcome, match.leafIndex, results.getPath(match.leafIndex)));
+    }
+  }
+}

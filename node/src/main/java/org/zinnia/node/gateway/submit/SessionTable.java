@@ -1,0 +1,115 @@
+package org.zinnia.node.gateway.submit;
+
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.node.gateway.common.ReplicaViews;
+
+/**
+ * The open submit streams, and the responses that are being collected for them. Intake thread only.
+ */
+final class SessionTable {
+  private static final int MAXIMUM_SESSION_COUNT = 16_384;
+
+  /** A new stream replaces the oldest, which may belong to a connection that died unnoticed. */
+  private static final int MAXIMUM_SESSIONS_PER_GATEWAY = 8;
+
+  private static final long MAXIMUM_SESSION_UNREAD_BYTES = 32 << 20;
+  private static final long MAXIMUM_TOTAL_UNREAD_BYTES = 256 << 20;
+
+  private final ReplicaViews views;
+  private final Set<SubmitSession> sessions = new LinkedHashSet<>();
+  private final Map<Integer, List<SubmitSession>> sessionsByGateway = new HashMap<>();
+  private final List<SubmitSession> answeredSessions = new ArrayList<>();
+
+  SessionTable(ReplicaViews views) {
+    this.views = views;
+  }
+
+  int getSessionCount() {
+    return sessions.size();
+  }
+
+  void addSession(SubmitSession session) {
+    if (sessions.size() >= MAXIMUM_SESSION_COUNT) {
+      session.close(
+          Status.RESOURCE_EXHAUSTED.withDescription(
+              "the replica has " + sessions.size() + " submit streams"));
+      return;
+    }
+    sessions.add(session);
+    List<SubmitSession> siblings =
+        sessionsByGateway.computeIfAbsent(
+            session.getPrincipal().gatewayId(), _ -> new ArrayList<>());
+    siblings.add(session);
+    if (siblings.size() > MAXIMUM_SESSIONS_PER_GATEWAY) {
+      closeSession(
+          siblings.getFirst(),
+          Status.ABORTED.withDescription("replaced by a newer stream of the same gateway"));
+    }
+  }
+
+  void closeSession(SubmitSession session, Status status) {
+    session.close(status);
+    if (sessions.remove(session)) {
+      sessionsByGateway.computeIfPresent(
+          session.getPrincipal().gatewayId(),
+          (_, siblings) -> siblings.remove(session) && siblings.isEmpty() ? null : siblings);
+    }
+  }
+
+  /** Returns {@code session}, which the next {@link #sendResponses} will answer. */
+  SubmitSession beginResponse(SubmitSession session) {
+    if (!session.hasResponse()) {
+      session.getResponse();
+      answeredSessions.add(session);
+    }
+    return session;
+  }
+
+  void beginAllResponses() {
+    sessions.forEach(this::beginResponse);
+  }
+
+  void sendResponses(ChainHead head, ReplicaState state) {
+    if (answeredSessions.isEmpty()) {
+      return;
+    }
+    Wire.ReplicaView view = views.createView(head, state);
+    for (SubmitSession session : answeredSessions) {
+      session.sendResponse(view, head.history(), views);
+      if (session.isFinished()) {
+        closeSession(session, Status.OK);
+      }
+    }
+    answeredSessions.clear();
+  }
+
+  /** Closes the streams whose callers leave too much unread, the largest backlog first. */
+  void closeSlowSessions() {
+    List<Map.Entry<SubmitSession, Long>> backlogs =
+        sessions.stream()
+            .map(session -> Map.entry(session, session.getUnreadBytes()))
+            .filter(backlog -> backlog.getValue() > 0)
+            .sorted(Map.Entry.comparingByValue())
+            .toList();
+    long totalBytes = 0;
+    for (Map.Entry<SubmitSession, Long> backlog : backlogs) {
+      totalBytes += backlog.getValue();
+      if (backlog.getValue() > MAXIMUM_SESSION_UNREAD_BYTES
+          || totalBytes > MAXIMUM_TOTAL_UNREAD_BYTES) {
+        closeSession(
+            backlog.getKey(),
+            Status.RESOURCE_EXHAUSTED.withDescription(
+                backlog.getValue() + " response bytes are unread"));
+      }
+    }
+  }
+}

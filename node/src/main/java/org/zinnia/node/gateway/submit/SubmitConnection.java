@@ -1,0 +1,153 @@
+package org.zinnia.node.gateway.submit;
+
+import com.google.common.escape.Escaper;
+import com.google.common.net.PercentEscaper;
+import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.SingleStreamConnection;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.tls.AccessToken;
+import org.zinnia.node.gateway.common.Authenticator;
+import org.zinnia.node.gateway.common.Caller;
+
+/** Serves one SubmitTransfers call on a connection of its own. Intake thread only. */
+public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRequest>
+    implements ResponseStream {
+  public static final int FLOW_CONTROL_WINDOW = 256 << 10;
+
+  private static final String PATH =
+      "/" + GatewayServiceGrpc.getSubmitTransfersMethod().getFullMethodName();
+  private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
+  private static final Escaper MESSAGE_ESCAPER = new PercentEscaper("-_.,:;=", false);
+
+  /** The caller closes first, because closing with unread input resets the connection. */
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+  private final Authenticator authenticator;
+  private final Intake intake;
+  private @Nullable SubmitSession session;
+  private @Nullable Status unsentStatus;
+  private boolean hasPreface;
+  private boolean hasHeaders;
+  private boolean isFinished;
+
+  public SubmitConnection(Authenticator authenticator, Intake intake) {
+    super(Wire.SubmitRequest.parser(), FLOW_CONTROL_WINDOW, Limits.MAXIMUM_REQUEST_BYTES);
+    this.authenticator = authenticator;
+    this.intake = intake;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    startConnection(context, new Http2Settings().maxConcurrentStreams(1));
+  }
+
+  @Override
+  public void sendResponse(Wire.SubmitResponse response) {
+    if (!isFinished) {
+      sendMessage(response);
+    }
+  }
+
+  @Override
+  public void closeStream(Status status) {
+    if (!isFinished) {
+      isFinished = true;
+      unsentStatus = status;
+      closeAfter(CLOSE_TIMEOUT_SECONDS, status);
+      onWritable();
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    if (hasPreface) {
+      super.decode(context, input, output);
+    } else if (input.readableBytes() >= PREFACE.readableBytes()) {
+      hasPreface = true;
+      if (!input.readSlice(PREFACE.readableBytes()).equals(PREFACE)) {
+        closeConnection(Status.INTERNAL.withDescription("the HTTP/2 preface is invalid"));
+      }
+    }
+  }
+
+  @Override
+  protected void onHeaders(Http2Headers headers, boolean endsStream) {
+    if (hasHeaders) {
+      return;
+    }
+    hasHeaders = true;
+    sendHeaders(new DefaultHttp2Headers().status("200").add("content-type", CONTENT_TYPE), false);
+    if (!PATH.equals(String.valueOf(headers.path()))) {
+      closeStream(Status.UNIMPLEMENTED.withDescription(SERVER_NAME + " serves only " + PATH));
+      return;
+    }
+    CharSequence authorization = headers.get(AccessToken.HEADER.name());
+    Caller caller =
+        authenticator.identifyCaller(authorization == null ? null : authorization.toString(), null);
+    if (caller.principal() == null) {
+      closeStream(caller.failure());
+    } else {
+      session = new SubmitSession(caller.principal(), this, intake);
+      session.start();
+    }
+  }
+
+  @Override
+  protected void onMessage(Wire.SubmitRequest request) {
+    if (!isFinished) {
+      Objects.requireNonNull(session).onNext(request);
+    }
+  }
+
+  @Override
+  protected void onEndOfStream() {
+    Objects.requireNonNull(session).onCompleted();
+  }
+
+  @Override
+  protected void onWritable() {
+    Status status = unsentStatus;
+    if (status != null && !hasUnsent()) {
+      unsentStatus = null;
+      sendHeaders(
+          new DefaultHttp2Headers()
+              .addInt(STATUS_HEADER, status.getCode().value())
+              .add(
+                  MESSAGE_HEADER,
+                  MESSAGE_ESCAPER.escape(Objects.requireNonNullElse(status.getDescription(), ""))),
+          true);
+    } else if (session != null && !isFinished) {
+      session.resumeReading();
+    }
+  }
+
+  @Override
+  protected void onStreamFailure(Status status) {
+    closeStream(status);
+    closeSession();
+  }
+
+  @Override
+  protected void onClosed(Status status) {
+    isFinished = true;
+    unsentStatus = null;
+    closeSession();
+  }
+
+  private void closeSession() {
+    if (session != null) {
+      intake.closeSession(session);
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package org.zinnia.node.gateway.submit;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/**
+ * One SubmitTransfers stream. Its callbacks run on the connection's loop and only pass requests to
+ * the intake; everything else runs on the intake thread. It stops reading while the caller does not
+ * read.
+ */
+public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
+  private static final int MAXIMUM_QUEUED_BYTES = 256 << 10;
+
+  /** The memory of a queued request beyond its encoded length. */
+  private static final int REQUEST_OVERHEAD_BYTES = 256;
+
+  private static final int RETRY_AFTER_MILLIS = 200;
+  private static final int NOT_WRITABLE_RETRY_AFTER_MILLIS = 1_000;
+
+  private final Principal principal;
+  private final ResponseStream responses;
+  private final Intake intake;
+  private final AtomicInteger queuedBytes = new AtomicInteger();
+  private final AtomicBoolean isReadPaused = new AtomicBoolean();
+
+  private Wire.SubmitResponse.@Nullable Builder response;
+  private Wire.BlockReceipts.@Nullable Builder openBlock;
+  private Wire.@Nullable BlockReceipts openBlockProof;
+
+  /** -1 before the first request. */
+  private int knownEpoch = -1;
+
+  private long unreadBytes;
+  private int pendingCount;
+  private boolean isInputEnded;
+  private boolean isClosed;
+
+  public SubmitSession(Principal principal, ResponseStream responses, Intake intake) {
+    this.principal = principal;
+    this.responses = responses;
+    this.intake = intake;
+  }
+
+  public void start() {
+    intake.openSession(this);
+    responses.requestMessages(1);
+  }
+
+  static int computeWeight(Wire.SubmitRequest request) {
+    return REQUEST_OVERHEAD_BYTES
+        + request.getEntries().size()
+        + request.getUnknownFields().getSerializedSize()
+        + Long.BYTES * request.getLookupSequencesCount();
+  }
+
+  @Override
+  public void onNext(Wire.SubmitRequest request) {
+    queuedBytes.addAndGet(computeWeight(request));
+    isReadPaused.set(true);
+    intake.queueRequest(this, request);
+    resumeReading();
+  }
+
+  @Override
+  public void onError(Throwable failure) {
+    intake.closeSession(this);
+  }
+
+  @Override
+  public void onCompleted() {
+    intake.queueRequest(this, null);
+  }
+
+  Principal getPrincipal() {
+    return principal;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Returns whether the caller has stopped sending and has an answer for everything. */
+  boolean isFinished() {
+    return isInputEnded && pendingCount == 0;
+  }
+
+  boolean hasStarted() {
+    return knownEpoch >= 0;
+  }
+
+  void recordRequest(Wire.SubmitRequest request) {
+    knownEpoch = Math.max(knownEpoch, Math.max(0, request.getKnownEpoch()));
+    queuedBytes.addAndGet(-computeWeight(request));
+    resumeReading();
+  }
+
+  void recordEndOfInput() {
+    isInputEnded = true;
+  }
+
+  void addPendingCount(int difference) {
+    pendingCount += difference;
+  }
+
+  /** Returns whether a response is being collected already. */
+  boolean hasResponse() {
+    return response != null;
+  }
+
+  Wire.SubmitResponse.Builder getResponse() {
+    if (response == null) {
+      response = Wire.SubmitResponse.newBuilder();
+    }
+    return response;
+  }
+
+  /** Consecutive results with the same {@code blockProof} object share it in the response. */
+  void addResult(Wire.BlockReceipts blockProof, Wire.EntryResult.Builder result) {
+    Wire.BlockReceipts.Builder block = openBlock;
+    if (block == null || openBlockProof != blockProof) {
+      finishBlock();
+      block = blockProof.toBuilder();
+      openBlock = block;
+      openBlockProof = blockProof;
+    }
+    block.addResults(result);
+  }
+
+  void addRefusal(long sequence, Wire.Refusal.Reason reason, Wire.ReplicaState state) {
+    for (Wire.Refusal.Builder refusal : getResponse().getRefusalsBuilderList()) {
+      if (refusal.getReason() == reason) {
+        refusal.addSequences(sequence);
+        return;
+      }
+    }
+    boolean isRetryable =
+        reason != Wire.Refusal.Reason.REASON_UNKNOWN_KEY
+            && reason != Wire.Refusal.Reason.REASON_INVALID_SIGNATURE;
+    int retryAfterMillis =
+        reason == Wire.Refusal.Reason.REASON_NOT_WRITABLE
+            ? NOT_WRITABLE_RETRY_AFTER_MILLIS
+            : RETRY_AFTER_MILLIS;
+    getResponse()
+        .addRefusalsBuilder()
+        .addSequences(sequence)
+        .setReason(reason)
+        .setState(state)
+        .setRetryable(isRetryable)
+        .setRetryAfterMillis(isRetryable ? retryAfterMillis : 0);
+  }
+
+  /** Sends what has been collected as one message. */
+  void sendResponse(Wire.ReplicaView view, EpochHistory history, ReplicaViews views) {
+    finishBlock();
+    Wire.SubmitResponse.Builder builder = getResponse().setView(view);
+    response = null;
+    if (isClosed || !hasStarted()) {
+      return;
+    }
+    if (knownEpoch < history.getEpoch()) {
+      builder.setView(views.addRecords(view.toBuilder(), history, knownEpoch));
+      knownEpoch += builder.getView().getEpochRecordsCount();
+    }
+    Wire.SubmitResponse message = builder.build();
+    unreadBytes = getUnreadBytes() + message.getSerializedSize();
+    responses.sendResponse(message);
+  }
+
+  /** Returns an upper bound on the bytes that wait for the caller to read. */
+  long getUnreadBytes() {
+    if (responses.isReady()) {
+      unreadBytes = 0;
+    }
+    return unreadBytes;
+  }
+
+  void close(Status status) {
+    if (!isClosed) {
+      isClosed = true;
+      responses.closeStream(status);
+    }
+  }
+
+  private void finishBlock() {
+    if (openBlock != null) {
+      getResponse().addBlocks(openBlock);
+      openBlock = null;
+      openBlockProof = null;
+    }
+  }
+
+  public void resumeReading() {
+    if (isReadPaused.get()
+        && queuedBytes.get() < MAXIMUM_QUEUED_BYTES
+        && responses.isReady()
+        && isReadPaused.compareAndSet(true, false)) {
+      responses.requestMessages(1);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package org.zinnia.node.runner;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.protocol.file.DurableFiles;
+
+/** Creates a node's files. Nothing else creates state, so a missing volume is never a new node. */
+public final class NodeLayout {
+  public static final String CONFIG_FILE_NAME = "node.toml";
+
+  private NodeLayout() {}
+
+  /**
+   * Writes the keys and a copy of the genesis into {@code directory}, then initializes it.
+   *
+   * @param replicaKey a key that has never signed, or null for an observer
+   * @param options keys of node.toml, such as {@code "worker_threads"}
+   * @return the configuration file, for {@link NodeConfig#read}
+   */
+  public static Path initialize(
+      Path directory,
+      Path genesisFile,
+      SoftwareSigningKey transportKey,
+      @Nullable SoftwareSigningKey replicaKey,
+      Map<String, ?> options)
+      throws IOException {
+    Files.createDirectories(directory);
+    KeyFiles.write(directory.resolve("transport.key"), transportKey);
+    Map<String, Object> allOptions = new TreeMap<>(options);
+    if (replicaKey == null) {
+      allOptions.put("replica_key_files", List.of());
+    } else {
+      KeyFiles.write(directory.resolve("replica.key"), replicaKey);
+    }
+    return initialize(directory, genesisFile, allOptions);
+  }
+
+  /**
+   * Creates node.toml, a copy of the genesis, the data directory, and the signer state of a key
+   * that has never signed. The key files that {@code options} name must exist. Unless they are
+   * given, the listen addresses are those that the genesis or the member file advertises.
+   *
+   * @return the configuration file, for {@link NodeConfig#read}
+   */
+  public static Path initialize(Path directory, Path genesisFile, Map<String, ?> options)
+      throws IOException {
+    Path configFile = directory.resolve(CONFIG_FILE_NAME);
+    Map<String, Object> table = new TreeMap<>(options);
+    NodeConfig config =
+        NodeConfig.parseTable(NodeConfig.TOML.valueToTree(table), directory.toAbsolutePath());
+    Genesis genesis = Documents.readGenesis(genesisFile);
+    ReplicaIdentity identity = findIdentity(config, genesis);
+    table.putIfAbsent("peer_listen_address", identity.peerAddress());
+    table.putIfAbsent("gateway_listen_address", identity.gatewayAddress());
+    table.putIfAbsent("operator_listen_address", config.operatorListenAddress());
+    for (Path path : List.of(configFile, config.dataDirectory(), config.signerDirectory())) {
+      if (Files.isRegularFile(path) || hasEntries(path)) {
+        throw new FileAlreadyExistsException(path.toString());
+      }
+    }
+    Files.createDirectories(directory);
+    if (!Files.exists(config.genesisFile())
+        || Files.mismatch(genesisFile, config.genesisFile()) >= 0) {
+      DurableFiles.createFile(config.genesisFile(), Files.readAllBytes(genesisFile));
+    }
+    NodeStorage.create(config, genesis.computeChainId());
+    DurableFiles.createFile(configFile, NodeConfig.TOML.writeValueAsBytes(table));
+    return configFile;
+  }
+
+  /**
+   * Prepares a node that has lost its data or signer state, or whose disk is old. Deletes nothing.
+   *
+   * @param keepsSignerState false to discard the signer state, so that the replica signs only after
+   *     it has adopted a lock from its peers
+   * @return the directory that holds the discarded signer state, or null if none was discarded
+   */
+  public static @Nullable Path prepareRejoin(NodeConfig config, boolean keepsSignerState)
+      throws IOException {
+    return NodeStorage.prepareRejoin(
+        config, Documents.readGenesis(config.genesisFile()).computeChainId(), keepsSignerState);
+  }
+
+  public static boolean hasEntries(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return false;
+    }
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.anyMatch(entry -> !entry.endsWith("lost+found"));
+    }
+  }
+
+  private static ReplicaIdentity findIdentity(NodeConfig config, Genesis genesis)
+      throws IOException {
+    PublicKey transportKey = KeyFiles.read(config.transportKeyFile()).getPublicKey();
+    List<Member> members =
+        config.memberFile() == null
+            ? genesis.members()
+            : List.of(Documents.read(config.memberFile(), MemberDocument.class).member());
+    Path source = Objects.requireNonNullElse(config.memberFile(), Path.of("the genesis"));
+    ReplicaIdentity identity =
+        members.stream()
+            .map(Member::replica)
+            .filter(replica -> replica.transportKey().equals(transportKey))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new InvalidDataException(
+                        "transport key %s is not in %s".formatted(transportKey, source)));
+    for (Path keyFile : config.replicaKeyFiles()) {
+      InvalidDataException.require(
+          KeyFiles.read(keyFile).getPublicKey().equals(identity.replicaKey()),
+          "%s is not the replica key %s that %s lists with this transport key",
+          keyFile,
+          identity.replicaKey(),
+          source);
+    }
+    return identity;
+  }
+}

@@ -1,0 +1,121 @@
+package org.zinnia.node.runner;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.protocol.file.DurableFiles;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.storage.FileChainStore;
+import org.zinnia.storage.disk.StoreOptions;
+import org.zinnia.storage.signer.FileSignerStore;
+
+/** The open, locked data and signer directories. */
+record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore) implements Closeable {
+  /** In the signer directory: the operator has confirmed that the signer state is absent. */
+  private static final String REJOIN_MARKER = "rejoin";
+
+  static void create(NodeConfig config, Digest chainId) throws IOException {
+    FileChainStore.open(config.dataDirectory(), chainId).close();
+    FileSignerStore.create(config.signerDirectory(), SignerState.createInitial().encode());
+  }
+
+  static @Nullable Path prepareRejoin(NodeConfig config, Digest chainId, boolean keepsSignerState)
+      throws IOException {
+    // Opening takes both locks, so nothing changes under a running node.
+    try (NodeStorage storage = openDirectories(config, chainId)) {
+      boolean hasState = storage.signerStore.load() != null;
+      if (hasState && keepsSignerState) {
+        return null;
+      }
+      Path discardDirectory = hasState ? discardSignerState(config.signerDirectory()) : null;
+      DurableFiles.replaceFile(config.signerDirectory().resolve(REJOIN_MARKER), new byte[0]);
+      return discardDirectory;
+    }
+  }
+
+  static NodeStorage open(NodeConfig config, Digest chainId) throws IOException {
+    if (!NodeLayout.hasEntries(config.dataDirectory())) {
+      throw createMissingStateError(
+          "data_directory " + config.dataDirectory() + " is missing or empty");
+    }
+    if (!NodeLayout.hasEntries(config.signerDirectory())) {
+      throw createMissingStateError(
+          "signer_directory " + config.signerDirectory() + " is missing or empty");
+    }
+    NodeStorage storage = openDirectories(config, chainId);
+    try {
+      storage.checkSignerState(config.signerDirectory());
+      return storage;
+    } catch (IOException exception) {
+      storage.close();
+      throw exception;
+    }
+  }
+
+  /** Makes the chain durable first, because the signer state refers to stored blocks. */
+  void sync(byte @Nullable [] signerState) {
+    chainStore.sync();
+    if (signerState != null) {
+      signerStore.writeAndSync(signerState);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (signerStore) {
+      chainStore.close();
+    }
+  }
+
+  /** A corrupt state needs no confirmation: the right volume is evidently mounted. */
+  private void checkSignerState(Path directory) throws IOException {
+    Path marker = directory.resolve(REJOIN_MARKER);
+    if (signerStore.load() != null) {
+      Files.deleteIfExists(marker);
+    } else if (!Files.exists(marker) && signerStore.getMetrics().getCorruptionCount() == 0) {
+      throw createMissingStateError("signer_directory " + directory + " holds no signer state");
+    }
+  }
+
+  private static NodeStorage openDirectories(NodeConfig config, Digest chainId) throws IOException {
+    FileSignerStore signerStore = FileSignerStore.open(config.signerDirectory());
+    try {
+      // Replicas store the same blocks, so equal sizes would make all index a segment at once.
+      int segmentBytes =
+          (int)
+              (StoreOptions.DEFAULTS.segmentBytes()
+                  * ThreadLocalRandom.current().nextDouble(0.75, 1.25));
+      StoreOptions options =
+          StoreOptions.DEFAULTS
+              .withSegmentBytes(segmentBytes)
+              .withArchiveDirectory(config.archiveDirectory())
+              .withReserveBytes(config.reserveBytes());
+      return new NodeStorage(
+          FileChainStore.open(config.dataDirectory(), chainId, options), signerStore);
+    } catch (IOException | RuntimeException exception) {
+      signerStore.close();
+      throw exception;
+    }
+  }
+
+  /** Moves the files into a subdirectory, because the directory itself can be a mount point. */
+  private static Path discardSignerState(Path directory) throws IOException {
+    Path target = Files.createTempDirectory(directory, "discarded-");
+    try (Stream<Path> entries = Files.list(directory)) {
+      for (Path file : entries.filter(Files::isRegularFile).toList()) {
+        Files.move(file, target.resolve(file.getFileName()));
+      }
+    }
+    return target;
+  }
+
+  private static IOException createMissingStateError(String cause) {
+    return new IOException(cause + ". Mount its volume, or if it is lost run `zinnia node rejoin`");
+  }
+}

@@ -1,0 +1,128 @@
+package org.zinnia.node.runner;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.io.MonotonicClock;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.hash.MerkleTree;
+
+/** Keeps the latest head and status for other threads, and passes each event to every listener. */
+final class ReplicaEvents implements ReplicaListener {
+  private static final long STATUS_TIMEOUT_MILLIS = 10_000;
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaEvents.class);
+
+  private final List<ReplicaListener> listeners = new CopyOnWriteArrayList<>();
+  private volatile @Nullable ChainHead latestHead;
+  private volatile @Nullable ReplicaStatus latestStatus;
+  private volatile long refreshMillis;
+
+  void addListener(ReplicaListener listener) {
+    listeners.add(listener);
+  }
+
+  ChainHead getHead() {
+    return Objects.requireNonNull(latestHead);
+  }
+
+  /** The core thread computes the status, so its last ACTIVE expires while it is blocked. */
+  ReplicaStatus getStatus() {
+    ReplicaStatus status = Objects.requireNonNull(latestStatus);
+    long ageMillis = MonotonicClock.getMillis() - refreshMillis;
+    return status.isWritable() && ageMillis > STATUS_TIMEOUT_MILLIS
+        ? createOutage(
+            status,
+            System.currentTimeMillis() - ageMillis,
+            "The consensus thread has been blocked for " + ageMillis / 1000 + " s.",
+            "Check this machine's memory, disk and CPU. The node resumes by itself.")
+        : status;
+  }
+
+  /** Records a status whose state has not changed, without an event. */
+  void refreshStatus(ReplicaStatus status) {
+    refreshMillis = MonotonicClock.getMillis();
+    latestStatus = status;
+  }
+
+  /** Announces that no replica is loaded. */
+  void publishOutage(String reason, String nextAction) {
+    onStatusChanged(createOutage(getStatus(), System.currentTimeMillis(), reason, nextAction));
+  }
+
+  private static ReplicaStatus createOutage(
+      ReplicaStatus last, long sinceMillis, String reason, String nextAction) {
+    return new ReplicaStatus(
+        ReplicaState.SYNCING,
+        sinceMillis,
+        reason,
+        nextAction,
+        true,
+        false,
+        last.epoch(),
+        last.view(),
+        -1,
+        last.committedTip(),
+        last.entryCount(),
+        last.checkpointHeight(),
+        last.checkpointMillis(),
+        last.committee(),
+        last.committee().getBanks().subtract(last.provenFaulty()),
+        last.provenFaulty(),
+        null,
+        last.lowestHeight(),
+        last.fetchedBytes());
+  }
+
+  @Override
+  public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
+    notifyListeners(listener -> listener.onBlockCommitted(block, results));
+  }
+
+  @Override
+  public void onRolledBack(long height) {
+    notifyListeners(listener -> listener.onRolledBack(height));
+  }
+
+  @Override
+  public void onDisplacedCommit(Certificate certificate) {
+    notifyListeners(listener -> listener.onDisplacedCommit(certificate));
+  }
+
+  @Override
+  public void onHeadChanged(ChainHead head) {
+    latestHead = head;
+    notifyListeners(listener -> listener.onHeadChanged(head));
+  }
+
+  @Override
+  public void onStatusChanged(ReplicaStatus status) {
+    refreshStatus(status);
+    notifyListeners(listener -> listener.onStatusChanged(status));
+  }
+
+  @Override
+  public void onMessageRejected(PublicKey peer, String messageType, String reason) {
+    notifyListeners(listener -> listener.onMessageRejected(peer, messageType, reason));
+  }
+
+  /** An exception must not unwind the replica in the middle of a state change. */
+  private void notifyListeners(Consumer<ReplicaListener> event) {
+    for (ReplicaListener listener : listeners) {
+      try {
+        event.accept(listener);
+      } catch (RuntimeException exception) {
+        LOG.error("a replica listener failed", exception);
+      }
+    }
+  }
+}

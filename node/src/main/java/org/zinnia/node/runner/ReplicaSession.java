@@ -1,0 +1,157 @@
+package org.zinnia.node.runner;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.api.Environment;
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.ReplicaSetup;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.io.DeadlineTimer;
+import org.zinnia.io.MonotonicClock;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/**
+ * One loaded replica with its storage and its {@link Environment}. Once it has ended, by a failure
+ * or by {@link #endSession}, the replica is never called again and sends nothing. Core thread only.
+ */
+final class ReplicaSession implements Environment {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  final NodeStorage storage;
+
+  private final NodeThreads threads;
+  private final PeerLink link;
+  private final Consumer<Throwable> onFailure;
+  private final DeadlineTimer timer;
+  private @Nullable Replica replica;
+  private boolean hasEnded;
+  private boolean isRunQueued;
+
+  ReplicaSession(
+      NodeStorage storage, NodeThreads threads, PeerLink link, Consumer<Throwable> onFailure) {
+    this.storage = storage;
+    this.threads = threads;
+    this.link = link;
+    this.onFailure = onFailure;
+    timer = new DeadlineTimer(threads.coreLoop(), this::requestRun);
+  }
+
+  Replica loadReplica(
+      ReplicaConfig config, EpochHistory genesisHistory, NodeKeys keys, ReplicaListener listener)
+      throws IOException {
+    replica =
+        new Replica(
+            new ReplicaSetup(
+                config,
+                genesisHistory,
+                keys.transportKey().getPublicKey(),
+                keys.replicaKeys(),
+                storage.signerStore().load(),
+                storage.chainStore(),
+                this,
+                listener));
+    requestRun();
+    return replica;
+  }
+
+  void endSession() {
+    hasEnded = true;
+  }
+
+  /** Runs {@code event}, and the replica's tasks after the events that are already queued. */
+  void handleEvent(Consumer<Replica> event) {
+    runGuarded(event);
+    requestRun();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return MonotonicClock.getMillis();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long createNonce() {
+    return RANDOM.nextLong();
+  }
+
+  @Override
+  public void send(List<PublicKey> peers, Message message) {
+    link.sendFromReplica(peers, message);
+  }
+
+  @Override
+  public void syncStorage(byte @Nullable [] signerState, Runnable onDurable) {
+    runElsewhere(
+        threads.syncExecutor(),
+        () -> {
+          storage.sync(signerState);
+          return onDurable;
+        });
+  }
+
+  @Override
+  public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
+    runElsewhere(
+        threads.backgroundExecutor(),
+        () -> {
+          T result = work.get();
+          return () -> onResult.accept(result);
+        });
+  }
+
+  /** {@code work} returns its continuation, which runs on the core thread. */
+  private void runElsewhere(Executor executor, Callable<Runnable> work) {
+    executor.execute(
+        () -> {
+          try {
+            Runnable continuation = work.call();
+            threads.runOnCore(() -> handleEvent(_ -> continuation.run()));
+          } catch (Throwable failure) {
+            threads.runOnCore(() -> failSession(failure));
+          }
+        });
+  }
+
+  private void requestRun() {
+    if (!isRunQueued && !hasEnded) {
+      isRunQueued = threads.runOnCore(this::runTasks);
+    }
+  }
+
+  private void runTasks() {
+    isRunQueued = false;
+    runGuarded(loaded -> timer.requestRun(loaded.runTasks()));
+    link.flushMessages();
+  }
+
+  private void runGuarded(Consumer<Replica> event) {
+    if (!hasEnded && replica != null) {
+      try {
+        event.accept(replica);
+      } catch (Throwable failure) {
+        failSession(failure);
+      }
+    }
+  }
+
+  private void failSession(Throwable failure) {
+    if (!hasEnded) {
+      hasEnded = true;
+      onFailure.accept(failure);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package org.zinnia.node.runner;
+
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.protocol.crypto.FixedKeyVerifier;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+
+/** The node's signature verifier, and the precomputed tables of the keys that it will meet. */
+public final class VerifierTables {
+  /** The large tables of 4,000 gateways take 194 MiB. */
+  private static final long LARGE_TABLE_HEAP_BYTES = 640 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(VerifierTables.class);
+
+  private final FixedKeyVerifier verifier =
+      FixedKeyVerifier.create(
+          Runtime.getRuntime().maxMemory() >= LARGE_TABLE_HEAP_BYTES
+              ? FixedKeyVerifier.TableSize.LARGE
+              : FixedKeyVerifier.TableSize.SMALL);
+
+  public VerifierTables() {
+    verifier.warmUp(Duration.ZERO);
+  }
+
+  public SignatureVerifier getVerifier() {
+    return verifier;
+  }
+
+  /** A replica that met the full load before this would verify ten times too slowly. */
+  public void prepareForLoad(ReplicaRunner runner) {
+    registerKeys(runner);
+    boolean isVectorized = verifier.warmUp();
+    LOG.atInfo()
+        .addKeyValue("key_count", verifier.getRegisteredKeyCount())
+        .addKeyValue("vectorized", isVectorized)
+        .log("signature verifier ready");
+  }
+
+  /** Builds the tables of the committee and gateway keys that have none yet. */
+  public void registerKeys(ReplicaRunner runner) {
+    runner
+        .getHead()
+        .history()
+        .getCommittee()
+        .getSeats()
+        .values()
+        .forEach(seat -> verifier.registerKey(seat.replicaKey()));
+    runner.getGatewayKeys().listKeys().parallelStream().forEach(verifier::registerKey);
+  }
+}

@@ -1,0 +1,143 @@
+package org.zinnia.node.gateway.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.node.TestNetwork.waitUntil;
+
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.protocol.entry.Ids;
+
+@Timeout(120)
+class EventStreamsTest {
+  private TestCluster cluster;
+  private EventStreams streams;
+  private Principal principal;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 4);
+    cluster.startAllNodes();
+    var host = cluster.getHost(0);
+    var chain = new ChainAccess(host);
+    streams = new EventStreams(host, new ReplicaViews(host), chain, new BranchRegistry(chain));
+    principal =
+        new Principal(
+            Ids.createGatewayId(0, 1), cluster.network.banks().get(0).gatewayKey().getPublicKey());
+  }
+
+  @AfterEach
+  void stopCluster() {
+    streams.close();
+    cluster.close();
+  }
+
+  @Test
+  void resumesSendingFromTheOnReadyHandler() {
+    var call = openStream();
+    for (int batchCount = 1; batchCount <= 2; batchCount++) {
+      int expectedCount = batchCount;
+      waitUntil("the next batch", () -> call.batchCount.get() == expectedCount);
+      assertThat(call.onReadyHandler).as("onReadyHandler").isNotSameAs(TestCall.NO_HANDLER);
+      call.isReady = true;
+      call.onReadyHandler.run();
+    }
+    waitUntil("the last batch", () -> call.batchCount.get() == 3);
+  }
+
+  @Test
+  void releasesTheSlotOfAStreamThatIsCancelledWhileNotReady() {
+    var calls = Stream.generate(this::openStream).limit(16).toList();
+    waitUntil("the first batches", () -> calls.stream().noneMatch(TestCall::isReady));
+    assertThatThrownBy(this::openStream).hasMessageContaining("has 16 event streams");
+
+    calls.getFirst().isCancelled = true;
+    calls.getFirst().onCancelHandler.run();
+    waitUntil("a free slot", this::tryOpenStream);
+  }
+
+  private TestCall openStream() {
+    var call = new TestCall();
+    streams.openStream(Wire.WatchEventsRequest.getDefaultInstance(), principal, call);
+    return call;
+  }
+
+  private boolean tryOpenStream() {
+    try {
+      openStream();
+      return true;
+    } catch (StatusRuntimeException exception) {
+      return false;
+    }
+  }
+
+  /** Each batch clears {@code isReady}, as a batch above gRPC's buffer threshold does. */
+  private static final class TestCall extends ServerCallStreamObserver<Wire.EventBatch> {
+    static final Runnable NO_HANDLER = () -> {};
+
+    final AtomicInteger batchCount = new AtomicInteger();
+    volatile boolean isReady = true;
+    volatile boolean isCancelled;
+    Runnable onReadyHandler = NO_HANDLER;
+    Runnable onCancelHandler = NO_HANDLER;
+
+    @Override
+    public void onNext(Wire.EventBatch batch) {
+      isReady = false;
+      batchCount.incrementAndGet();
+    }
+
+    @Override
+    public boolean isReady() {
+      return isReady;
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return isCancelled;
+    }
+
+    @Override
+    public void setOnReadyHandler(Runnable handler) {
+      onReadyHandler = handler;
+    }
+
+    @Override
+    public void setOnCancelHandler(Runnable handler) {
+      onCancelHandler = handler;
+    }
+
+    @Override
+    public void onError(Throwable error) {}
+
+    @Override
+    public void onCompleted() {}
+
+    @Override
+    public void setCompression(String compression) {}
+
+    @Override
+    public void disableAutoInboundFlowControl() {}
+
+    @Override
+    public void request(int count) {}
+
+    @Override
+    public void setMessageCompression(boolean isEnabled) {}
+  }
+}

@@ -1,0 +1,138 @@
+package org.zinnia.simulator;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.SeatChange;
+import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.simulator.world.Cluster;
+import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.FakeSignatures;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MemoryDisk;
+
+/** The banks' operators: they sign governance documents with every admin key and submit them. */
+public final class Governor {
+  private static final long RESUBMISSION_MILLIS = 2_000;
+
+  private final Cluster cluster;
+  private int changeCount;
+  private int keyCount;
+
+  Governor(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /**
+   * Restarts {@code host} with an additional key, and returns the change that gives that key the
+   * seat.
+   */
+  public SeatChange rekeyReplica(Host host, int epoch) {
+    SigningKey key = createKey();
+    host.crashReplica();
+    host.setReplicaKeys(Stream.concat(host.getReplicaKeys().stream(), Stream.of(key)).toList());
+    host.startReplica();
+    return createSeatChange(host, key, false, epoch);
+  }
+
+  /**
+   * Starts an honest observer with new keys and an empty disk, and returns the change that seats
+   * it.
+   */
+  public SeatChange addCleanMachine(int bank, int epoch) {
+    SigningKey key = createKey();
+    Host host =
+        cluster.addHost(
+            bank,
+            createKey().getPublicKey(),
+            List.of(key),
+            new MemoryDisk(SignerState.createInitial().encode()));
+    host.startReplica();
+    return createSeatChange(host, key, true, epoch);
+  }
+
+  public void submitChange(int epoch, List<SeatChange> seats) {
+    int number = changeCount++;
+    byte[] message =
+        new CommitteeChange(epoch, number, seats, List.of())
+            .createSignedBytes(cluster.getGenesisHistory().getChainId());
+    CommitteeChange change = new CommitteeChange(epoch, number, seats, signAsAllBanks(message));
+    cluster
+        .getTrace()
+        .recordEvent(
+            "script",
+            "change of epoch "
+                + epoch
+                + " for seats "
+                + seats.stream().map(SeatChange::bank).toList());
+    submitUntilClosed(epoch, replica -> replica.submitCommitteeChange(change));
+  }
+
+  public void submitWaiver(int epoch, BankSet seats) {
+    byte[] message =
+        new Waiver(epoch, seats, List.of())
+            .createSignedBytes(cluster.getGenesisHistory().getChainId());
+    Waiver waiver = new Waiver(epoch, seats, signAsAllBanks(message));
+    cluster.getTrace().recordEvent("script", "waiver of epoch " + epoch + " for seats " + seats);
+    submitUntilClosed(epoch, replica -> replica.submitWaiver(waiver));
+  }
+
+  /** A replica can crash before it has stored or forwarded a document. */
+  private void submitUntilClosed(int epoch, Consumer<Replica> submission) {
+    List<Host> hosts =
+        cluster.getHonestHosts().stream()
+            .filter(host -> host.isResponsive() && host.getReplica().getStatus().epoch() == epoch)
+            .toList();
+    if (!hosts.isEmpty()) {
+      RandomChoices.selectElement(cluster.getRandom(), hosts).callReplica(submission);
+    }
+    if (cluster.getNewestHistory().getEpoch() <= epoch) {
+      cluster
+          .getScheduler()
+          .scheduleAfter(RESUBMISSION_MILLIS, () -> submitUntilClosed(epoch, submission));
+    }
+  }
+
+  private SeatChange createSeatChange(Host host, SigningKey key, boolean isFresh, int epoch) {
+    EpochHistory history = cluster.getGenesisHistory();
+    BlockId checkpoint = history.getStartHeader(0).computeId();
+    Signature readiness =
+        key.sign(
+            SeatChange.Occupant.createReadinessBytes(
+                history.getChainId(), epoch, host.getBank(), checkpoint));
+    ReplicaIdentity previous = history.getGenesis().members().get(host.getBank()).replica();
+    ReplicaIdentity identity =
+        new ReplicaIdentity(
+            key.getPublicKey(),
+            host.getTransportKey(),
+            previous.peerAddress(),
+            previous.gatewayAddress());
+    return new SeatChange(
+        host.getBank(), new SeatChange.Occupant(identity, isFresh, checkpoint, readiness));
+  }
+
+  private List<AdminSignature> signAsAllBanks(byte[] message) {
+    return IntStream.range(0, cluster.getOptions().replicaCount())
+        .mapToObj(
+            bank ->
+                new AdminSignature(
+                    bank, Consortium.getGatewayKey(Ids.createAdminId(bank)).sign(message)))
+        .toList();
+  }
+
+  private SigningKey createKey() {
+    return FakeSignatures.createKey("replacement " + keyCount++);
+  }
+}

@@ -1,0 +1,324 @@
+package org.zinnia.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.epoch.SeatChange;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.ForkMode;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
+import org.zinnia.simulator.invariant.Invariant;
+import org.zinnia.simulator.world.Cluster;
+import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MemoryDisk;
+
+/** The script of one seeded run: random faults and attacks, and then the final audit. */
+public final class RandomScenario {
+  private static final double TRANSFER_RATE = 1;
+  private static final int FLOOD_RATE = 10;
+  private static final long STEP_TIMEOUT_MILLIS = 20_000;
+
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final RandomGenerator random;
+  private final FaultInjector faults;
+  private final BankSet malicious;
+  private String attack = "none";
+
+  RandomScenario(Simulation simulation) {
+    this.simulation = simulation;
+    cluster = simulation.getCluster();
+    random = cluster.getRandom();
+    faults = new FaultInjector(simulation);
+    malicious = cluster.getOptions().malicious();
+  }
+
+  /** Derives the cluster from {@code seed}; a null count is chosen at random. */
+  public static ClusterOptions createOptions(
+      long seed, @Nullable Integer replicas, @Nullable Integer maliciousReplicas) {
+    RandomGenerator random = new SplittableRandom(seed).split();
+    // Both draws are always made, so that a run is the same with and without explicit counts.
+    int sizeDraw = random.nextInt(20);
+    int maliciousDraw = random.nextInt(1 << 20);
+    int size =
+        replicas != null ? replicas : Math.floorMod(seed, 20) == 0 ? 31 : sizeDraw < 11 ? 4 : 7;
+    List<Integer> counts =
+        size == 31
+            ? List.of(0, 10, 11, 14, 17, 20)
+            : IntStream.range(0, Thresholds.getQuorum(size)).boxed().toList();
+    int maliciousCount =
+        maliciousReplicas != null ? maliciousReplicas : counts.get(maliciousDraw % counts.size());
+    BankSet malicious =
+        RandomChoices.selectBanks(
+            random, BankSet.of(IntStream.range(0, size).toArray()), maliciousCount);
+    boolean isLarge = size > 10;
+    ReplicaConfig base = ClusterOptions.DEFAULT_CONFIG;
+    ReplicaConfig config =
+        new ReplicaConfig(
+            isLarge ? 400 : RandomChoices.selectElement(random, List.of(40, 150, 300)),
+            isLarge ? 600 : base.idleBlockIntervalMillis(),
+            RandomChoices.selectElement(random, List.of(0, 700, 1_500, 3_000)),
+            seed % 7 == 6 ? 1 : 3,
+            base.progressTimeoutMillis(),
+            RandomChoices.selectElement(random, List.of(1_000, 3_000)),
+            isLarge ? 500 : base.gossipIntervalMillis(),
+            RandomChoices.selectElement(random, List.of(4, 4_096)),
+            base.maximumPoolBytes());
+    return new ClusterOptions(
+        seed,
+        size,
+        malicious,
+        config,
+        RandomChoices.selectElement(random, List.of(5, 40, 150)),
+        !isLarge && random.nextInt(8) == 0);
+  }
+
+  /** Returns the name of the first attack, or "none". */
+  String getAttack() {
+    return attack;
+  }
+
+  /** Returns the result of {@link Simulation#finishRun}. */
+  @Nullable Map<Disposition, Integer> runScript() {
+    cluster.setTransferRate(TRANSFER_RATE);
+    simulation.runFor(random.nextInt(2_500));
+    if (malicious.isEmpty() && random.nextInt(8) == 0) {
+      runSignerRollback();
+    } else if (countSpareSeats() >= 0) {
+      runWithinFaultBound();
+    } else {
+      runForkAndRecovery();
+      if (random.nextInt(3) == 0
+          && settleCluster()
+          && simulation.getMonitor().getEpochChangeCount() > 0) {
+        runLaterEpoch();
+      }
+    }
+    return simulation.finishRun();
+  }
+
+  /** With enough unproven accomplices the next epoch forks too. Otherwise old disks come back. */
+  private void runLaterEpoch() {
+    if (countSpareSeats() < 0) {
+      runForkAndRecovery();
+    } else {
+      runWithinFaultBound();
+    }
+  }
+
+  private void runWithinFaultBound() {
+    // A replica without its data counts against the fault bound, and sits out an epoch change.
+    boolean isReconfiguring = random.nextInt(4) == 0;
+    Committee committee = getCommittee();
+    int absenceBound =
+        committee.getSize() - committee.getSupermajority() - getMaliciousSeats().size();
+    int diskLossCount = isReconfiguring ? Math.max(0, absenceBound) : countSpareSeats();
+    faults.allowDiskLoss(
+        RandomChoices.selectBanks(random, committee.getBanks().subtract(malicious), diskLossCount));
+    if (!getMaliciousSeats().isEmpty() && random.nextInt(5) == 0) {
+      startFork();
+      simulation.runFor(random.nextInt(5_000));
+    }
+    injectFaults(random.nextInt(3, random.nextInt(8) == 0 ? 30 : 9));
+    if (isReconfiguring) {
+      submitCommitteeChange(absenceBound < 0);
+      injectFaults(random.nextInt(8));
+    }
+  }
+
+  /**
+   * A rollback of the signer state is safe only if an answering peer has seen a later vote, so this
+   * script has no other fault.
+   */
+  private void runSignerRollback() {
+    Host host = RandomChoices.selectElement(random, cluster.getHonestHosts());
+    MemoryDisk backup = host.getDisk().copyWithSignerState(host.getDisk().getSignerState());
+    simulation.runFor(random.nextInt(4_000));
+    host.replaceDisk(backup);
+    simulation.runFor(cluster.getOptions().maximumDelayMillis() + random.nextInt(10, 1_500));
+  }
+
+  private void runForkAndRecovery() {
+    for (int faultCount = random.nextInt(-8, 4); faultCount > 0; faultCount--) {
+      faults.injectFault();
+    }
+    settleCluster();
+    if (getMaliciousSeats().isEmpty()) {
+      // An epoch change during the faults has excluded the last malicious seat.
+      return;
+    }
+    List<Host> twins = List.of();
+    if (random.nextInt(8) == 0) {
+      runAdaptiveAttack(random.nextInt(4_000, 16_000));
+    } else {
+      twins = startFork();
+      simulation.tryRunUntil(
+          () -> simulation.getMonitor().hasForked(getCommittee().getEpoch()), STEP_TIMEOUT_MILLIS);
+      simulation.runFor(random.nextInt(3_000));
+      if (random.nextInt(5) == 0
+          && Invariant.EPOCH_HAS_ONE_SUCCESSOR.isPromised(cluster.getOptions())) {
+        // Each side starts an epoch change before it knows of the fork.
+        simulation.getGovernor().submitChange(getCommittee().getEpoch(), List.of());
+        simulation.runFor(random.nextInt(8_000));
+      }
+      for (int faultCount = random.nextInt(-6, 3); faultCount > 0; faultCount--) {
+        faults.injectFault();
+      }
+    }
+    faults.takeBackups();
+    if (random.nextBoolean()) {
+      twins.forEach(Host::crashReplica);
+    }
+    simulation.healNetwork();
+    if (!cluster.getHiddenReceipts().isEmpty()) {
+      simulation.runFor(random.nextInt(4_000));
+    }
+    changeMisbehavior(malicious);
+    Host auditor = RandomChoices.selectElement(random, cluster.getHonestHosts());
+    if (random.nextBoolean() && auditor.isResponsive()) {
+      cluster.getHiddenReceipts().forEach(receipt -> cluster.presentReceipt(auditor, receipt));
+    }
+    injectFaults(random.nextInt(8));
+  }
+
+  /**
+   * Ends all faults of the network, and returns whether every honest replica then accepts writes.
+   */
+  private boolean settleCluster() {
+    simulation.healNetwork();
+    cluster.getHonestHosts().forEach(Host::startReplica);
+    return simulation.tryRunUntil(
+        () ->
+            cluster.getHonestHosts().stream()
+                .allMatch(
+                    host ->
+                        host.isResponsive()
+                            && host.getReplica().getStatus().isWritable()
+                            && host.getReplica().getHead().history().getEpoch()
+                                == simulation.getMonitor().getEpochChangeCount()),
+        STEP_TIMEOUT_MILLIS);
+  }
+
+  private void injectFaults(int faultCount) {
+    for (int index = 0; index < faultCount; index++) {
+      if (!malicious.isEmpty() && random.nextInt(3) == 0) {
+        changeMisbehavior(
+            random.nextBoolean()
+                ? malicious
+                : RandomChoices.selectBanks(
+                    random, malicious, 1 + random.nextInt(malicious.size())));
+      }
+      faults.injectFault();
+      if (!getMaliciousSeats().isEmpty() && random.nextInt(8) == 0) {
+        runAdaptiveAttack(random.nextInt(6_000));
+      }
+    }
+  }
+
+  private void runAdaptiveAttack(long durationMillis) {
+    recordAttack("adaptive");
+    new AdaptiveAttacker(simulation).attackFor(durationMillis);
+  }
+
+  /**
+   * Re-keys some honest seats and readmits excluded banks. Without a waiver the malicious seats
+   * could block it.
+   */
+  private void submitCommitteeChange(boolean needsWaiver) {
+    Committee committee = getCommittee();
+    int epoch = committee.getEpoch();
+    Governor governor = simulation.getGovernor();
+    BankSet honestSeats = committee.getBanks().subtract(malicious);
+    List<SeatChange> seats = new ArrayList<>();
+    for (Host host :
+        cluster.getHosts(RandomChoices.selectBanks(random, honestSeats, random.nextInt(3)))) {
+      seats.add(governor.rekeyReplica(host, epoch));
+    }
+    for (int bank :
+        RandomChoices.selectBanks(
+                random, malicious.subtract(committee.getBanks()), random.nextInt(3))
+            .toArray()) {
+      seats.add(governor.addCleanMachine(bank, epoch));
+    }
+    governor.submitChange(epoch, seats);
+    if (needsWaiver) {
+      cluster
+          .getScheduler()
+          .scheduleAfter(random.nextInt(3_000), () -> governor.submitWaiver(epoch, honestSeats));
+    }
+  }
+
+  private void changeMisbehavior(BankSet banks) {
+    MisbehaviorMode mode = RandomChoices.selectElement(random, List.of(MisbehaviorMode.values()));
+    simulation.setMisbehavior(banks, new AdversaryCommand.Misbehave(mode, FLOOD_RATE));
+  }
+
+  /**
+   * Chooses sides that can both reach a quorum if any can. Returns the twins that it has started.
+   */
+  private List<Host> startFork() {
+    Committee committee = getCommittee();
+    int quorum = committee.getQuorum();
+    BankSet attackers = getMaliciousSeats();
+    BankSet honest = committee.getBanks().subtract(attackers);
+    boolean isTwins = committee.getEpoch() == 0 && random.nextInt(4) == 0;
+    int spareCount = Math.max(0, attackers.size() - (2 * quorum - committee.getSize()));
+    int oneSideCount =
+        isTwins
+            ? 0
+            : RandomChoices.selectElement(
+                random, List.of(0, spareCount, random.nextInt(spareCount + 1)));
+    BankSet oneSideOnly = RandomChoices.selectBanks(random, attackers, oneSideCount);
+    int largestSize = Math.max(1, honest.size() - Math.max(1, quorum - attackers.size()));
+    int smallestSize = Math.clamp(quorum - attackers.size() + oneSideOnly.size(), 1, largestSize);
+    BankSet secondSide =
+        RandomChoices.selectBanks(random, honest, random.nextInt(smallestSize, largestSize + 1));
+    if (isTwins) {
+      recordAttack("twins");
+      return simulation.startTwins(honest.subtract(secondSide), secondSide);
+    }
+    if (oneSideOnly.isEmpty() && random.nextInt(3) == 0) {
+      recordAttack("echo");
+      simulation.startEchoAttack(honest.subtract(secondSide), secondSide);
+      return List.of();
+    }
+    ForkMode mode = RandomChoices.selectElement(random, List.of(ForkMode.values()));
+    recordAttack(mode.getName());
+    simulation.startFork(
+        new AdversaryCommand.Fork(
+            mode, attackers, honest.subtract(secondSide), secondSide, oneSideOnly));
+    return List.of();
+  }
+
+  private void recordAttack(String name) {
+    attack = attack.equals("none") ? name : attack;
+  }
+
+  private Committee getCommittee() {
+    return cluster.getNewestHistory().getCommittee();
+  }
+
+  private BankSet getMaliciousSeats() {
+    Committee committee = getCommittee();
+    return malicious.filter(
+        bank ->
+            committee
+                .getKeys(bank)
+                .contains(cluster.getHost(bank).getReplicaKeys().getFirst().getPublicKey()));
+  }
+
+  /** Returns the fault bound of the current committee minus its malicious seats. */
+  private int countSpareSeats() {
+    return Thresholds.getFaultBound(getCommittee().getSize()) - getMaliciousSeats().size();
+  }
+}

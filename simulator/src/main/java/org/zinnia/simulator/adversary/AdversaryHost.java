@@ -1,0 +1,20 @@
+package org.zinnia.simulator.adversary;
+
+import java.util.List;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.crypto.PublicKey;
+
+/** The process or simulator around an {@link Adversary}. Called on the replica's core thread. */
+public interface AdversaryHost {
+  /** Returns a monotonic time. */
+  long getTimeMillis();
+
+  /** Returns the wrapped replica's head. Not called while the replica is being constructed. */
+  ChainHead getHead();
+
+  /** Sends to the peers with these transport keys, without passing through the adversary. */
+  void send(List<PublicKey> peers, Message message);
+
+  void reportEvent(AdversaryEvent event);
+}

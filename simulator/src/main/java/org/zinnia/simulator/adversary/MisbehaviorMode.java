@@ -1,0 +1,37 @@
+package org.zinnia.simulator.adversary;
+
+/** What a malicious replica does apart from a fork. Written like {@code corrupt-sync}. */
+public enum MisbehaviorMode {
+  NONE,
+  /** Sends nothing. */
+  SILENT,
+  /** Sends half of its peers a conflicting proposal or vote before each real one. */
+  EQUIVOCATE,
+  /** Sends valid redundant evidence and invalid signatures at a high rate. */
+  FLOOD,
+  /** Sends forged evidence against its peers. */
+  ACCUSE,
+  /** Alters the headers, blocks, manifests and state chunks that it serves. */
+  CORRUPT_SYNC,
+  /** Sends each batch to the leader only, or to all but the leader, and ignores batch requests. */
+  WITHHOLD_BATCHES,
+  /** Ignores the batches of other replicas while it leads. */
+  CENSOR,
+  /** Delays each proposal by three quarters of the progress timeout. */
+  SLOW_LEADER,
+  /** Sends different reports, proposals and votes of an epoch change to different peers. */
+  SPLIT_RECOVERY;
+
+  public static MisbehaviorMode parseName(String name) {
+    return ModeNames.parseName(values(), name);
+  }
+
+  /** Returns whether the mode changes nothing until the replica leads a view. */
+  public boolean needsLeadership() {
+    return this == CENSOR || this == SLOW_LEADER;
+  }
+
+  public String getName() {
+    return ModeNames.formatName(this);
+  }
+}

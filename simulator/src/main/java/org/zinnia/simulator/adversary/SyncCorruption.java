@@ -1,0 +1,77 @@
+package org.zinnia.simulator.adversary;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.Digest;
+
+/** See {@link MisbehaviorMode#CORRUPT_SYNC}. Altered answers still decode. */
+final class SyncCorruption extends Misbehavior {
+  SyncCorruption(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
+    super(MisbehaviorMode.CORRUPT_SYNC, context, output);
+  }
+
+  @Override
+  void sendOutbound(List<PublicKey> peers, Message message) {
+    switch (message) {
+      case SyncMessage.HeaderResponse(BlockId tip, List<BlockHeader> headers) ->
+          sendAltered(
+              peers,
+              new SyncMessage.HeaderResponse(tip, changeLast(headers, Forgery::changeTimestamp)));
+      case SyncMessage.BlockResponse(BlockId firstId, List<FullBlock> blocks) ->
+          sendAltered(
+              peers,
+              new SyncMessage.BlockResponse(
+                  firstId, blocks.stream().map(SyncCorruption::corruptBlock).toList()));
+      case SyncMessage.ManifestResponse manifest ->
+          sendAltered(
+              peers,
+              new SyncMessage.ManifestResponse(
+                  manifest.checkpoint(),
+                  manifest.block(),
+                  manifest.history(),
+                  changeLast(manifest.chunkHashes(), hash -> Digest.compute(hash.encode()))));
+      case SyncMessage.ChunkResponse(Digest stateRoot, int firstIndex, List<byte[]> chunks) ->
+          sendAltered(
+              peers,
+              new SyncMessage.ChunkResponse(
+                  stateRoot, firstIndex, changeLast(chunks, Forgery::flipLastBit)));
+      default -> super.sendOutbound(peers, message);
+    }
+  }
+
+  private static FullBlock corruptBlock(FullBlock original) {
+    Block block = original.block();
+    if (original.batches().isEmpty()) {
+      return new FullBlock(
+          new Block(Forgery.changeTimestamp(block.header()), block.payload(), block.justify()),
+          List.of());
+    }
+    return new FullBlock(
+        block,
+        changeLast(
+            original.batches(),
+            batch ->
+                new Batch(
+                    batch.getEpoch(),
+                    batch.getOrigin(),
+                    Forgery.flipLastBit(batch.getEntryBytes()))));
+  }
+
+  private static <T> List<T> changeLast(List<T> elements, UnaryOperator<T> change) {
+    List<T> copy = new ArrayList<>(elements);
+    if (!copy.isEmpty()) {
+      copy.add(change.apply(copy.removeLast()));
+    }
+    return copy;
+  }
+}

@@ -1,0 +1,60 @@
+package org.zinnia.simulator.adversary;
+
+import org.zinnia.protocol.committee.BankSet;
+
+/**
+ * Says on which side the malicious replicas vote in each view of a fork. They send timeouts on the
+ * other. Every malicious replica derives the same assignment from the {@link ForkAgreement}.
+ */
+final class ViewAssignment {
+  private final AdversaryCommand.Fork plan;
+  private final AttackContext context;
+  private final long startView;
+
+  /**
+   * {@code lastVotedView} is the last view with malicious votes. Those can have ended it, so the
+   * next view may have begun before the fork.
+   */
+  ViewAssignment(AdversaryCommand.Fork plan, AttackContext context, long lastVotedView) {
+    this.plan = plan;
+    this.context = context;
+    BankSet startLeaders =
+        switch (plan.mode()) {
+          case SAME_VIEW -> plan.getDoubleSigners();
+          case CROSS_VIEW -> context.getCommittee().getBanks();
+          case HIDDEN_CERTIFICATE -> plan.secondSide();
+        };
+    long view = lastVotedView + 2;
+    long lastCandidate = view + context.getCommittee().getSize() - 1;
+    while (view < lastCandidate && !startLeaders.contains(context.getLeader(view))) {
+      view++;
+    }
+    startView = view;
+  }
+
+  /** Returns the first view that gets malicious votes. */
+  long getStartView() {
+    return startView;
+  }
+
+  /**
+   * Returns whether both sides get votes in {@code view}. On a slow machine honest replicas time
+   * out of it early, so the malicious ones add no timeout until enough are locked on its block.
+   */
+  boolean isSharedView(long view) {
+    return plan.mode() == ForkMode.SAME_VIEW && view == startView;
+  }
+
+  boolean isVotingOnFirstSide(long view) {
+    return view >= startView && !plan.secondSide().contains(context.getLeader(view));
+  }
+
+  boolean isVotingOnSecondSide(long view) {
+    boolean isLedBySide = view >= startView && plan.secondSide().contains(context.getLeader(view));
+    return switch (plan.mode()) {
+      case SAME_VIEW -> view == startView || isLedBySide;
+      case CROSS_VIEW -> isLedBySide;
+      case HIDDEN_CERTIFICATE -> view == startView;
+    };
+  }
+}

@@ -1,0 +1,64 @@
+package org.zinnia.simulator.adversary;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
+
+/** Infers the main-chain view of honest replicas from their messages, without verifying them. */
+final class ViewTracker {
+  private final int epoch;
+  private long view = 1;
+  private @Nullable Certificate timeoutCertificate;
+
+  ViewTracker(int epoch) {
+    this.epoch = epoch;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  long getView() {
+    return view;
+  }
+
+  /** Returns the timeout certificate that ended the previous view, if one is known. */
+  @Nullable Certificate getViewEntry() {
+    return timeoutCertificate != null && timeoutCertificate.statement().getProvenView() == view
+        ? timeoutCertificate
+        : null;
+  }
+
+  boolean isMainChain(Statement statement) {
+    return statement.epoch() == epoch && statement.instance() == Instance.MAIN;
+  }
+
+  void observeMessage(Message message) {
+    Vote vote = Messages.findVote(message);
+    if (vote != null && isMainChain(vote.statement())) {
+      Statement statement = vote.statement();
+      // A commit vote implies a prepare certificate, which can end the view.
+      view =
+          Math.max(
+              view,
+              statement.kind() == StatementKind.COMMIT
+                  ? statement.getProvenView()
+                  : statement.getView());
+    }
+    Messages.listCertificates(message).forEach(this::observeCertificate);
+  }
+
+  void observeCertificate(Certificate certificate) {
+    Statement statement = certificate.statement();
+    if (isMainChain(statement) && statement.getProvenView() >= view) {
+      view = statement.getProvenView();
+      if (statement.kind() == StatementKind.TIMEOUT) {
+        timeoutCertificate = certificate;
+      }
+    }
+  }
+}

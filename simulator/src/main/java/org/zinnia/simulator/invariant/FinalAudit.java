@@ -1,0 +1,311 @@
+package org.zinnia.simulator.invariant;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.simulator.world.Cluster;
+import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.Gateway;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.Trace;
+
+/**
+ * Checks the invariants that must hold some time after the faults end. Every honest replica must be
+ * running. The caller repeats {@link #checkConvergence} until it passes or a timeout expires.
+ */
+public final class FinalAudit {
+  private final Cluster cluster;
+  private final ClusterOptions options;
+  private final SafetyMonitor monitor;
+  private final List<Host> hosts;
+  private final boolean hasVisibleConflict;
+
+  public FinalAudit(Cluster cluster, SafetyMonitor monitor) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    options = cluster.getOptions();
+    hosts = cluster.getHonestHosts();
+    hasVisibleConflict = findVisibleConflict();
+  }
+
+  /**
+   * Above the fault bound, replicas that only stay silent can stop writes and leave no proof. So
+   * writes must resume only if there is a conflict to prove.
+   */
+  public boolean isConvergenceRequired() {
+    int faultBound = Thresholds.getFaultBound(options.replicaCount());
+    return Invariant.WRITES_RESUME.isPromised(options)
+        && (options.malicious().size() <= faultBound || hasVisibleConflict || isForkProven());
+  }
+
+  /**
+   * Returns the honest seats if the protocol requires a waiver for them, and otherwise null. That
+   * is so only in an epoch without a fork, after epoch changes that saw no fork have excluded so
+   * few keys that the remaining malicious seats can block the smaller committee by silence.
+   */
+  public @Nullable BankSet findWaiverSeats() {
+    EpochHistory history = cluster.getNewestHistory();
+    Committee committee = history.getCommittee();
+    BankSet honestSeats =
+        BankSet.of(
+            hosts.stream()
+                .mapToInt(host -> host.getReplica().getBank())
+                .filter(committee.getBanks()::contains)
+                .toArray());
+    int provenCount = committee.getBanks().intersect(monitor.getProvenBanks()).size();
+    boolean hasRecoveredFork =
+        history.getRecords().stream()
+            .flatMap(record -> record.decision().displaced().stream())
+            .anyMatch(DisplacedSegment::isCommitted);
+    boolean isBlocked =
+        committee.getSize() < options.replicaCount()
+            && !hasRecoveredFork
+            && !monitor.hasForked(committee.getEpoch())
+            && honestSeats.size() < committee.getQuorum()
+            && honestSeats.size() + provenCount < committee.getSupermajority();
+    return isBlocked ? honestSeats : null;
+  }
+
+  /** Returns whether a conflict was visible at the start of the audit and is not proven yet. */
+  public boolean isProofOutstanding() {
+    return hasVisibleConflict && !isForkProven();
+  }
+
+  public void checkProofs() {
+    Invariant.CONFLICT_YIELDS_PROOF.check(
+        options,
+        !isProofOutstanding(),
+        () ->
+            "honest replicas or receipts conflict, but the proven banks are "
+                + hosts.stream().map(FinalAudit::getProvenBanks).toList());
+  }
+
+  /** Presents each receipt that a random honest replica does not have in its history. */
+  public void presentReceipts() {
+    for (Receipt receipt : cluster.listReceipts()) {
+      Host host = selectHost();
+      if (host.isResponsive() && !isInHistory(host, receipt.blockProof().header())) {
+        cluster.presentReceipt(host, receipt);
+      }
+    }
+  }
+
+  /** Does what a node does when a read for a gateway finds a corrupt block. */
+  public void reportCorruptBlocks() {
+    for (Host host : hosts) {
+      for (long height : listCorruptHeights(host)) {
+        host.callReplica(replica -> replica.repairBlock(height));
+      }
+    }
+  }
+
+  /** Returns why some honest replica or gateway is not yet in normal operation, or null. */
+  public @Nullable String findObstacle() {
+    int epoch = monitor.getEpochChangeCount();
+    for (Host host : hosts) {
+      ReplicaStatus status = host.getReplica().getStatus();
+      boolean hasSeat = host.getReplica().getBank() >= 0;
+      if (status.epoch() != epoch || (hasSeat && (!status.isWritable() || !status.isSigning()))) {
+        return host + " is " + Trace.formatStatus(status);
+      }
+    }
+    for (Gateway gateway : cluster.getGateways()) {
+      if (gateway.getPendingCount() > 0) {
+        return gateway + " has " + gateway.getPendingCount() + " pending transfers";
+      }
+    }
+    return null;
+  }
+
+  /** Throws unless all histories agree and account for every receipt. */
+  public void checkConvergence() {
+    Host reference = Collections.max(hosts, Comparator.comparingLong(FinalAudit::getHeight));
+    long entryCount = reference.getReplica().getStatus().entryCount();
+    for (Host host : hosts) {
+      boolean isIdentical =
+          host.getReplica().getStatus().entryCount() == entryCount
+              && listCorruptHeights(host).isEmpty();
+      for (long height = getHeight(host); height >= 0 && isIdentical; height--) {
+        BlockId id = host.getDisk().getCommittedId(height);
+        isIdentical = id != null && id.equals(reference.getDisk().getCommittedId(height));
+      }
+      Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE.check(
+          options,
+          isIdentical,
+          () ->
+              "%s with heights %d..%d differs from %s with heights %d..%d"
+                  .formatted(
+                      host,
+                      host.getDisk().getLowestHeight(),
+                      getHeight(host),
+                      reference,
+                      reference.getDisk().getLowestHeight(),
+                      getHeight(reference)));
+    }
+    for (BlockId checkpoint : monitor.getCheckpoints()) {
+      Invariant.CHECKPOINT_IS_NEVER_REVERTED.check(
+          options,
+          checkpoint.equals(reference.getDisk().getCommittedId(checkpoint.height())),
+          () -> "checkpoint %s is not in the history of %s".formatted(checkpoint, reference));
+    }
+    cluster.listReceipts().forEach(receipt -> checkReceipt(selectHost(), receipt));
+    checkLedger(reference);
+  }
+
+  /** Returns how many receipts have each disposition in the history of one honest replica. */
+  public Map<Disposition, Integer> countDispositions() {
+    Map<Disposition, Integer> counts = new EnumMap<>(Disposition.class);
+    ChainReader reader = hosts.getFirst().createReader();
+    for (Receipt receipt : cluster.listReceipts()) {
+      ReversalProof proof =
+          isInHistory(hosts.getFirst(), receipt.blockProof().header())
+              ? null
+              : reader.findReversalProof(receipt);
+      Disposition disposition = proof == null ? null : proof.getDisposition();
+      if (disposition != null) {
+        counts.merge(disposition, 1, Integer::sum);
+      }
+    }
+    return counts;
+  }
+
+  private void checkReceipt(Host host, Receipt receipt) {
+    BlockHeader header = receipt.blockProof().header();
+    EntryContent content = receipt.content();
+    String name =
+        "receipt of gateway %s #%d in epoch %d at height %d"
+            .formatted(
+                Ids.formatGatewayId(content.gatewayId()),
+                content.sequence(),
+                header.epoch(),
+                header.height());
+    if (isInHistory(host, header)) {
+      Receipt current = host.createReader().findReceipt(content.gatewayId(), content.sequence());
+      Invariant.LEDGER_IS_CORRECT.check(
+          options,
+          current != null
+              && current.content().equals(content)
+              && current.outcome() == receipt.outcome(),
+          () -> "%s answers the %s with %s".formatted(host, name, current));
+      return;
+    }
+    Invariant.SAVED_TRANSFER_IS_NEVER_REVERTED.check(
+        options, false, () -> "the %s is not in the history of %s".formatted(name, host));
+    ReversalProof proof = host.createReader().findReversalProof(receipt);
+    try {
+      InvalidDataException.require(proof != null, "it has none");
+      Objects.requireNonNull(proof).verify(host.getReplica().getHead().history());
+    } catch (InvalidDataException exception) {
+      Invariant.REVERSAL_HAS_PROOF.check(
+          options,
+          false,
+          () ->
+              "%s cannot prove the reversal of the %s: %s"
+                  .formatted(host, name, exception.getMessage()));
+    }
+    Invariant.SAVED_TRANSFER_IS_FOUND.check(
+        options,
+        proof != null && proof.current() != null,
+        () -> "%s has no current entry for the %s".formatted(host, name));
+  }
+
+  private void checkLedger(Host reference) {
+    LedgerModel model = new LedgerModel(options, cluster.getGenesisHistory().getGenesis());
+    for (long height = 0; height <= getHeight(reference); height++) {
+      FullBlock block = reference.getDisk().getCommittedBlock(height);
+      if (block == null) {
+        Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE.check(
+            options, false, () -> reference + " lacks a committed block");
+        return;
+      }
+      model.applyBlock(block);
+    }
+    BlockId tip = reference.getDisk().getCommittedTip();
+    for (Host host : hosts) {
+      if (Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE.isPromised(options)
+          || Objects.equals(host.getDisk().getCommittedTip(), tip)) {
+        model.checkBalances(host);
+      }
+    }
+  }
+
+  /** Looks for two blocks of one epoch and height among the honest histories and the receipts. */
+  private boolean findVisibleConflict() {
+    Map<List<Long>, BlockHeader> headers = new HashMap<>();
+    List<BlockHeader> candidates = new ArrayList<>();
+    if (monitor.hasForked()) {
+      cluster.listReceipts().forEach(receipt -> candidates.add(receipt.blockProof().header()));
+      for (Host host : hosts) {
+        for (long height = host.getDisk().getLowestHeight(); height <= getHeight(host); height++) {
+          Stream.ofNullable(host.getDisk().getCommittedBlock(height))
+              .map(FullBlock::getHeader)
+              .forEach(candidates::add);
+        }
+      }
+    }
+    return candidates.stream()
+        .anyMatch(
+            header ->
+                !headers
+                    .computeIfAbsent(List.of((long) header.epoch(), header.height()), _ -> header)
+                    .equals(header));
+  }
+
+  private boolean isForkProven() {
+    return hosts.stream()
+        .anyMatch(
+            host -> getProvenBanks(host).size() > Thresholds.getFaultBound(options.replicaCount()));
+  }
+
+  private Host selectHost() {
+    return hosts.get(cluster.getRandom().nextInt(hosts.size()));
+  }
+
+  private static BankSet getProvenBanks(Host host) {
+    ChainHead head = host.getReplica().getHead();
+    return head.history().getCommittee(0).findBanks(Proof.collectKeys(head.proofs()));
+  }
+
+  private static boolean isInHistory(Host host, BlockHeader header) {
+    return Branch.isCommitted(host.getDisk(), header.computeId());
+  }
+
+  private static List<Long> listCorruptHeights(Host host) {
+    return LongStream.rangeClosed(host.getDisk().getLowestHeight(), getHeight(host))
+        .filter(height -> host.getDisk().getCommittedBlock(height) == null)
+        .boxed()
+        .toList();
+  }
+
+  private static long getHeight(Host host) {
+    BlockId tip = host.getDisk().getCommittedTip();
+    return tip == null ? -1 : tip.height();
+  }
+}

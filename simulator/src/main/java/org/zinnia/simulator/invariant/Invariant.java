@@ -1,0 +1,76 @@
+package org.zinnia.simulator.invariant;
+
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.simulator.world.ClusterOptions;
+
+/** Each promise, with the largest number of malicious replicas under which it holds. */
+public enum Invariant {
+  /**
+   * Honest replicas never commit conflicting blocks, and every receipt's block stays in the
+   * history.
+   */
+  SAVED_TRANSFER_IS_NEVER_REVERTED(Thresholds::getFaultBound),
+  /**
+   * After a recovery, each saved transfer is kept, replayed or reverted without being sent again.
+   */
+  SAVED_TRANSFER_IS_FOUND(Thresholds::getMaximumFreshSeats),
+  /** Once the network heals, every honest replica signs and every pending transfer is saved. */
+  WRITES_RESUME(
+      size -> size - Thresholds.getSupermajority(size) + Thresholds.getFaultBound(size) + 1),
+  CHECKPOINT_IS_NEVER_REVERTED(Invariant::getSupermajorityBound),
+  EPOCH_HAS_ONE_SUCCESSOR(Invariant::getSupermajorityBound),
+  /** After a recovery, all honest replicas hold the same blocks from the genesis on. */
+  HISTORY_IS_IDENTICAL_AND_GAP_FREE(Invariant::getSupermajorityBound),
+  /** A receipt whose block is displaced has a reversal proof against more than the fault bound. */
+  REVERSAL_HAS_PROOF(size -> Thresholds.getQuorum(size) - 1),
+  /**
+   * Conflicting receipts yield proof against more than the fault bound, even if no recovery
+   * follows.
+   */
+  CONFLICT_YIELDS_PROOF(size -> size),
+  /**
+   * A proof names only malicious keys, and a seat is lost only by a proof or a committee change.
+   */
+  NO_EXCLUSION_WITHOUT_PROOF(size -> size),
+  /** No two signatures that left an honest replica are evidence against it. */
+  HONEST_SIGNATURES_ARE_NOT_EVIDENCE(size -> size),
+  /**
+   * A replica that knows of a conflict refuses writes and serves stale reads from its checkpoint.
+   */
+  CONFLICT_REFUSES_WRITES(size -> size),
+  /** Receipts verify, each number executes once, and balances match an independent calculation. */
+  LEDGER_IS_CORRECT(size -> Thresholds.getQuorum(size) - 1),
+  /** No input makes a replica throw. */
+  REPLICA_DOES_NOT_FAIL(size -> size);
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final IntUnaryOperator maliciousBound;
+
+  Invariant(IntUnaryOperator maliciousBound) {
+    this.maliciousBound = maliciousBound;
+  }
+
+  public int getMaliciousBound(int replicaCount) {
+    return maliciousBound.applyAsInt(replicaCount);
+  }
+
+  public boolean isPromised(ClusterOptions options) {
+    return options.malicious().size() <= getMaliciousBound(options.replicaCount());
+  }
+
+  /**
+   * Throws unless {@code condition} holds or this invariant is not promised under {@code options}.
+   */
+  void check(ClusterOptions options, boolean condition, Supplier<String> description) {
+    if (!condition && isPromised(options)) {
+      throw new InvariantViolation(this, description.get(), null);
+    }
+  }
+
+  /** Two supermajorities share one more replica than this. */
+  private static int getSupermajorityBound(int size) {
+    return 2 * Thresholds.getSupermajority(size) - size - 1;
+  }
+}

@@ -1,0 +1,283 @@
+package org.zinnia.simulator.invariant;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.api.AccountReading;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.simulator.adversary.Messages;
+import org.zinnia.simulator.world.ClusterObserver;
+import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.Trace;
+
+/** Checks the invariants that must hold at every instant. */
+public final class SafetyMonitor implements ClusterObserver {
+  private final ClusterOptions options;
+  private final BlockRegistry blocks = new BlockRegistry();
+  private final Map<SignerId, SignatureLog> signatureLogs = new HashMap<>();
+  private final Map<Position, BlockId> committedIds = new HashMap<>();
+  private final Map<Long, BlockId> firstCommittedIds = new HashMap<>();
+  private final Map<Integer, Decision> decisions = new HashMap<>();
+  private final NavigableMap<Long, BlockId> checkpoints = new TreeMap<>();
+  private final Set<Proof> verifiedProofs = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<EpochRecord> verifiedRecords =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<PublicKey> maliciousKeys = new HashSet<>();
+  private final Set<Integer> forkedEpochs = new HashSet<>();
+  private BankSet provenBanks = BankSet.EMPTY;
+
+  private record SignerId(int bank, int epoch, Instance instance) {}
+
+  private record Position(int epoch, long height) {}
+
+  public SafetyMonitor(ClusterOptions options) {
+    this.options = options;
+    for (int bank : options.malicious().toArray()) {
+      maliciousKeys.add(Consortium.getReplicaKey(bank).getPublicKey());
+    }
+  }
+
+  /** Returns whether two conflicting blocks of one epoch have been committed. */
+  public boolean hasForked() {
+    return !forkedEpochs.isEmpty();
+  }
+
+  public boolean hasForked(int epoch) {
+    return forkedEpochs.contains(epoch);
+  }
+
+  /** Returns the banks against which some honest replica has held a proof. */
+  public BankSet getProvenBanks() {
+    return provenBanks;
+  }
+
+  public int getEpochChangeCount() {
+    return decisions.size();
+  }
+
+  Collection<BlockId> getCheckpoints() {
+    return checkpoints.values();
+  }
+
+  /** Records a block that has a commit certificate, whether or not an honest replica knows it. */
+  public void addCommittedHeader(BlockHeader header, Object source) {
+    BlockId id = header.computeId();
+    blocks.addHeader(id, header);
+    if (!committedIds
+        .computeIfAbsent(new Position(header.epoch(), id.height()), _ -> id)
+        .equals(id)) {
+      forkedEpochs.add(header.epoch());
+    }
+    BlockId firstId = firstCommittedIds.computeIfAbsent(id.height(), _ -> id);
+    Invariant.SAVED_TRANSFER_IS_NEVER_REVERTED.check(
+        options,
+        firstId.equals(id),
+        () -> "%s committed %s after a commit of %s".formatted(source, id, firstId));
+  }
+
+  @Override
+  public void onMessageSent(Host host, Message message) {
+    if (message instanceof OrderingMessage.Proposal proposal) {
+      blocks.addHeader(proposal.leaderVote().statement().getBlockId(), proposal.block().header());
+    }
+    Vote vote = Messages.findVote(message);
+    if (vote != null && vote.bank() == host.getBank()) {
+      addSignature(host, vote.statement());
+    }
+    Messages.listCertificates(message).forEach(certificate -> addCertificate(host, certificate));
+  }
+
+  @Override
+  public void onBlockCommitted(Host host, FullBlock block) {
+    addCommittedHeader(block.getHeader(), host);
+  }
+
+  @Override
+  public void onHeadChanged(Host host, ChainHead head) {
+    head.proofs().forEach(proof -> checkProof(host, proof, head.history()));
+    for (EpochRecord record : head.history().getRecords()) {
+      if (verifiedRecords.add(record)) {
+        checkEpochRecord(host, record, head.history());
+      }
+    }
+    if (head.checkpoint() != null) {
+      checkCheckpoint(host, head.checkpoint().checkpoint().getBlockId());
+    }
+  }
+
+  @Override
+  public void onReceiptServed(Host host, Receipt receipt) {
+    ChainHead head = host.getReplica().getHead();
+    try {
+      receipt.verify(head.history());
+    } catch (InvalidDataException exception) {
+      Invariant.LEDGER_IS_CORRECT.check(
+          options, false, () -> host + " served an invalid receipt: " + exception.getMessage());
+    }
+    addCertificate(host, receipt.blockProof().certificate());
+    Invariant.CONFLICT_REFUSES_WRITES.check(
+        options,
+        !head.isStale() || receipt.blockProof().isFinal(),
+        () -> host + " is stale but served a receipt that no checkpoint covers");
+  }
+
+  /** Checks a responsive honest replica that has run its tasks. */
+  public void checkStatus(Host host) {
+    Replica replica = host.getReplica();
+    ReplicaStatus status = replica.getStatus();
+    ChainHead head = replica.getHead();
+    Committee committee = head.history().getCommittee();
+    boolean isFrozen =
+        status.state() == ReplicaState.CONFLICT
+            || status.state() == ReplicaState.RECOVERING
+            || (!head.proofs().isEmpty()
+                && committee.findBanks(Proof.collectKeys(head.proofs())).size()
+                    >= Thresholds.getFreezeCount(committee.getSize()));
+    if (!isFrozen || status.state() == ReplicaState.SYNCING) {
+      return;
+    }
+    AccountReading reading = replica.readAccount(Ids.createAccountId(0, 0));
+    long checkpointHeight =
+        head.checkpoint() == null ? 0 : head.checkpoint().checkpoint().getBlockId().height();
+    Invariant.CONFLICT_REFUSES_WRITES.check(
+        options,
+        !status.isWritable()
+            && status.isStale()
+            && head.isStale()
+            && reading.isStale()
+            && reading.height() == checkpointHeight,
+        () ->
+            "%s has %s, head.isStale=%b, checkpointHeight=%d, status %s"
+                .formatted(
+                    host, reading, head.isStale(), checkpointHeight, Trace.formatStatus(status)));
+  }
+
+  private void addCertificate(Host host, Certificate certificate) {
+    int bank = host.getBank();
+    // On a machine that replaces a malicious one, the seat's signature can be that of the old key.
+    if (certificate.signers().contains(bank) && !options.malicious().contains(bank)) {
+      addSignature(host, certificate.statement());
+    }
+  }
+
+  private void addSignature(Host host, Statement statement) {
+    if (!statement.kind().isBlockVote() && statement.kind() != StatementKind.REPORT) {
+      return;
+    }
+    blocks.addChain(statement.getBlockId(), host.getDisk());
+    Statement earlier =
+        signatureLogs
+            .computeIfAbsent(
+                new SignerId(host.getBank(), statement.epoch(), statement.instance()),
+                _ -> new SignatureLog())
+            .addStatement(statement, blocks);
+    if (earlier != null) {
+      Invariant.HONEST_SIGNATURES_ARE_NOT_EVIDENCE.check(
+          options,
+          false,
+          () ->
+              "%s signed %s after %s"
+                  .formatted(
+                      host, Trace.formatStatement(statement), Trace.formatStatement(earlier)));
+    }
+  }
+
+  private void checkProof(Host host, Proof proof, EpochHistory history) {
+    if (!verifiedProofs.add(proof)) {
+      return;
+    }
+    try {
+      proof.verify(history.getVerifier());
+    } catch (InvalidDataException exception) {
+      Invariant.NO_EXCLUSION_WITHOUT_PROOF.check(
+          options, false, () -> host + " holds an invalid proof: " + exception.getMessage());
+    }
+    for (Proof.Culprit culprit : proof.culprits()) {
+      Integer bank = history.findBank(culprit.key());
+      Invariant.NO_EXCLUSION_WITHOUT_PROOF.check(
+          options,
+          maliciousKeys.contains(culprit.key()),
+          () ->
+              "%s holds a proof against honest bank %d: %s and %s"
+                  .formatted(
+                      host,
+                      bank,
+                      Trace.formatStatement(proof.first()),
+                      Trace.formatStatement(proof.second())));
+      provenBanks = bank == null ? provenBanks : provenBanks.add(bank);
+    }
+  }
+
+  private void checkEpochRecord(Host host, EpochRecord record, EpochHistory history) {
+    int epoch = record.getClosedEpoch();
+    Decision decision = record.decision();
+    Decision firstDecision = decisions.computeIfAbsent(epoch, _ -> decision);
+    Invariant.EPOCH_HAS_ONE_SUCCESSOR.check(
+        options,
+        firstDecision.equals(decision),
+        () -> "%s holds a second decision for epoch %d".formatted(host, epoch));
+    record.getAllProofs().forEach(proof -> checkProof(host, proof, history));
+    Committee closed = history.getCommittee(epoch);
+    BankSet unexplained =
+        closed
+            .getBanks()
+            .subtract(history.getCommittee(epoch + 1).getBanks())
+            .subtract(closed.findBanks(Proof.collectKeys(decision.proofs())))
+            .filter(
+                bank ->
+                    decision.change() == null
+                        || decision.change().applyTo(closed).containsKey(bank));
+    Invariant.NO_EXCLUSION_WITHOUT_PROOF.check(
+        options,
+        unexplained.isEmpty(),
+        () -> "epoch %d excludes banks %s without proof".formatted(epoch, unexplained));
+  }
+
+  private void checkCheckpoint(Host host, BlockId checkpoint) {
+    if (checkpoint.equals(checkpoints.get(checkpoint.height()))) {
+      return;
+    }
+    blocks.addChain(checkpoint, host.getDisk());
+    for (BlockId other : checkpoints.values()) {
+      Invariant.CHECKPOINT_IS_NEVER_REVERTED.check(
+          options,
+          !blocks.isConflicting(checkpoint, other),
+          () ->
+              "checkpoint %s of %s conflicts with checkpoint %s"
+                  .formatted(checkpoint, host, other));
+    }
+    checkpoints.put(checkpoint.height(), checkpoint);
+  }
+}

@@ -1,0 +1,118 @@
+package org.zinnia.simulator.world;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.hash.MerkleFrontier;
+
+/**
+ * What a simulated disk holds after some sequence of writes. It rejects misuse of {@link
+ * ChainStore}.
+ */
+final class ChainContent {
+  final Map<BlockId, FullBlock> blocks = new HashMap<>();
+  final NavigableMap<Long, BlockId> committedIds = new TreeMap<>();
+  final Map<String, byte[]> documents = new HashMap<>();
+  @Nullable CertifiedSnapshot snapshot;
+  boolean needsSnapshot = true;
+  private final Map<EntryId, Long> entryHeights = new HashMap<>();
+  private final Map<NodeId, Digest> historyNodes = new HashMap<>();
+
+  private record EntryId(int gatewayId, long sequence) {}
+
+  private record NodeId(int level, long index) {
+    long getLastHeight() {
+      return ((index + 1) << level) - 1;
+    }
+  }
+
+  void commitBlock(BlockId id, FullBlock block) {
+    BlockId tip = getTip();
+    checkUsage(
+        tip == null ? id.height() == 0 : block.getHeader().getParentId().equals(tip),
+        "commitBlock",
+        id);
+    addCommitted(id, block);
+  }
+
+  void backfillBlock(BlockId id, FullBlock block) {
+    FullBlock lowest = blocks.get(committedIds.firstEntry().getValue());
+    checkUsage(lowest == null || lowest.getHeader().getParentId().equals(id), "backfillBlock", id);
+    addCommitted(id, block);
+  }
+
+  void rollBack(long height) {
+    checkUsage(committedIds.containsKey(height), "rollBack", height);
+    committedIds.tailMap(height, false).clear();
+    entryHeights.values().removeIf(entryHeight -> entryHeight > height);
+    historyNodes.keySet().removeIf(node -> node.getLastHeight() > height);
+  }
+
+  void resetToCheckpoint(BlockId id, FullBlock block, MerkleFrontier history) {
+    checkUsage(
+        history.computeRoot().equals(block.getHeader().historyRoot()), "resetToCheckpoint", id);
+    committedIds.clear();
+    entryHeights.clear();
+    historyNodes.clear();
+    needsSnapshot = true;
+    Iterator<Digest> peaks = history.peaks().iterator();
+    for (int level = 62; level >= 0; level--) {
+      if ((history.size() >> level & 1) == 1) {
+        historyNodes.put(new NodeId(level, (history.size() >> level) - 1), peaks.next());
+      }
+    }
+    addCommitted(id, block);
+  }
+
+  @Nullable BlockId getTip() {
+    return committedIds.isEmpty() ? null : committedIds.lastEntry().getValue();
+  }
+
+  long findEntryHeight(int gatewayId, long sequence) {
+    return entryHeights.getOrDefault(new EntryId(gatewayId, sequence), -1L);
+  }
+
+  @Nullable Digest getHistoryNode(int level, long index) {
+    NodeId nodeId = new NodeId(level, index);
+    Digest node = historyNodes.get(nodeId);
+    if (node != null) {
+      return node;
+    }
+    if (level == 0) {
+      BlockId id = committedIds.get(index);
+      node = id == null ? null : id.hashHistoryLeaf();
+    } else {
+      Digest right = getHistoryNode(level - 1, 2 * index + 1);
+      Digest left = right == null ? null : getHistoryNode(level - 1, 2 * index);
+      node = left == null || right == null ? null : Merkle.hashNode(left, right);
+    }
+    if (node != null) {
+      historyNodes.put(nodeId, node);
+    }
+    return node;
+  }
+
+  private void addCommitted(BlockId id, FullBlock block) {
+    blocks.put(id, block);
+    committedIds.put(id.height(), id);
+    block.visitResults(
+        (batch, index, _, _) ->
+            entryHeights.put(
+                new EntryId(batch.getGatewayId(index), batch.getSequence(index)), id.height()));
+  }
+
+  private void checkUsage(boolean condition, String operation, Object argument) {
+    if (!condition) {
+      throw new IllegalStateException(
+          "%s with argument=%s is invalid at tip=%s".formatted(operation, argument, getTip()));
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package org.zinnia.simulator.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.simulator.adversary.AdversaryEvent;
+
+/**
+ * Everything in one simulated world. It is a function of its options and of the calls made on it.
+ */
+public final class Cluster {
+  private static final int GATEWAY_TICK_MILLIS = 300;
+
+  private final ClusterOptions options;
+  private final Scheduler scheduler = new Scheduler();
+  private final RandomGenerator random;
+  private final Trace trace;
+  private final Network network;
+  private final EpochHistory genesisHistory;
+  private final ClusterObserver observer;
+  private final List<Gateway> gateways = new ArrayList<>();
+  private final List<AdversaryEvent> adversaryEvents = new ArrayList<>();
+  private final List<Receipt> hiddenReceipts = new ArrayList<>();
+  private EpochHistory newestHistory;
+  private @Nullable Host activeHost;
+  private double transferProbability;
+
+  /** Creates one stopped host for each bank, with a new disk. */
+  public Cluster(
+      ClusterOptions options,
+      ClusterObserver observer,
+      Trace.Level traceLevel,
+      Consumer<String> traceOutput) {
+    this.options = options;
+    this.observer = observer;
+    random = new SplittableRandom(options.seed());
+    trace = new Trace(traceLevel, scheduler, traceOutput);
+    network = new Network(scheduler, random, trace, options);
+    genesisHistory = Consortium.createHistory(options.seed(), options.replicaCount());
+    newestHistory = genesisHistory;
+    for (int bank = 0; bank < options.replicaCount(); bank++) {
+      addHost(
+          bank,
+          Consortium.getTransportKey(bank),
+          List.of(Consortium.getReplicaKey(bank)),
+          new MemoryDisk(SignerState.createInitial().encode()));
+    }
+    for (Genesis.Gateway registration : genesisHistory.getGenesis().gateways()) {
+      Gateway gateway = new Gateway(this, registration.gatewayId());
+      gateways.add(gateway);
+      scheduleGateway(gateway);
+    }
+  }
+
+  /** Adds a stopped host. With a transport key that is in use, it is a twin. */
+  public Host addHost(
+      int bank, PublicKey transportKey, List<SigningKey> replicaKeys, MemoryDisk disk) {
+    Host host = new Host(this, getHosts().size(), bank, transportKey, replicaKeys, disk);
+    network.addHost(host);
+    return host;
+  }
+
+  /** Adds a stopped host with the keys and a copy of the disk of {@code original}. */
+  public Host addTwin(Host original) {
+    MemoryDisk disk = original.getDisk();
+    return addHost(
+        original.getBank(),
+        original.getTransportKey(),
+        original.getReplicaKeys(),
+        disk.copyWithSignerState(disk.getSignerState()));
+  }
+
+  /** Sets the mean number of new transfers a second of each gateway, at most about 3. */
+  public void setTransferRate(double transfersPerSecond) {
+    transferProbability = transfersPerSecond * GATEWAY_TICK_MILLIS / 1000;
+  }
+
+  /** Gives a running replica the certificate of {@code receipt}, unless it lacks that epoch. */
+  public void presentReceipt(Host host, Receipt receipt) {
+    activeHost = host;
+    if (receipt.getEpoch() <= host.getReplica().getHead().history().getEpoch()) {
+      host.callReplica(replica -> replica.submitCertificate(receipt.blockProof().certificate()));
+    }
+  }
+
+  /** Returns the first host of {@code bank}. */
+  public Host getHost(int bank) {
+    return getHosts().get(bank);
+  }
+
+  public List<Host> getHosts() {
+    return network.getHosts();
+  }
+
+  /** Returns the first host of each of {@code banks}. */
+  public List<Host> getHosts(BankSet banks) {
+    return Arrays.stream(banks.toArray()).mapToObj(this::getHost).toList();
+  }
+
+  public List<Host> getHonestHosts() {
+    return getHosts().stream().filter(host -> !host.isMalicious()).toList();
+  }
+
+  public BankSet getHonestBanks() {
+    return genesisHistory.getCommittee().getBanks().subtract(options.malicious());
+  }
+
+  public List<Gateway> getGateways() {
+    return Collections.unmodifiableList(gateways);
+  }
+
+  /** Returns every receipt that a gateway holds, withheld ones included. */
+  public List<Receipt> listReceipts() {
+    return Stream.concat(
+            gateways.stream().flatMap(gateway -> gateway.getReceipts().stream()),
+            hiddenReceipts.stream())
+        .toList();
+  }
+
+  public List<Receipt> getHiddenReceipts() {
+    return Collections.unmodifiableList(hiddenReceipts);
+  }
+
+  public List<AdversaryEvent> getAdversaryEvents() {
+    return Collections.unmodifiableList(adversaryEvents);
+  }
+
+  /** Returns the host whose code ran last, to attribute an exception. */
+  public @Nullable Host getActiveHost() {
+    return activeHost;
+  }
+
+  public ClusterOptions getOptions() {
+    return options;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  public Trace getTrace() {
+    return trace;
+  }
+
+  public Network getNetwork() {
+    return network;
+  }
+
+  public EpochHistory getGenesisHistory() {
+    return genesisHistory;
+  }
+
+  /** Returns the longest epoch history that an honest replica has held. */
+  public EpochHistory getNewestHistory() {
+    return newestHistory;
+  }
+
+  void recordHistory(EpochHistory history) {
+    newestHistory = history.getEpoch() > newestHistory.getEpoch() ? history : newestHistory;
+  }
+
+  ClusterObserver getObserver() {
+    return observer;
+  }
+
+  void setActiveHost(Host host) {
+    activeHost = host;
+  }
+
+  Host findHost(PublicKey transportKey) {
+    for (Host host : getHosts()) {
+      if (host.getTransportKey().equals(transportKey)) {
+        return host;
+      }
+    }
+    throw new IllegalArgumentException("no host has transportKey=" + transportKey);
+  }
+
+  void addAdversaryEvent(Host host, AdversaryEvent event) {
+    adversaryEvents.add(event);
+    if (event instanceof AdversaryEvent.HiddenReceipt(Receipt receipt)) {
+      trace.recordEvent(
+          host,
+          "hidden receipt "
+              + Trace.formatStatement(receipt.blockProof().certificate().statement()));
+      receipt.verify(host.getReplica().getHead().history());
+      hiddenReceipts.add(receipt);
+      gateways.stream()
+          .filter(gateway -> gateway.getGatewayId() == receipt.content().gatewayId())
+          .forEach(gateway -> gateway.addWithheldReceipt(receipt));
+    } else {
+      trace.record(Trace.Level.COMMITS, host, event::toString);
+    }
+  }
+
+  private void scheduleGateway(Gateway gateway) {
+    scheduler.scheduleAfter(
+        random.nextInt(GATEWAY_TICK_MILLIS / 2, GATEWAY_TICK_MILLIS * 3 / 2),
+        () -> {
+          if (random.nextDouble() < transferProbability) {
+            gateway.createTransfer();
+          }
+          gateway.contactRandomReplica();
+          scheduleGateway(gateway);
+        });
+  }
+}

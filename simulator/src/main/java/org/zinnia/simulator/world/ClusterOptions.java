@@ -1,0 +1,32 @@
+package org.zinnia.simulator.world;
+
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.protocol.committee.BankSet;
+
+/**
+ * The fixed properties of one simulated cluster.
+ *
+ * @param malicious the banks whose keys the adversary holds
+ * @param maximumDelayMillis the largest fixed one-way delay of a link
+ * @param isEncodingMessages whether messages pass through the wire codec, which is slower
+ */
+public record ClusterOptions(
+    long seed,
+    int replicaCount,
+    BankSet malicious,
+    ReplicaConfig config,
+    int maximumDelayMillis,
+    boolean isEncodingMessages) {
+  /** Long intervals keep the number of events in a simulated second low. */
+  public static final ReplicaConfig DEFAULT_CONFIG =
+      new ReplicaConfig(150, 400, 1_500, 1, 1_500, 2_000, 400, 4_096, 1 << 20);
+
+  public ClusterOptions(long seed, int replicaCount, BankSet malicious) {
+    this(seed, replicaCount, malicious, DEFAULT_CONFIG, 30, true);
+  }
+
+  public ClusterOptions withConfig(ReplicaConfig otherConfig) {
+    return new ClusterOptions(
+        seed, replicaCount, malicious, otherConfig, maximumDelayMillis, isEncodingMessages);
+  }
+}

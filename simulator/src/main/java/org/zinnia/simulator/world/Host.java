@@ -1,0 +1,175 @@
+package org.zinnia.simulator.world;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+
+/** A simulated machine: its keys, its disk, and the replica process that runs on it, if any. */
+public final class Host {
+  private final Cluster cluster;
+  private final int index;
+  private final int bank;
+  private final PublicKey transportKey;
+  private final boolean isMalicious;
+  private List<SigningKey> replicaKeys;
+  private MemoryDisk disk;
+  private ReplicaConfig config;
+  private @Nullable ReplicaProcess process;
+
+  Host(
+      Cluster cluster,
+      int index,
+      int bank,
+      PublicKey transportKey,
+      List<SigningKey> replicaKeys,
+      MemoryDisk disk) {
+    this.cluster = cluster;
+    this.index = index;
+    this.bank = bank;
+    this.transportKey = transportKey;
+    this.replicaKeys = replicaKeys;
+    this.disk = disk;
+    config = cluster.getOptions().config();
+    isMalicious =
+        cluster.getOptions().malicious().contains(bank)
+            && transportKey.equals(Consortium.getTransportKey(bank));
+  }
+
+  /** Does nothing if the replica is running. */
+  public void startReplica() {
+    if (process == null) {
+      cluster.getTrace().recordEvent(this, "start");
+      process = new ReplicaProcess(cluster, this);
+      cluster.getNetwork().updateConnections();
+    }
+  }
+
+  /** Cuts the power. Does nothing if the replica is not running. */
+  public void crashReplica() {
+    if (process != null) {
+      cluster.getTrace().recordEvent(this, disk.isSyncing() ? "crash during a sync" : "crash");
+      process.terminate();
+      process = null;
+      disk.loseUnsyncedWrites(cluster.getRandom());
+      cluster.getNetwork().updateConnections();
+    }
+  }
+
+  /** Crashes the replica and exchanges its disk. */
+  public void replaceDisk(MemoryDisk otherDisk) {
+    crashReplica();
+    cluster
+        .getTrace()
+        .recordEvent(
+            this,
+            "disk replaced: tip="
+                + otherDisk.getCommittedTip()
+                + " hasSignerState="
+                + (otherDisk.getSignerState() != null));
+    disk = otherDisk;
+  }
+
+  /** Takes effect at the next start. */
+  public void setReplicaKeys(List<SigningKey> keys) {
+    replicaKeys = List.copyOf(keys);
+  }
+
+  /** Takes effect at the next start. */
+  public void setConfig(ReplicaConfig otherConfig) {
+    config = otherConfig;
+  }
+
+  ReplicaConfig getConfig() {
+    return config;
+  }
+
+  /** Defers every event of a running replica. Its connections stay open. */
+  public void pauseReplica(long durationMillis) {
+    if (process != null) {
+      cluster.getTrace().recordEvent(this, "pause for " + durationMillis + " ms");
+      process.pause(durationMillis);
+    }
+  }
+
+  /** The host must be malicious. A command is lost if the replica is not running, or at a crash. */
+  public void executeCommand(AdversaryCommand command) {
+    if (process != null) {
+      process.executeCommand(command);
+    }
+  }
+
+  /** Returns the running replica for reading; change it through {@link #callReplica}. */
+  public Replica getReplica() {
+    return getRunningProcess().getReplica();
+  }
+
+  /** Calls the running replica as its core thread would, and lets it run its tasks afterwards. */
+  public void callReplica(Consumer<Replica> call) {
+    getRunningProcess().scheduleTasks();
+    call.accept(getReplica());
+  }
+
+  public ChainReader createReader() {
+    return new ChainReader(disk, getReplica().getHead());
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Returns whether the replica is running and not paused. */
+  public boolean isResponsive() {
+    return process != null && !process.isPaused();
+  }
+
+  public boolean isMalicious() {
+    return isMalicious;
+  }
+
+  public int getBank() {
+    return bank;
+  }
+
+  public PublicKey getTransportKey() {
+    return transportKey;
+  }
+
+  public List<SigningKey> getReplicaKeys() {
+    return replicaKeys;
+  }
+
+  public MemoryDisk getDisk() {
+    return disk;
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  @Nullable ReplicaProcess getProcess() {
+    return process;
+  }
+
+  void setConnected(PublicKey peer, boolean isConnected) {
+    getRunningProcess().setConnected(peer, isConnected);
+  }
+
+  private ReplicaProcess getRunningProcess() {
+    if (process == null) {
+      throw new IllegalStateException("host=" + this + " is not running");
+    }
+    return process;
+  }
+
+  /** Returns "r3" for an honest replica, "m3" for a malicious one, and "m3'" for its twin. */
+  @Override
+  public String toString() {
+    return (isMalicious ? "m" : "r") + bank + (index == bank ? "" : "'");
+  }
+}

@@ -1,0 +1,223 @@
+package org.zinnia.simulator.world;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
+
+/**
+ * One replica's store and signer state. A crash keeps the synced writes and a prefix of the others.
+ */
+public final class MemoryDisk implements ChainStore {
+  private final List<Consumer<ChainContent>> writes;
+  private ChainContent content = new ChainContent();
+  private int durableWriteCount;
+  private long committedReadCount;
+  private byte @Nullable [] signerState;
+  private int syncWriteCount = -1;
+  private long remainingWriteCount = Long.MAX_VALUE;
+  private byte @Nullable [] syncSignerState;
+  private @Nullable CertifiedSnapshot offeredSnapshot;
+
+  /** Creates an empty store. */
+  public MemoryDisk(byte @Nullable [] signerState) {
+    this(List.of(), signerState);
+  }
+
+  private MemoryDisk(List<Consumer<ChainContent>> writes, byte @Nullable [] signerState) {
+    this.writes = new ArrayList<>(writes);
+    this.signerState = signerState;
+    keepWrites(writes.size());
+  }
+
+  /** Returns a disk with the durable writes of this one, and the given signer state. */
+  public MemoryDisk copyWithSignerState(byte @Nullable [] otherSignerState) {
+    return new MemoryDisk(writes.subList(0, durableWriteCount), otherSignerState);
+  }
+
+  public byte @Nullable [] getSignerState() {
+    return signerState;
+  }
+
+  /** Makes the block read as absent, as after a failed checksum. */
+  public void corruptBlock(BlockId id) {
+    applyWrite(target -> target.blocks.remove(id));
+  }
+
+  /** Makes every write after the next {@code writeCount} throw, as on a full disk. */
+  public void limitWrites(long writeCount) {
+    remainingWriteCount = writeCount;
+  }
+
+  /** Returns the number of calls of {@link #getCommittedBlock}. */
+  public long getCommittedReadCount() {
+    return committedReadCount;
+  }
+
+  @Override
+  public @Nullable FullBlock getCommittedBlock(long height) {
+    committedReadCount++;
+    return ChainStore.super.getCommittedBlock(height);
+  }
+
+  public boolean isSyncing() {
+    return syncWriteCount >= 0;
+  }
+
+  void beginSync(byte @Nullable [] nextSignerState) {
+    if (isSyncing()) {
+      throw new IllegalStateException("syncStorage was called while another call is outstanding");
+    }
+    syncWriteCount = writes.size();
+    syncSignerState = nextSignerState == null ? signerState : nextSignerState.clone();
+  }
+
+  /**
+   * An offered snapshot is written only now, so a crash can lose it although later writes survive.
+   */
+  void completeSync() {
+    durableWriteCount = syncWriteCount;
+    signerState = syncSignerState;
+    syncWriteCount = -1;
+    CertifiedSnapshot snapshot = offeredSnapshot;
+    offeredSnapshot = null;
+    if (snapshot != null) {
+      applyWrite(
+          target -> {
+            target.snapshot = snapshot;
+            target.needsSnapshot = false;
+          });
+    }
+  }
+
+  void loseUnsyncedWrites(RandomGenerator random) {
+    int keptCount =
+        random.nextBoolean()
+            ? durableWriteCount
+            : random.nextInt(durableWriteCount, writes.size() + 1);
+    if (isSyncing() && keptCount >= syncWriteCount && random.nextBoolean()) {
+      signerState = syncSignerState;
+    }
+    syncWriteCount = -1;
+    offeredSnapshot = null;
+    keepWrites(keptCount);
+  }
+
+  @Override
+  public void putBlock(BlockId id, FullBlock block) {
+    if (!hasBlock(id)) {
+      applyWrite(target -> target.blocks.put(id, block));
+    }
+  }
+
+  @Override
+  public boolean hasBlock(BlockId id) {
+    return content.blocks.containsKey(id);
+  }
+
+  @Override
+  public @Nullable FullBlock getBlock(BlockId id) {
+    return content.blocks.get(id);
+  }
+
+  @Override
+  public @Nullable BlockHeader getHeader(BlockId id) {
+    FullBlock block = getBlock(id);
+    return block == null ? null : block.getHeader();
+  }
+
+  @Override
+  public @Nullable BlockId getCommittedId(long height) {
+    return content.committedIds.get(height);
+  }
+
+  @Override
+  public void commitBlock(BlockId id, FullBlock block) {
+    applyWrite(target -> target.commitBlock(id, block));
+  }
+
+  @Override
+  public void rollBack(long height) {
+    applyWrite(target -> target.rollBack(height));
+  }
+
+  @Override
+  public void resetToCheckpoint(BlockId id, FullBlock block, MerkleFrontier history) {
+    applyWrite(target -> target.resetToCheckpoint(id, block, history));
+  }
+
+  @Override
+  public void backfillBlock(BlockId id, FullBlock block) {
+    applyWrite(target -> target.backfillBlock(id, block));
+  }
+
+  @Override
+  public @Nullable BlockId getCommittedTip() {
+    return content.getTip();
+  }
+
+  @Override
+  public long getLowestHeight() {
+    return content.committedIds.isEmpty() ? 0 : content.committedIds.firstKey();
+  }
+
+  @Override
+  public @Nullable Digest getHistoryNode(int level, long index) {
+    return content.getHistoryNode(level, index);
+  }
+
+  @Override
+  public long findEntryHeight(int gatewayId, long sequence) {
+    return content.findEntryHeight(gatewayId, sequence);
+  }
+
+  @Override
+  public void putDocument(String name, byte[] bytes) {
+    applyWrite(target -> target.documents.put(name, bytes));
+  }
+
+  @Override
+  public byte @Nullable [] getDocument(String name) {
+    return content.documents.get(name);
+  }
+
+  /** Skips about half of the offers that it may skip. */
+  @Override
+  public void offerSnapshot(Certificate checkpoint, LedgerSnapshot snapshot) {
+    if (content.needsSnapshot || writes.size() % 2 == 0) {
+      offeredSnapshot = new CertifiedSnapshot(checkpoint, snapshot);
+    }
+  }
+
+  @Override
+  public @Nullable CertifiedSnapshot loadSnapshot() {
+    return content.snapshot;
+  }
+
+  private void applyWrite(Consumer<ChainContent> write) {
+    if (remainingWriteCount-- <= 0) {
+      throw new UncheckedIOException(new IOException("No space left on device"));
+    }
+    write.accept(content);
+    writes.add(write);
+  }
+
+  private void keepWrites(int writeCount) {
+    writes.subList(writeCount, writes.size()).clear();
+    durableWriteCount = writeCount;
+    content = new ChainContent();
+    writes.forEach(write -> write.accept(content));
+  }
+}

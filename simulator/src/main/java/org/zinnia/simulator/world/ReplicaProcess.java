@@ -1,0 +1,320 @@
+package org.zinnia.simulator.world;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.Environment;
+import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.ReplicaSetup;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.simulator.adversary.Adversary;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.AdversaryEvent;
+import org.zinnia.simulator.adversary.AdversaryHost;
+
+/** One run of a replica from its start to its crash, with the environment that it sees. */
+final class ReplicaProcess implements Environment, ReplicaListener {
+  private static final int MAXIMUM_SYNC_MILLIS = 8;
+  private static final int MAXIMUM_BACKGROUND_MILLIS = 20;
+  private static final int MAXIMUM_CLOCK_SKEW_MILLIS = 3_600_000;
+
+  private final Cluster cluster;
+  private final Host host;
+  private final Scheduler scheduler;
+  private final Trace trace;
+  private final long clockOffsetMillis;
+  private final Set<PublicKey> connectedPeers = new HashSet<>();
+  private final Deque<Runnable> deferredEvents = new ArrayDeque<>();
+  private final Replica replica;
+  private final @Nullable Adversary adversary;
+  private boolean hasCommand;
+  private boolean isTerminated;
+  private boolean hasScheduledTasks;
+  private long resumeMillis;
+  private long timerMillis = Long.MAX_VALUE;
+
+  ReplicaProcess(Cluster cluster, Host host) {
+    this.cluster = cluster;
+    this.host = host;
+    scheduler = cluster.getScheduler();
+    trace = cluster.getTrace();
+    clockOffsetMillis = cluster.getRandom().nextInt(MAXIMUM_CLOCK_SKEW_MILLIS);
+    adversary =
+        host.isMalicious()
+            ? new Adversary(
+                host.getReplicaKeys().getFirst(),
+                cluster.getOptions().config(),
+                new AdversaryAdapter())
+            : null;
+    replica =
+        new Replica(
+            new ReplicaSetup(
+                host.getConfig(),
+                cluster.getGenesisHistory(),
+                host.getTransportKey(),
+                host.getReplicaKeys(),
+                host.getDisk().getSignerState(),
+                host.getDisk(),
+                this,
+                this));
+    scheduleTasks();
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  void terminate() {
+    isTerminated = true;
+  }
+
+  void pause(long durationMillis) {
+    resumeMillis = Math.max(resumeMillis, scheduler.getTimeMillis() + durationMillis);
+    scheduler.scheduleAt(resumeMillis, this::runDeferredEvents);
+  }
+
+  boolean isPaused() {
+    return scheduler.getTimeMillis() < resumeMillis;
+  }
+
+  void executeCommand(AdversaryCommand command) {
+    if (adversary == null) {
+      throw new IllegalStateException(
+          "host=" + host + " is honest and cannot execute command=" + command);
+    }
+    if (!hasCommand) {
+      hasCommand = true;
+      runAdversaryTasks(adversary);
+    }
+    adversary.executeCommand(command);
+  }
+
+  void setConnected(PublicKey peer, boolean isConnected) {
+    if (isConnected ? connectedPeers.add(peer) : connectedPeers.remove(peer)) {
+      scheduleEvent(
+          0,
+          isConnected
+              ? () -> replica.onPeerConnected(peer)
+              : () -> replica.onPeerDisconnected(peer));
+    }
+  }
+
+  void receiveMessage(PublicKey peer, Message message) {
+    runEvent(
+        () -> {
+          if ((adversary == null || adversary.acceptInbound(peer, message))
+              && !replica.isQuarantined(peer)) {
+            if (message instanceof DisseminationMessage.BatchMessage(Batch batch)) {
+              replica.getGatewayKeys().checkSignatures(batch);
+            }
+            replica.onMessage(peer, message);
+          }
+        });
+  }
+
+  /** Runs the replica's tasks once, after the other events of this instant. */
+  void scheduleTasks() {
+    if (!hasScheduledTasks) {
+      hasScheduledTasks = true;
+      scheduler.scheduleAfter(0, () -> runWhenResumed(this::runTasks));
+    }
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return scheduler.getTimeMillis() + clockOffsetMillis;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return getTimeMillis();
+  }
+
+  @Override
+  public long createNonce() {
+    return cluster.getRandom().nextLong();
+  }
+
+  @Override
+  public void send(List<PublicKey> peers, Message message) {
+    if (!host.isMalicious()) {
+      cluster.getObserver().onMessageSent(host, message);
+    }
+    if (adversary == null) {
+      cluster.getNetwork().sendMessage(host, peers, message);
+    } else {
+      adversary.sendOutbound(peers, message);
+    }
+  }
+
+  @Override
+  public void syncStorage(byte @Nullable [] signerState, Runnable onDurable) {
+    host.getDisk().beginSync(signerState);
+    scheduleEvent(
+        1 + cluster.getRandom().nextInt(MAXIMUM_SYNC_MILLIS),
+        () -> {
+          host.getDisk().completeSync();
+          onDurable.run();
+        });
+  }
+
+  /** The work and its result are separate events, so the replica can change between them. */
+  @Override
+  public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
+    scheduleEvent(
+        cluster.getRandom().nextInt(MAXIMUM_BACKGROUND_MILLIS),
+        () -> {
+          T result = work.get();
+          scheduleEvent(
+              cluster.getRandom().nextInt(MAXIMUM_BACKGROUND_MILLIS),
+              () -> onResult.accept(result));
+        });
+  }
+
+  @Override
+  public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
+    BlockHeader header = block.getHeader();
+    trace.record(
+        Trace.Level.COMMITS,
+        host,
+        () ->
+            "commit e%d v%d h%d %.6s results=%d"
+                .formatted(
+                    header.epoch(),
+                    header.view(),
+                    header.height(),
+                    header.computeId().hash(),
+                    header.resultCount()));
+    if (!host.isMalicious()) {
+      cluster.getObserver().onBlockCommitted(host, block);
+    }
+  }
+
+  @Override
+  public void onRolledBack(long height) {
+    trace.recordEvent(host, "rolled back to height " + height);
+  }
+
+  @Override
+  public void onDisplacedCommit(Certificate certificate) {
+    List<Certificate> stored = LateCertificates.load(host.getDisk()::getDocument);
+    if (stored.size() < LateCertificates.MAXIMUM_COUNT && !stored.contains(certificate)) {
+      host.getDisk()
+          .putDocument(
+              LateCertificates.DOCUMENT_NAME,
+              LateCertificates.encodeDocument(
+                  Stream.concat(stored.stream(), Stream.of(certificate)).toList()));
+    }
+  }
+
+  @Override
+  public void onHeadChanged(ChainHead head) {
+    if (!host.isMalicious()) {
+      cluster.recordHistory(head.history());
+      cluster.getObserver().onHeadChanged(host, head);
+    }
+  }
+
+  @Override
+  public void onStatusChanged(ReplicaStatus status) {
+    trace.record(
+        host.isMalicious() ? Trace.Level.COMMITS : Trace.Level.EVENTS,
+        host,
+        () -> Trace.formatStatus(status));
+  }
+
+  @Override
+  public void onMessageRejected(PublicKey peer, String messageType, String reason) {
+    Host sender = cluster.findHost(peer);
+    trace.record(
+        sender.isMalicious() ? Trace.Level.MESSAGES : Trace.Level.EVENTS,
+        host,
+        () -> "rejected from " + sender + " " + messageType + ": " + reason);
+  }
+
+  private void runTasks() {
+    hasScheduledTasks = false;
+    long dueMillis =
+        Math.max(replica.runTasks() - clockOffsetMillis, scheduler.getTimeMillis() + 1);
+    if (dueMillis < timerMillis) {
+      timerMillis = dueMillis;
+      scheduler.scheduleAt(
+          dueMillis,
+          () -> {
+            if (timerMillis == dueMillis) {
+              timerMillis = Long.MAX_VALUE;
+              scheduleTasks();
+            }
+          });
+    }
+  }
+
+  private void runAdversaryTasks(Adversary current) {
+    current.runTasks();
+    scheduler.scheduleAfter(
+        Adversary.TICK_MILLIS, () -> runWhenResumed(() -> runAdversaryTasks(current)));
+  }
+
+  private void scheduleEvent(long delayMillis, Runnable event) {
+    scheduler.scheduleAfter(delayMillis, () -> runEvent(event));
+  }
+
+  private void runEvent(Runnable event) {
+    runWhenResumed(
+        () -> {
+          event.run();
+          scheduleTasks();
+        });
+  }
+
+  private void runWhenResumed(Runnable event) {
+    deferredEvents.addLast(event);
+    runDeferredEvents();
+  }
+
+  private void runDeferredEvents() {
+    while (!isTerminated && !isPaused() && !deferredEvents.isEmpty()) {
+      cluster.setActiveHost(host);
+      deferredEvents.removeFirst().run();
+    }
+  }
+
+  private final class AdversaryAdapter implements AdversaryHost {
+    @Override
+    public long getTimeMillis() {
+      return scheduler.getTimeMillis();
+    }
+
+    @Override
+    public ChainHead getHead() {
+      return replica.getHead();
+    }
+
+    @Override
+    public void send(List<PublicKey> peers, Message message) {
+      cluster.getNetwork().sendMessage(host, peers, message);
+    }
+
+    @Override
+    public void reportEvent(AdversaryEvent event) {
+      cluster.addAdversaryEvent(host, event);
+    }
+  }
+}

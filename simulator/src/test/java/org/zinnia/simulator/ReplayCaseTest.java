@@ -1,0 +1,173 @@
+package org.zinnia.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.ForkMode;
+import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.simulator.world.MessageFilter.Verdict;
+
+/**
+ * Replays that lack a block. Replicas 0 and 1 certify checkpoints during the fork, so their branch
+ * wins. Both branches reject one transfer, which makes the replay read the winner too.
+ */
+class ReplayCaseTest {
+  private static final long REJECTED_SEQUENCE = 1_000;
+
+  private final Simulation simulation = startForkedCluster();
+  private final int gatewayId = simulation.getCluster().getGateways().getFirst().getGatewayId();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fetchesABlockThatBecomesCorruptDuringTheReplay(boolean isWinnerBlock) {
+    BlockId winnerId = commitRejectedTransfer(0);
+    BlockId displacedId = commitRejectedTransfer(2);
+    simulation.runFor(6_000);
+    healFork();
+    // Without the other replicas' proposals, replica 1 begins the replay but cannot finish it.
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                message instanceof OrderingMessage.Proposal proposal
+                        && proposal.block().header().epoch() > 0
+                    ? Verdict.HOLD
+                    : Verdict.DELIVER);
+    var disk = simulation.getHost(1).getDisk();
+    // A replay reads the winner as its first step. No peer asks for it after replica 2 has it.
+    if (isWinnerBlock) {
+      simulation.runUntil(() -> simulation.getHost(2).getDisk().hasBlock(winnerId), 30_000);
+      assertThat(simulation.getStatus(1).epoch()).isZero();
+      disk.corruptBlock(winnerId);
+    }
+    simulation.runUntil(() -> isReplaying(1), 30_000);
+    assertThat(simulation.getStatus(1).leader()).isNotEqualTo(1);
+    BlockId corruptId = isWinnerBlock ? winnerId : displacedId;
+    if (!isWinnerBlock) {
+      disk.corruptBlock(displacedId);
+    }
+    assertThat(disk.hasBlock(corruptId)).isFalse();
+    simulation.healNetwork();
+
+    simulation.runUntilCommitted(3);
+    assertThat(disk.hasBlock(corruptId)).isTrue();
+    assertThat(simulation.finishRun()).containsKey(Disposition.REPLAYED);
+  }
+
+  @Test
+  void waitsForTheBackfillOfAWinnerBlock() {
+    BlockId winnerId = commitRejectedTransfer(0);
+    commitRejectedTransfer(2);
+    simulation.runUntil(
+        () -> simulation.getStatus(1).checkpointHeight() > winnerId.height(), 30_000);
+    var host = simulation.getHost(0);
+    host.replaceDisk(new MemoryDisk(host.getDisk().getSignerState()));
+    holdBackfill(winnerId);
+    host.startReplica();
+    simulation.runUntil(() -> host.getDisk().getLowestHeight() > winnerId.height(), 30_000);
+    healFork();
+    holdBackfill(winnerId);
+
+    simulation.runUntil(() -> isReplaying(0), 30_000);
+    simulation.runFor(10_000);
+    assertThat(isReplaying(0)).isTrue();
+    assertThat(Branch.isCommitted(host.getDisk(), winnerId)).isFalse();
+    assertThat(simulation.finishRun()).containsKey(Disposition.REPLAYED);
+  }
+
+  private static Simulation startForkedCluster() {
+    var malicious = BankSet.of(3, 4, 5, 6);
+    var base = ClusterOptions.DEFAULT_CONFIG;
+    var config =
+        new ReplicaConfig(
+            base.blockIntervalMillis(),
+            base.idleBlockIntervalMillis(),
+            base.viewDurationMillis(),
+            base.viewExtensionFactor(),
+            base.progressTimeoutMillis(),
+            base.checkpointIntervalMillis(),
+            base.gossipIntervalMillis(),
+            /* snapshotSyncDistance= */ 4,
+            base.maximumPoolBytes());
+    var started = Clusters.startCluster(new ClusterOptions(1, 7, malicious, config, 30, true));
+    started.startFork(
+        new AdversaryCommand.Fork(
+            ForkMode.CROSS_VIEW, malicious, BankSet.of(0, 1), BankSet.of(2), BankSet.EMPTY));
+    started.runUntil(started.getMonitor()::hasForked, 30_000);
+    return started;
+  }
+
+  /** Returns the block in which the side of {@code bank} rejects a transfer without funds. */
+  private BlockId commitRejectedTransfer(int bank) {
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(Ids.getGatewayBank(gatewayId), 0),
+            Ids.createAccountId(Ids.getGatewayBank(gatewayId), 1),
+            1L << 40,
+            new UUID(0, REJECTED_SEQUENCE));
+    var entry =
+        Entry.sign(
+            simulation.getCluster().getGenesisHistory().getChainId(),
+            0,
+            new EntryContent(gatewayId, REJECTED_SEQUENCE, transfer),
+            Consortium.getGatewayKey(gatewayId));
+    var host = simulation.getHost(bank);
+    host.callReplica(
+        replica -> assertThat(replica.submitBatch(Batch.of(0, bank, List.of(entry)))).isTrue());
+    var disk = host.getDisk();
+    simulation.runUntil(() -> disk.findEntryHeight(gatewayId, REJECTED_SEQUENCE) >= 0, 30_000);
+    return disk.getCommittedId(disk.findEntryHeight(gatewayId, REJECTED_SEQUENCE));
+  }
+
+  /** Two reports are sufficient here. This makes that of replica 2 one of them. */
+  private void healFork() {
+    simulation.healNetwork();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, message) ->
+                message instanceof GossipMessage.ReportMessage
+                        && sender.getBank() < 2
+                        && receiver.getBank() < 2
+                    ? Verdict.DROP
+                    : Verdict.DELIVER);
+  }
+
+  private void holdBackfill(BlockId id) {
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, message) ->
+                sender.getBank() == 0
+                        && message instanceof SyncMessage.BlockRequest request
+                        && request.ids().contains(id)
+                    ? Verdict.DROP
+                    : Verdict.DELIVER);
+  }
+
+  private boolean isReplaying(int bank) {
+    var recovery = simulation.getStatus(bank).recovery();
+    return recovery != null && recovery.phase() == ReplicaStatus.Phase.REPLAYING;
+  }
+}

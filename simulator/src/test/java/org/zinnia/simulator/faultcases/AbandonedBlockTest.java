@@ -1,0 +1,258 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.history.branch.DisplacedBranch;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.evidence.Offense;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.simulator.world.Network;
+
+class AbandonedBlockTest {
+  private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
+  private static final int VOTER = LEADERS[6];
+
+  /** Three times the interval at which replicas drop abandoned blocks from their reports. */
+  private static final long PRUNING_MILLIS =
+      3 * ClusterOptions.DEFAULT_CONFIG.checkpointIntervalMillis();
+
+  @ParameterizedTest
+  @CsvSource({"5,0", "300,0.02"})
+  void rejectsEveryPairOfAnHonestReplicasSignatures(int jitterMillis, double lossProbability) {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    HiddenLock.createLock(script, BankSet.of(VOTER), false).commitOtherBranch();
+    script.healNetwork();
+    script
+        .simulation
+        .getNetwork()
+        .setConditions(new Network.Conditions(jitterMillis, lossProbability, 0));
+    script.getHost(LEADERS[2]).pauseReplica(8_000);
+    script.runUnderLoad(40);
+    script.runUntil(
+        () ->
+            !script
+                .listVotes(BankSet.of(VOTER), vote -> vote.kind() == StatementKind.CONFIRM)
+                .isEmpty());
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks(), 1);
+    script.runUnderLoad(5);
+
+    List<Vote> votes = new ArrayList<>(script.listVotes(BankSet.of(VOTER), _ -> true));
+    assertThat(votes).extracting(vote -> vote.statement().kind()).contains(StatementKind.values());
+    assertThat(votes).extracting(vote -> vote.statement().instance()).contains(Instance.values());
+    assertThat(votes).extracting(vote -> vote.statement().epoch()).contains(0, 1);
+    votes.addAll(listVotesOfAnotherCluster(script.cluster.getOptions().seed() + 1));
+    for (Vote first : votes) {
+      for (Vote second : votes) {
+        var culprit =
+            new Proof.Culprit(
+                Consortium.getReplicaKey(VOTER).getPublicKey(),
+                first.signature(),
+                second.signature());
+        var proof =
+            new Proof(
+                first.statement(),
+                second.statement(),
+                findDivergence(
+                    script.getHost(VOTER).getDisk(), first.statement(), second.statement()),
+                List.of(culprit));
+        assertThatThrownBy(() -> script.getHost(LEADERS[0]).getReplica().submitProof(proof))
+            .isInstanceOf(InvalidDataException.class);
+      }
+    }
+    script.assertNothingIsDisplaced();
+    script.assertProvenBanks(BankSet.EMPTY);
+  }
+
+  @Test
+  void reportsALockOnAnEmptyAbandonedBlock() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), false);
+    lock.commitOtherBranch();
+    script.healNetwork();
+    Predicate<Statement> isPrepare =
+        statement ->
+            statement.kind() == StatementKind.PREPARE && statement.instance() == Instance.MAIN;
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == VOTER
+                && (ScriptedCluster.hasVote(message, isPrepare)
+                    || ScriptedCluster.hasCertificate(message, isPrepare)));
+    script.simulation.runFor(PRUNING_MILLIS);
+    assertThat(script.getHeight(VOTER)).isGreaterThan(lock.block().height());
+    script.freezeEpoch();
+    script.runUntilAll(script.getBanks(), status -> status.epoch() == 1);
+
+    assertThat(script.listVotes(BankSet.of(VOTER), vote -> vote.kind() == StatementKind.REPORT))
+        .extracting(vote -> vote.statement().justifyRank())
+        .containsExactly(lock.getRank());
+    script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void replaysATransferInTheParentOfTheOnlyCommitVotedBlock() {
+    int[] leaders = ScriptedCluster.listLeaders(31, 0);
+    var script = new ScriptedCluster(31, BankSet.of(Arrays.copyOfRange(leaders, 0, 14)));
+    BankSet voters = BankSet.of(Arrays.copyOfRange(leaders, 24, 31));
+    HiddenLock lock = HiddenLock.createLock(script, voters, true);
+    Receipt receipt = lock.createReceipt();
+    lock.commitOtherBranch();
+    script.healNetwork();
+    script.simulation.runFor(PRUNING_MILLIS);
+    Host auditor = script.getHost(leaders[14]);
+    assertThat(script.loadSignerState(leaders[24]).main().getLockRank())
+        .isGreaterThan(lock.getRank());
+    assertThat(Entries.findReceipt(auditor, HiddenLock.TRANSFER)).isNull();
+
+    script.cluster.presentReceipt(auditor, receipt);
+    script.runUntilWritable(script.cluster.getHonestBanks(), 1);
+
+    assertThat(Entries.awaitReversalProof(script, auditor.getBank(), receipt).getDisposition())
+        .isEqualTo(Disposition.REPLAYED);
+    assertThat(Entries.getCreditedAmount(auditor, 1)).isEqualTo(10);
+  }
+
+  @Test
+  void excludesFourCulpritsWithoutAReversalForAnUncommittedBlock() {
+    int[] leaders = ScriptedCluster.listLeaders(31, 0);
+    var script = new ScriptedCluster(31, BankSet.of(Arrays.copyOfRange(leaders, 10, 20)));
+    BankSet culprits = BankSet.of(Arrays.copyOfRange(leaders, 10, 14));
+    HiddenLock.createLock(script, BankSet.of(leaders[30]), true).commitOtherBranch();
+    script.healNetwork();
+    script.runUnderLoad(3);
+    script.proveEquivocation(culprits, leaders[0]);
+    script.runUntilWritable(script.cluster.getHonestBanks(), 1);
+
+    assertThat(script.getDecision(0).displaced())
+        .isNotEmpty()
+        .noneMatch(DisplacedSegment::isCommitted);
+    assertThat(script.getStatus(leaders[0]).committee().getBanks())
+        .isEqualTo(script.getBanks().subtract(culprits));
+    script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void provesAReceiptThatTheEpochChangeMissed() {
+    var script = new ScriptedCluster(7, BankSet.of(Arrays.copyOfRange(LEADERS, 0, 4)));
+    Receipt receipt = hideReceiptFromEpochChange(script);
+    assertThat(script.getDecision(0).displaced()).isEmpty();
+    script.assertProvenBanks(BankSet.EMPTY);
+
+    script.cluster.presentReceipt(script.getHost(LEADERS[4]), receipt);
+    // A proof that is extracted after the decision causes one more epoch change.
+    script.runUntilAll(
+        script.cluster.getHonestBanks(), status -> status.epoch() >= 2 && status.isWritable());
+
+    assertThat(Entries.awaitReversalProof(script, LEADERS[5], receipt).current()).isNull();
+    assertThat(Entries.saveEntry(script, LEADERS[5], HiddenLock.TRANSFER).outcome())
+        .isEqualTo(Outcome.APPLIED);
+  }
+
+  /** Only one replica is shown the receipt, while another, which lacks its blocks, is stopped. */
+  @Test
+  void spreadsALateCommitCertificateAndItsBlocksToAReplicaThatMissedIt() {
+    var script = new ScriptedCluster(7, BankSet.of(Arrays.copyOfRange(LEADERS, 0, 4)));
+    Receipt receipt = hideReceiptFromEpochChange(script);
+    script.getHost(LEADERS[5]).crashReplica();
+    script.cluster.presentReceipt(script.getHost(LEADERS[4]), receipt);
+    script.simulation.runFor(5_000);
+
+    var disk = new MemoryDisk(script.getHost(LEADERS[5]).getDisk().getSignerState());
+    script.restartWithDisk(LEADERS[5], disk);
+    script.runUntil(() -> disk.getDocument(LateCertificates.DOCUMENT_NAME) != null);
+
+    assertThat(
+            DisplacedBranch.listBranches(
+                script.getHead(LEADERS[5]).history(),
+                LateCertificates.load(disk::getDocument),
+                disk))
+        .anyMatch(branch -> branch.containsBlock(receipt.blockProof().header().computeId()));
+  }
+
+  /** The winner is an ancestor of the replica's committed tip, because it did not report. */
+  @Test
+  void rollsBackToTheWinnerAfterACrashThatFollowsTheEpochRecord() {
+    var script = new ScriptedCluster(7, BankSet.of(Arrays.copyOfRange(LEADERS, 0, 4)));
+    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), false);
+    script.dropMessages(
+        (_, _, message) ->
+            message instanceof OrderingMessage.Proposal proposal
+                && proposal.block().header().epoch() == 0
+                && proposal.block().header().instance() == Instance.MAIN);
+    Host voter = script.getHost(VOTER);
+    voter.callReplica(replica -> replica.submitCertificate(lock.createCommitCertificate()));
+    script.simulation.runFor(3_000);
+    voter.crashReplica();
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks().subtract(lock.voters()), 1);
+    assertThat(voter.getDisk().getCommittedTip()).isEqualTo(lock.block().computeId());
+    assertThat(script.getDecision(0).winner().computeId()).isEqualTo(lock.block().getParentId());
+
+    voter
+        .getDisk()
+        .putDocument("epoch-0", script.cluster.getNewestHistory().getRecords().getFirst().encode());
+    voter.startReplica();
+
+    assertThat(script.getHeight(VOTER)).isEqualTo(script.getDecision(0).winner().height());
+    script.assertNothingIsDisplaced();
+  }
+
+  private static List<Vote> listVotesOfAnotherCluster(long seed) {
+    var other = new ScriptedCluster(new ClusterOptions(seed, 7, BankSet.EMPTY));
+    other.runUnderLoad(3);
+    return other.listVotes(BankSet.of(VOTER), _ -> true);
+  }
+
+  /** Returns the true path of the lower height in the higher block, for two votes of one view. */
+  private static Proof.@Nullable Divergence findDivergence(
+      MemoryDisk disk, Statement lower, Statement higher) {
+    Branch branch =
+        Offense.isSameView(lower, higher) && lower.getHeight() < higher.getHeight()
+            ? Branch.find(disk, higher.getBlockId())
+            : null;
+    return branch == null
+        ? null
+        : new Proof.Divergence(
+            Objects.requireNonNull(branch.getHeader(higher.getHeight())),
+            Objects.requireNonNull(branch.getId(lower.getHeight())).hash(),
+            Objects.requireNonNull(
+                branch.findHistoryPath(disk, lower.getHeight(), higher.getHeight())));
+  }
+
+  private static Receipt hideReceiptFromEpochChange(ScriptedCluster script) {
+    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
+    Receipt receipt = lock.createReceipt();
+    lock.commitOtherBranch();
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks().subtract(lock.voters()), 1);
+    script.healNetwork();
+    script.runUntilWritable(script.getBanks(), 1);
+    return receipt;
+  }
+}

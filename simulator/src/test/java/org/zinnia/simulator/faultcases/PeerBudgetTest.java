@@ -1,0 +1,127 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.simulator.world.Trace;
+
+class PeerBudgetTest {
+  private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
+  private static final int SENDER = LEADERS[1];
+  private static final int TARGET = LEADERS[6];
+
+  private final ScriptedCluster script =
+      new ScriptedCluster(
+          ScriptedCluster.createOptions(7, BankSet.of(SENDER)), Trace.Level.MESSAGES);
+
+  @Test
+  void dropsProposalsWhoseObsoleteCertificatesExceedTheBudget() {
+    script.runUnderLoad(20);
+    MemoryDisk disk = script.getHost(TARGET).getDisk();
+    Block block = disk.getCommittedBlock(5).block();
+    for (long height = 1_000; height < 3_000; height++) {
+      // An attacker uses the real certificates of older blocks.
+      Statement justified =
+          Records.replaceComponent(block.justify().statement(), "rank", new Rank(1, height));
+      BlockHeader header = Records.replaceComponent(block.header(), "view", 2L);
+      header = Records.replaceComponent(header, "height", height + 1);
+      header = Records.replaceComponent(header, "justifyRank", justified.rank());
+      Certificate justify = script.simulation.signCertificate(script.getBanks(), justified);
+      deliverMessage(
+          script.simulation.signProposal(SENDER, new Block(header, block.payload(), justify)));
+    }
+
+    assertThat(script.getRejections())
+        .allMatch(line -> line.contains("budget CERTIFICATES"))
+        .hasSizeBetween(900, 1_000);
+  }
+
+  @Test
+  void dropsAcknowledgementsBeyondTheBudgetAndAcceptsThemLater() {
+    script.runUnderLoad(2);
+    var message = new DisseminationMessage.BatchAcknowledgement(List.of(Digest.ZERO));
+    for (int count = 0; count < 1_000; count++) {
+      deliverMessage(message);
+    }
+    int rejectionCount = script.getRejections().size();
+    script.simulation.runFor(1_000);
+    deliverMessage(message);
+
+    assertThat(script.getRejections()).hasSize(rejectionCount).hasSizeBetween(700, 800);
+    script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void treatsAPeerAsUnreachableAndThrottlesItWhileItsInvalidMessagesAreIgnored() {
+    script.runUnderLoad(2);
+    var senderKey = Consortium.getTransportKey(SENDER);
+    var invalid = new SyncMessage.BlockRequest(Instance.MAIN, List.of());
+    for (int count = 0; count < 300; count++) {
+      script.simulation.runFor(10);
+      deliverMessage(invalid);
+    }
+    deliverMessage(invalid);
+
+    assertThat(script.getStatus(TARGET).unreachable()).isEqualTo(BankSet.of(SENDER));
+    assertThat(script.getHost(TARGET).getReplica().isThrottled(senderKey)).isTrue();
+    script.simulation.runFor(3_000);
+    assertThat(script.getStatus(TARGET).unreachable()).isEqualTo(BankSet.EMPTY);
+    assertThat(script.getHost(TARGET).getReplica().isThrottled(senderKey)).isFalse();
+  }
+
+  @Test
+  void delaysAnswersBeyondTheBudget() {
+    script.runUnderLoad(2);
+    var answerCount = new AtomicInteger();
+    var request =
+        new SyncMessage.HeaderRequest(
+            script.getStatus(TARGET).committedTip(), Message.MAXIMUM_HEADER_COUNT);
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == SENDER
+                && message instanceof SyncMessage.HeaderResponse
+                && answerCount.incrementAndGet() > 0);
+    for (int count = 0; count < 30_000; count++) {
+      deliverMessage(request);
+      script.simulation.runFor(count % 2);
+    }
+
+    assertThat(answerCount).hasValueBetween(1_000, 4_400);
+  }
+
+  @Test
+  void keepsHonestPeersWithinEveryBudgetDuringARecoveryAndACatchUp() {
+    var honest = TwinFork.createCluster();
+    TwinFork fork = TwinFork.startFork(honest);
+    Entries.saveCancellations(honest, TwinFork.DISPLACED, Ids.createGatewayId(1, 2), 20_000);
+    fork.recoverCluster();
+    honest.getHost(0).pauseReplica(60_000);
+    honest.simulation.runFor(70_000);
+    honest.restartWithDisk(1, new MemoryDisk(null));
+    honest.runUntilAll(BankSet.of(1), status -> status.isSigning() && status.lowestHeight() == 0);
+
+    assertThat(honest.getRejections()).noneMatch(line -> line.contains("budget"));
+  }
+
+  private void deliverMessage(Message message) {
+    script
+        .getHost(TARGET)
+        .callReplica(replica -> replica.onMessage(Consortium.getTransportKey(SENDER), message));
+  }
+}

@@ -1,0 +1,127 @@
+package org.zinnia.storage.disk;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.zinnia.protocol.hash.Digest;
+
+/** The layout of a data directory, and the file that names its format version and chain. */
+public record DataDirectory(Path root) {
+  public static final int FORMAT_VERSION = 1;
+  private static final String FORMAT_NAME = "zinnia-data";
+
+  Path getFormatFile() {
+    return root.resolve("FORMAT");
+  }
+
+  public Path getLogDirectory() {
+    return root.resolve("log");
+  }
+
+  public Path getIndexDirectory() {
+    return root.resolve("index");
+  }
+
+  public Path getSnapshotDirectory() {
+    return root.resolve("snapshots");
+  }
+
+  /** Exists only in a backup. */
+  public Path getManifestFile() {
+    return root.resolve("MANIFEST");
+  }
+
+  Path getReserveFile() {
+    return root.resolve("reserve");
+  }
+
+  public List<Path> listSubdirectories() {
+    return List.of(getLogDirectory(), getIndexDirectory(), getSnapshotDirectory());
+  }
+
+  /** Creates what is missing, and refuses a directory of another chain or format version. */
+  public void prepareLayout(Disk disk, Digest chainId) throws IOException {
+    if (Files.exists(getManifestFile())) {
+      throw new IOException(root + " is a backup; restore it to a data directory first");
+    }
+    if (!Files.exists(getFormatFile())) {
+      if (!Disk.listFiles(getLogDirectory(), ".*").isEmpty()) {
+        throw new IOException("data directory " + root + " has a log but no FORMAT file");
+      }
+      writeFormatFile(disk, chainId);
+    }
+    Digest storedChainId = readChainId();
+    if (!storedChainId.equals(chainId)) {
+      throw new IOException(
+          "data directory %s belongs to chain id %s, but the genesis has chain id %s"
+              .formatted(root, storedChainId.toHex(), chainId.toHex()));
+    }
+    Files.deleteIfExists(root.resolve("reserve.tmp"));
+    for (Path directory : listSubdirectories()) {
+      disk.createDirectory(directory);
+      Disk.deleteTemporaryFiles(directory);
+    }
+  }
+
+  public void writeFormatFile(Disk disk, Digest chainId) throws IOException {
+    String line = FORMAT_NAME + " " + FORMAT_VERSION + " " + chainId.toHex() + "\n";
+    disk.replaceFile(
+        getFormatFile(), output -> output.write(line.getBytes(StandardCharsets.US_ASCII)));
+  }
+
+  public Digest readChainId() throws IOException {
+    if (!Files.exists(getFormatFile())) {
+      throw new IOException(root + " is not a data directory: it has no FORMAT file");
+    }
+    String[] fields =
+        Files.readString(getFormatFile(), StandardCharsets.ISO_8859_1).strip().split(" ");
+    boolean hasFormatName = fields.length >= 2 && fields[0].equals(FORMAT_NAME);
+    if (hasFormatName && !fields[1].equals(Integer.toString(FORMAT_VERSION))) {
+      throw new IOException(
+          "data directory "
+              + root
+              + " has format version "
+              + fields[1]
+              + ", expected "
+              + FORMAT_VERSION);
+    }
+    if (!hasFormatName || fields.length != 3 || !fields[2].matches("[0-9a-f]{64}")) {
+      throw new IOException(getFormatFile() + " is malformed");
+    }
+    return Digest.fromHex(fields[2]);
+  }
+
+  public long getFreeBytes() throws IOException {
+    return Files.getFileStore(root).getUsableSpace();
+  }
+
+  /**
+   * Releases the reserve if the disk lacks the space to open the log. Otherwise creates it, unless
+   * that would take more than half of the remaining space.
+   */
+  public void prepareReserve(Disk disk, StoreOptions options) throws IOException {
+    long spareBytes = getFreeBytes() - 2L * options.segmentBytes();
+    long reserveBytes = options.reserveBytes();
+    if (spareBytes < 0
+        || (Files.exists(getReserveFile()) && Files.size(getReserveFile()) != reserveBytes)) {
+      Files.deleteIfExists(getReserveFile());
+    }
+    if (reserveBytes > 0 && spareBytes / 2 >= reserveBytes && !Files.exists(getReserveFile())) {
+      // Random content, because a compressing file system allocates nothing for zeros.
+      byte[] content = new byte[1 << 20];
+      ThreadLocalRandom.current().nextBytes(content);
+      disk.replaceFile(
+          getReserveFile(),
+          output -> {
+            for (long remainingBytes = reserveBytes;
+                remainingBytes > 0;
+                remainingBytes -= content.length) {
+              output.write(content, 0, (int) Math.min(content.length, remainingBytes));
+            }
+          });
+    }
+  }
+}

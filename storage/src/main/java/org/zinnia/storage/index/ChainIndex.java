@@ -1,0 +1,226 @@
+package org.zinnia.storage.index;
+
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.hash.MerkleFrontier;
+
+/**
+ * The committed chain and its history tree. Nothing is deleted from the tree: the chain state
+ * decides which of its values are current.
+ */
+public final class ChainIndex {
+  private static final byte[] UNKNOWN_NODE = new byte[0];
+  private static final int CACHED_COMMIT_COUNT = 16_384;
+
+  /**
+   * @param generation the number of rollbacks and resets; a height is committed once in each
+   * @param resetPosition the log position of the last reset, or 0
+   */
+  public record ChainState(
+      @Nullable BlockId tip, long lowestHeight, int generation, long resetPosition)
+      implements Encodable {
+    static ChainState read(ByteReader reader) {
+      return new ChainState(
+          reader.readOptional(BlockId::read),
+          reader.readLong(),
+          reader.readInt(),
+          reader.readLong());
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeOptional(tip)
+          .writeLong(lowestHeight)
+          .writeInt(generation)
+          .writeLong(resetPosition);
+    }
+
+    public long getTipHeight() {
+      return tip == null ? -1 : tip.height();
+    }
+
+    public boolean containsHeight(long height) {
+      return height >= lowestHeight && height <= getTipHeight();
+    }
+  }
+
+  private record Commit(Digest hash, int generation) implements Encodable {
+    static Commit read(ByteReader reader) {
+      return new Commit(Digest.read(reader), reader.readInt());
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(hash).writeInt(generation);
+    }
+  }
+
+  /** The commit of a height does not change while the chain state has {@code generation}. */
+  private record CachedCommit(long height, int generation, Commit commit) {}
+
+  private final MergeTree tree;
+
+  /** Every receipt lookup and every comparison of branches reads commits. */
+  private final AtomicReferenceArray<@Nullable CachedCommit> cachedCommits =
+      new AtomicReferenceArray<>(CACHED_COMMIT_COUNT);
+
+  /** Replaced after the values that it makes current are in the tree. */
+  private volatile ChainState state;
+
+  public ChainIndex(MergeTree tree) {
+    this.tree = tree;
+    byte[] value = tree.findValue(IndexKeys.createChainStateKey());
+    state =
+        value == null ? new ChainState(null, 0, 0, 0) : ByteReader.decode(value, ChainState::read);
+  }
+
+  public ChainState getState() {
+    return state;
+  }
+
+  public @Nullable BlockId findCommittedId(long height) {
+    Commit commit = findCommit(height);
+    return commit == null ? null : new BlockId(height, commit.hash());
+  }
+
+  public @Nullable Digest findHistoryNode(int level, long index) {
+    return findHistoryNode(state, level, index);
+  }
+
+  public long findEntryHeight(int gatewayId, long sequence) {
+    return tree.findEntryHeight(
+        gatewayId,
+        sequence,
+        (height, generation) -> {
+          Commit commit = findCommit(height);
+          return commit != null && commit.generation() == generation;
+        });
+  }
+
+  /** In this method and the next two, {@code block} is null if its record is corrupt. */
+  public void commitBlock(BlockId id, @Nullable FullBlock block) {
+    appendCommit(
+        new ChainState(id, state.lowestHeight(), state.generation(), state.resetPosition()),
+        id,
+        block);
+  }
+
+  public void resetChain(
+      BlockId id, @Nullable FullBlock block, MerkleFrontier history, long position) {
+    ChainState next = new ChainState(id, id.height(), state.generation() + 1, position);
+    Iterator<Digest> peaks = history.peaks().iterator();
+    for (int level = Long.SIZE - 2; level >= 0; level--) {
+      if ((history.size() >> level & 1) == 1) {
+        putHistoryNode(next, level, (history.size() >> level) - 1, peaks.next());
+      }
+    }
+    appendCommit(next, id, block);
+  }
+
+  public void backfillBlock(BlockId id, @Nullable FullBlock block) {
+    long height = id.height();
+    ChainState next =
+        new ChainState(state.tip(), height, state.generation(), state.resetPosition());
+    putCommit(next, id, block);
+    Digest node = id.hashHistoryLeaf();
+    for (int level = 0; (height >> level & 1) == 0; level++) {
+      Digest right = findHistoryNode(next, level, (height >> level) + 1);
+      if (right == null) {
+        break;
+      }
+      node = Merkle.hashNode(node, right);
+      putHistoryNode(next, level + 1, height >> (level + 1), node);
+    }
+    state = next;
+  }
+
+  public void rollBack(long height) {
+    state =
+        new ChainState(
+            Objects.requireNonNull(findCommittedId(height)),
+            state.lowestHeight(),
+            state.generation() + 1,
+            state.resetPosition());
+  }
+
+  /** Indexes a committed block that is stored again: a rebuild cannot index a corrupt record. */
+  public void restoreEntries(BlockId id, FullBlock block) {
+    Commit commit = findCommit(id.height());
+    if (commit != null && commit.hash().equals(id.hash())) {
+      tree.getOpenSequences().addBlock(block, id.height(), commit.generation());
+    }
+  }
+
+  public void finishSegment() {
+    tree.putValue(IndexKeys.createChainStateKey(), state.encode());
+    tree.startNextSegment();
+  }
+
+  /** Overwrites every node that ends at the new tip, because a displaced branch may have set it. */
+  private void appendCommit(ChainState next, BlockId id, @Nullable FullBlock block) {
+    putCommit(next, id, block);
+    long height = id.height();
+    Digest node = id.hashHistoryLeaf();
+    for (int level = 0; (height >> level & 1) == 1; level++) {
+      Digest left = findHistoryNode(next, level, (height >> level) - 1);
+      node = left == null || node == null ? null : Merkle.hashNode(left, node);
+      putHistoryNode(next, level + 1, height >> (level + 1), node);
+    }
+    state = next;
+  }
+
+  private void putCommit(ChainState next, BlockId id, @Nullable FullBlock block) {
+    tree.putValue(
+        IndexKeys.createCommitKey(id.height()), new Commit(id.hash(), next.generation()).encode());
+    putHistoryNode(next, 0, id.height(), id.hashHistoryLeaf());
+    if (block != null) {
+      tree.getOpenSequences().addBlock(block, id.height(), next.generation());
+    }
+  }
+
+  private @Nullable Commit findCommit(long height) {
+    ChainState chain = state;
+    if (!chain.containsHeight(height)) {
+      return null;
+    }
+    int slot = (int) (height % CACHED_COMMIT_COUNT);
+    CachedCommit cached = cachedCommits.get(slot);
+    if (cached != null && cached.height == height && cached.generation == chain.generation()) {
+      return cached.commit;
+    }
+    byte[] value = tree.findValue(IndexKeys.createCommitKey(height));
+    Commit commit = value == null ? null : ByteReader.decode(value, Commit::read);
+    if (commit != null) {
+      cachedCommits.set(slot, new CachedCommit(height, chain.generation(), commit));
+    }
+    return commit;
+  }
+
+  private @Nullable Digest findHistoryNode(ChainState chain, int level, long index) {
+    if (level < 0
+        || level >= Long.SIZE
+        || index < 0
+        || index >= (chain.getTipHeight() + 1) >> level) {
+      return null;
+    }
+    byte[] value =
+        tree.findValue(IndexKeys.createHistoryNodeKey(chain.resetPosition(), level, index));
+    return value == null || value.length == 0 ? null : Digest.fromBytes(value, 0);
+  }
+
+  private void putHistoryNode(ChainState chain, int level, long index, @Nullable Digest node) {
+    tree.putValue(
+        IndexKeys.createHistoryNodeKey(chain.resetPosition(), level, index),
+        node == null ? UNKNOWN_NODE : node.encode());
+  }
+}

@@ -1,0 +1,66 @@
+package org.zinnia.storage.index;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.ByteWriter;
+
+/** The keys of the index. The first byte is the kind; keys sort as unsigned bytes. */
+public final class IndexKeys {
+  public static final int MAXIMUM_LENGTH = 255;
+  static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
+
+  private static final byte CHAIN_STATE = 0;
+  private static final byte DOCUMENT = 1;
+  private static final byte BLOCK = 2;
+  private static final byte COMMIT = 3;
+  private static final byte HISTORY_NODE = 4;
+  private static final byte SEQUENCE_BUCKET = 5;
+
+  private IndexKeys() {}
+
+  static byte[] createChainStateKey() {
+    return new byte[] {CHAIN_STATE};
+  }
+
+  public static byte[] createDocumentKey(String name) {
+    byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
+    if (nameBytes.length >= MAXIMUM_LENGTH) {
+      throw new IllegalArgumentException(
+          "document name of " + nameBytes.length + " bytes exceeds " + (MAXIMUM_LENGTH - 1));
+    }
+    return ByteBuffer.allocate(1 + nameBytes.length).put(DOCUMENT).put(nameBytes).array();
+  }
+
+  static byte[] createBlockKey(BlockId id) {
+    return new ByteWriter(41).writeByte(BLOCK).write(id).toBytes();
+  }
+
+  static byte[] createCommitKey(long height) {
+    return ByteBuffer.allocate(9).put(COMMIT).putLong(height).array();
+  }
+
+  /** The node's last height precedes its level, so that tables have disjoint key ranges. */
+  static byte[] createHistoryNodeKey(long resetPosition, int level, long index) {
+    return ByteBuffer.allocate(18)
+        .put(HISTORY_NODE)
+        .putLong(resetPosition)
+        .putLong(((index + 1) << level) - 1)
+        .put((byte) level)
+        .array();
+  }
+
+  static byte[] createSequenceKey(int gatewayId, long bucket) {
+    return ByteBuffer.allocate(13).put(SEQUENCE_BUCKET).putInt(gatewayId).putLong(bucket).array();
+  }
+
+  /** Sequence buckets accumulate; for every other kind the newer value replaces the older. */
+  static byte[] mergeValues(byte[] key, byte[] older, byte[] newer) {
+    if (key[0] != SEQUENCE_BUCKET) {
+      return newer;
+    }
+    return ByteBuffer.allocate(older.length + newer.length).put(older).put(newer).array();
+  }
+}

@@ -1,5 +1,0 @@
-/** Malicious behavior at the message level, shared by the simulator and by real processes. */
-@NullMarked
-package org.zinnia.testbed.adversary;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A deterministic, seeded simulator that runs the production consensus and ledger code. */
-@NullMarked
-package org.zinnia.testbed.simulation;
-
-import org.jspecify.annotations.NullMarked;
