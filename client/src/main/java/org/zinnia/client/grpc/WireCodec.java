@@ -67,6 +67,20 @@ public final class WireCodec {
             hashes.getFirst(), List.copyOf(hashes.subList(1, hashes.size())));
   }
 
+  /** Accepts a cursor that names no chain, as a new one and those of the first version do. */
+  public static void requireCursorOwner(Wire.EventCursor cursor, Digest chainId, int bank) {
+    if (!cursor.getChainId().isEmpty()) {
+      Digest cursorChainId = decodeValue(cursor.getChainId(), Digest::read);
+      InvalidDataException.require(
+          cursorChainId.equals(chainId) && cursor.getBank() == bank,
+          "the cursor is of bank %d on chain %s, expected bank %d on chain %s",
+          cursor.getBank(),
+          cursorChainId,
+          bank,
+          chainId);
+    }
+  }
+
   /** Returns the receipts of a block without any result yet. */
   public static Wire.BlockReceipts encodeBlockProof(BlockProof proof) {
     return Wire.BlockReceipts.newBuilder()
