@@ -22,6 +22,7 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.document.Attribution;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.Findings;
@@ -99,7 +100,12 @@ public final class BundleVerifier {
 
   private Result verifyIncident(Consumer<Reversal> reversals) throws IOException {
     int epoch = manifest.incident();
-    List<String> proofFindings = Findings.verifyAndDescribeProofs(manifest.proofs(), history);
+    manifest.proofs().forEach(proof -> proof.verify(history.getVerifier()));
+    List<String> proofFindings =
+        Findings.describeProofs(
+            manifest.proofs(),
+            Attribution.of(
+                Culprit.listAll(manifest.proofs(), history), history, history.getPrefix(0)));
     List<Proof> proofs = IncidentProofs.selectProofs(history, epoch, manifest.proofs());
     InvalidDataException.require(
         proofs.equals(manifest.proofs()),

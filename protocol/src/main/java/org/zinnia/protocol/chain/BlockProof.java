@@ -6,6 +6,7 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.committee.SignerRule;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
@@ -13,10 +14,18 @@ import org.zinnia.protocol.hash.Merkle;
 /**
  * Shows that a block is committed: a commit or checkpoint certificate of the block itself, or of a
  * descendant whose history contains it.
+ *
+ * @param winnerPath the path of {@code header} in the history tree of the winner that closed the
+ *     certificate's epoch. A gateway of version 0.1 cannot decode a proof that has one.
  */
 public record BlockProof(
-    BlockHeader header, @Nullable Descendant descendant, Certificate certificate)
+    BlockHeader header,
+    @Nullable Descendant descendant,
+    Certificate certificate,
+    @OmittedIfNull @Nullable List<Digest> winnerPath)
     implements Encodable {
+  private static final int HAS_DESCENDANT = 1;
+  private static final int HAS_WINNER_PATH = 2;
 
   /** The certified header, and the path of the proven block in its history tree. */
   public record Descendant(BlockHeader header, List<Digest> historyPath) implements Encodable {
@@ -32,17 +41,53 @@ public record BlockProof(
     }
   }
 
+  public BlockProof(BlockHeader header, @Nullable Descendant descendant, Certificate certificate) {
+    this(header, descendant, certificate, null);
+  }
+
   public static BlockProof read(ByteReader reader) {
+    BlockHeader header = BlockHeader.read(reader);
+    int parts = reader.readByte();
+    InvalidDataException.require(
+        parts <= (HAS_DESCENDANT | HAS_WINNER_PATH), "block proof has the unknown parts=%d", parts);
     return new BlockProof(
-        BlockHeader.read(reader), reader.readOptional(Descendant::read), Certificate.read(reader));
+        header,
+        (parts & HAS_DESCENDANT) == 0 ? null : Descendant.read(reader),
+        Certificate.read(reader),
+        (parts & HAS_WINNER_PATH) == 0
+            ? null
+            : reader.readList("winnerPath", Merkle.MAXIMUM_PATH_LENGTH, Digest::read));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.write(header).writeOptional(descendant).write(certificate);
+    writer
+        .write(header)
+        .writeByte(
+            (descendant == null ? 0 : HAS_DESCENDANT) | (winnerPath == null ? 0 : HAS_WINNER_PATH));
+    if (descendant != null) {
+      writer.write(descendant);
+    }
+    writer.write(certificate);
+    if (winnerPath != null) {
+      writer.writeList(winnerPath);
+    }
   }
 
-  /** Returns whether the certificate is a checkpoint certificate, which no recovery reverts. */
+  public BlockProof withWinnerPath(@Nullable List<Digest> path) {
+    return new BlockProof(header, descendant, certificate, path);
+  }
+
+  /** Returns the header that the certificate names. */
+  public BlockHeader getCertifiedHeader() {
+    return descendant == null ? header : descendant.header;
+  }
+
+  /**
+   * Returns whether the certificate is a checkpoint certificate. That makes the block final only
+   * while the certificate's epoch is open; {@code EpochHistory.classifyBlockProof} gives the
+   * verdict.
+   */
   public boolean isFinal() {
     return certificate.statement().kind() == StatementKind.CONFIRM;
   }
@@ -50,7 +95,7 @@ public record BlockProof(
   /** Throws unless the certificate is valid under {@code rule} and commits the block. */
   public void verify(CertificateVerifier verifier, Instance instance, SignerRule rule) {
     Statement statement = certificate.statement();
-    BlockHeader certifiedHeader = descendant == null ? header : descendant.header;
+    BlockHeader certifiedHeader = getCertifiedHeader();
     InvalidDataException.require(
         statement.kind() == StatementKind.COMMIT || (isFinal() && instance == Instance.MAIN),
         "a %s certificate does not commit a block",
@@ -67,6 +112,15 @@ public record BlockProof(
     if (descendant != null) {
       certifiedHeader.verifyAncestor(header.computeId(), descendant.historyPath);
     }
+    InvalidDataException.require(
+        certifiedHeader.epoch() == statement.epoch() && header.epoch() <= statement.epoch(),
+        "a certificate of epoch %d cannot commit a block of epoch %d",
+        statement.epoch(),
+        header.epoch() > statement.epoch() ? header.epoch() : certifiedHeader.epoch());
+    InvalidDataException.require(
+        certifiedHeader.instance() == instance && header.instance() == instance,
+        "the certified block is not of instance %s",
+        instance);
     verifier.verifyCertificate(certificate, rule);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
@@ -21,6 +22,14 @@ public record Culprit(int bank, String name, PublicKey key) {
     }
     culprits.sort(Comparator.comparingInt(Culprit::bank));
     return culprits;
+  }
+
+  /** Returns the keys of {@code proofs} that have a seat in {@code epoch}, ordered by bank. */
+  public static List<Culprit> listSeated(List<Proof> proofs, EpochHistory history, int epoch) {
+    Committee committee = history.getCommittee(epoch);
+    return listAll(proofs, history).stream()
+        .filter(culprit -> committee.getKeys(culprit.bank).contains(culprit.key))
+        .toList();
   }
 
   /** Throws unless {@code listed} is exactly the list that {@code proofs} support. */

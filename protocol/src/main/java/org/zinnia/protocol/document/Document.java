@@ -3,6 +3,7 @@ package org.zinnia.protocol.document;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.hash.Digest;
 
 /**
@@ -17,7 +18,16 @@ public interface Document {
    * Returns what the document proves, one sentence for each element, or throws {@link
    * InvalidDataException}. Call it through {@link Documents#verify}, which checks the chain id.
    *
-   * @param genesisHistory the history that holds only the genesis
+   * @param anchor the trusted epochs, or only the genesis
    */
-  List<String> verify(EpochHistory genesisHistory);
+  List<String> verify(EpochHistory anchor);
+
+  default List<EpochRecord> epochRecords() {
+    return List.of();
+  }
+
+  /** {@code known} extends {@code anchor} by the epoch records of other documents. */
+  default Verdict createVerdict(EpochHistory anchor, EpochHistory known) {
+    return new Verdict(verify(anchor), null, null, Attribution.EMPTY);
+  }
 }

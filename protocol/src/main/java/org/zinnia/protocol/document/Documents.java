@@ -9,6 +9,7 @@ import java.util.List;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
@@ -35,6 +36,7 @@ public final class Documents {
   private static final List<Class<? extends Document>> TYPES =
       List.of(
           GenesisDocument.class,
+          TrustAnchorDocument.class,
           ReceiptDocument.class,
           EvidenceDocument.class,
           ReversalDocument.class,
@@ -60,8 +62,23 @@ public final class Documents {
     write(file, GenesisDocument.of(genesis));
   }
 
+  /** Reads a genesis file or a trust anchor. Prefer {@link #readAnchor}, which keeps the epochs. */
   public static Genesis readGenesis(Path file) throws IOException {
-    return read(file, GenesisDocument.class).genesis();
+    return readAnchor(file).getGenesis();
+  }
+
+  /** Reads and verifies a genesis file or a trust anchor. */
+  public static EpochHistory readAnchor(Path file) throws IOException {
+    return readAnchor(file, LibraryVerifier.INSTANCE);
+  }
+
+  public static EpochHistory readAnchor(Path file, SignatureVerifier verifier) throws IOException {
+    TrustAnchorDocument anchor = TrustAnchorDocument.readFile(file);
+    try {
+      return anchor.verifyHistory(verifier);
+    } catch (InvalidDataException exception) {
+      throw new InvalidDataException(file + ": " + exception.getMessage());
+    }
   }
 
   /** Throws {@link java.nio.file.FileAlreadyExistsException} instead of replacing a file. */
@@ -80,8 +97,13 @@ public final class Documents {
   }
 
   public static <T extends Document> T read(Path file, Class<T> type) throws IOException {
+    return type.cast(read(file, listTypes(type)));
+  }
+
+  static Document read(Path file, List<Class<? extends Document>> expectedTypes)
+      throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      return parse(input.readNBytes(MAXIMUM_LENGTH + 1), type);
+      return parse(input.readNBytes(MAXIMUM_LENGTH + 1), expectedTypes);
     } catch (InvalidDataException exception) {
       throw new InvalidDataException(file + ": " + exception.getMessage());
     }
@@ -99,11 +121,19 @@ public final class Documents {
 
   /** {@code type} is a document record, or {@code Document.class} for any type in this package. */
   public static <T extends Document> T parse(byte[] content, Class<T> type) {
+    return type.cast(parse(content, listTypes(type)));
+  }
+
+  private static List<Class<? extends Document>> listTypes(Class<? extends Document> type) {
+    return type == Document.class ? TYPES : List.of(type);
+  }
+
+  private static Document parse(byte[] content, List<Class<? extends Document>> expectedTypes) {
     if (!(parseJson(content) instanceof ObjectNode node)) {
       throw new InvalidDataException("the document is not a JSON object");
     }
     JsonNode typeName = node.path("type");
-    List<Class<? extends Document>> expectedTypes = type == Document.class ? TYPES : List.of(type);
+
     List<String> expectedNames = expectedTypes.stream().map(Documents::getTypeName).toList();
     int index = typeName.isString() ? expectedNames.indexOf(typeName.stringValue()) : -1;
     InvalidDataException.require(
@@ -114,8 +144,7 @@ public final class Documents {
         "the version field is [%s], expected %d",
         version,
         FORMAT_VERSION);
-    return type.cast(
-        RecordMapper.fromJson(node.remove(List.of("type", "version")), expectedTypes.get(index)));
+    return RecordMapper.fromJson(node.remove(List.of("type", "version")), expectedTypes.get(index));
   }
 
   /** Returns indented JSON with a final line break. */
@@ -146,12 +175,21 @@ public final class Documents {
    * Returns what {@code document} proves, or throws {@link InvalidDataException} with the cause.
    */
   public static List<String> verify(Document document, Genesis genesis) {
-    EpochHistory history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
+    return verify(document, new EpochHistory(genesis, LibraryVerifier.INSTANCE));
+  }
+
+  /** {@code anchor} holds the trusted epochs, which the document must not contradict. */
+  public static List<String> verify(Document document, EpochHistory anchor) {
+    return createVerdict(document, anchor, anchor).findings();
+  }
+
+  /** Returns the results as data too. {@code known} is {@code anchor}, or extends it. */
+  public static Verdict createVerdict(Document document, EpochHistory anchor, EpochHistory known) {
     Digest chainId = document.chainId();
     if (chainId != null) {
-      requireChain(chainId, history);
+      requireChain(chainId, anchor);
     }
-    return document.verify(history);
+    return document.createVerdict(anchor, known);
   }
 
   public static void requireChain(Digest chainId, EpochHistory history) {

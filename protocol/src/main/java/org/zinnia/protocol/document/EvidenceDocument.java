@@ -13,23 +13,26 @@ public record EvidenceDocument(
   /** Includes only the epoch records that are needed to attribute the keys to banks. */
   public static EvidenceDocument of(List<Proof> proofs, EpochHistory history) {
     List<Culprit> culprits = Culprit.listAll(proofs, history);
-    int recordCount = 0;
-    for (Culprit culprit : culprits) {
-      int firstEpoch = 0;
-      while (!history.getCommittee(firstEpoch).getKeys(culprit.bank()).contains(culprit.key())) {
-        firstEpoch++;
-      }
-      recordCount = Math.max(recordCount, firstEpoch);
-    }
+    int recordCount =
+        culprits.stream()
+            .mapToInt(culprit -> Attribution.findFirstEpoch(culprit.bank(), culprit.key(), history))
+            .max()
+            .orElse(0);
     return new EvidenceDocument(
         history.getChainId(), culprits, proofs, history.getRecords().subList(0, recordCount));
   }
 
   @Override
-  public List<String> verify(EpochHistory genesisHistory) {
-    EpochHistory history = Documents.appendRecords(genesisHistory, epochRecords);
-    List<String> findings = Findings.verifyAndDescribeProofs(proofs, history);
-    Culprit.verifyList(culprits, proofs, history);
-    return findings;
+  public List<String> verify(EpochHistory anchor) {
+    return createVerdict(anchor, anchor).findings();
+  }
+
+  @Override
+  public Verdict createVerdict(EpochHistory anchor, EpochHistory known) {
+    EpochHistory history = known.mergeRecords(epochRecords);
+    proofs.forEach(proof -> proof.verify(history.getVerifier()));
+    Culprit.verifyList(culprits, proofs, history.getPrefix(epochRecords.size()));
+    Attribution attribution = Attribution.of(Culprit.listAll(proofs, history), history, anchor);
+    return new Verdict(Findings.describeProofs(proofs, attribution), null, null, attribution);
   }
 }

@@ -5,14 +5,18 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Offense;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -56,30 +60,64 @@ public final class Findings {
     return "bank %d (%s), key %s".formatted(culprit.bank(), culprit.name(), culprit.key());
   }
 
-  static String describeCertificate(Receipt receipt, EpochHistory history) {
-    BankSet signers = receipt.blockProof().certificate().signers();
-    return "%d of the %d replicas of epoch %d certified it: banks %s."
-        .formatted(
-            signers.size(),
-            history.getCommittee(receipt.getEpoch()).getSize(),
-            receipt.getEpoch(),
-            signers);
+  /** Says what the verdict rests on beyond {@code anchor}, which {@code history} extends. */
+  public static String describeTrust(EpochHistory history, EpochHistory anchor) {
+    String assumption =
+        history.getEpoch() == anchor.getEpoch()
+            ? ""
+            : " The trusted file ends at epoch %d, so the later epochs rest on the replica keys of every committee since."
+                .formatted(anchor.getEpoch());
+    return "This verdict takes epoch %d as the newest; if it has closed, verify again with a newer trust anchor.%s"
+        .formatted(history.getEpoch(), assumption);
   }
 
-  /** Throws unless every proof is valid. */
-  public static List<String> verifyAndDescribeProofs(List<Proof> proofs, EpochHistory history) {
+  static String describeCertificate(Receipt receipt, EpochHistory history, EpochHistory anchor) {
+    BankSet signers = receipt.blockProof().certificate().signers();
+    Committee committee = history.getCommittee(receipt.getEpoch());
+    BankSet unconfirmed =
+        signers.filter(
+            bank ->
+                !Attribution.isConfirmedKey(
+                    bank, committee.getKeys(bank).getFirst(), history, anchor));
+    return "%d of the %d replicas of epoch %d certified it: banks %s.%s"
+        .formatted(
+            signers.size(),
+            committee.getSize(),
+            receipt.getEpoch(),
+            signers,
+            unconfirmed.isEmpty()
+                ? ""
+                : " Unconfirmed: the trusted file does not tie the keys of banks %s to them."
+                    .formatted(unconfirmed));
+  }
+
+  static String describeFinality(Receipt receipt, EpochHistory history) {
+    int epoch = receipt.getEpoch();
+    return switch (history.classifyBlockProof(receipt.blockProof())) {
+      case FINAL ->
+          epoch == history.getEpoch()
+              ? "The receipt is final: a certified checkpoint covers its block."
+              : "The receipt is final: its block is in the history that the change of epoch %d kept."
+                  .formatted(epoch);
+      case SAVED ->
+          "The receipt is saved. It becomes final when a certified checkpoint covers its block.";
+      case CERTIFIED_IN_CLOSED_EPOCH ->
+          "The receipt is only certified in epoch %d, which is closed. It does not show that its block is in the history; 'zinnia receipt finalize' adds that proof if there is one."
+              .formatted(epoch);
+    };
+  }
+
+  /** {@code proofs} are verified. Only the keys of {@code culprits} are named. */
+  public static List<String> describeProofs(List<Proof> proofs, Attribution culprits) {
     List<String> findings = new ArrayList<>();
     findings.add(
         "Replica keys proven to have broken the signing rules: %d."
-            .formatted(Culprit.listAll(proofs, history).size()));
+            .formatted(culprits.confirmed().size() + culprits.unconfirmed().size()));
     for (Proof proof : proofs) {
       String offense =
-          switch (proof.verify(history.getVerifier())) {
-            case EQUIVOCATION ->
-                "Equivocation (votes in one view for blocks that are not on one chain)";
-            case LOCK_VIOLATION ->
-                "Lock violation (a commit vote, then a statement that ignores it)";
-          };
+          Offense.isSameView(proof.first(), proof.second())
+              ? "Equivocation (votes in one view for blocks that are not on one chain)"
+              : "Lock violation (a commit vote, then a statement that ignores it)";
       findings.add(
           "%s in epoch %d. Each key below signed both %s and %s:"
               .formatted(
@@ -87,9 +125,17 @@ public final class Findings {
                   proof.first().epoch(),
                   describeStatement(proof.first()),
                   describeStatement(proof.second())));
-      for (Culprit culprit : Culprit.listAll(List.of(proof), history)) {
-        findings.add("  " + describeCulprit(culprit));
-      }
+      Set<PublicKey> keys = Proof.collectKeys(List.of(proof));
+      culprits.confirmed().stream()
+          .filter(culprit -> keys.contains(culprit.key()))
+          .forEach(culprit -> findings.add("  " + describeCulprit(culprit)));
+      culprits.unconfirmed().stream()
+          .filter(culprit -> keys.contains(culprit.key()))
+          .forEach(
+              culprit ->
+                  findings.add(
+                      "  Unconfirmed: key %s. The file gives it to bank %d under an admin key that the trusted file lacks; verify with a newer trust anchor."
+                          .formatted(culprit.key(), culprit.bank())));
     }
     return findings;
   }

@@ -74,9 +74,14 @@ public record ProposalDocument(
   }
 
   /** Returns the history up to the proposal's epoch, or throws. Signatures may still be missing. */
-  public EpochHistory verifyHistory(EpochHistory genesisHistory) {
-    Documents.requireChain(chainId, genesisHistory);
-    EpochHistory history = Documents.appendRecords(genesisHistory, epochRecords);
+  public EpochHistory verifyHistory(EpochHistory anchor) {
+    Documents.requireChain(chainId, anchor);
+    EpochHistory history = anchor.mergeRecords(epochRecords);
+    InvalidDataException.require(
+        epochRecords.size() >= anchor.getEpoch(),
+        "the proposal is for epoch %d, but the trust anchor shows that epoch %d has begun",
+        proposal.epoch(),
+        anchor.getEpoch());
     InvalidDataException.require(
         history.getEpoch() == proposal.epoch(),
         "the proposal is for epoch %d, but its epoch records end at epoch %d",
@@ -91,8 +96,8 @@ public record ProposalDocument(
   }
 
   @Override
-  public List<String> verify(EpochHistory genesisHistory) {
-    return new ProposalText(this, verifyHistory(genesisHistory)).listSentences();
+  public List<String> verify(EpochHistory anchor) {
+    return new ProposalText(this, verifyHistory(anchor)).listSentences();
   }
 
   private void verifyApproval(Approval approval, EpochHistory history) {

@@ -1,28 +1,36 @@
 package org.zinnia.protocol.document;
 
 import java.util.List;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 
-/** A receipt with the epoch records that lead to the committee that certified it. */
+/** A receipt with the epoch records that lead to the committee that certified it, or close it. */
 public record ReceiptDocument(Digest chainId, Receipt receipt, List<EpochRecord> epochRecords)
     implements Document {
   public static ReceiptDocument of(Receipt receipt, EpochHistory history) {
+    int recordCount = Math.min(receipt.getEpoch() + 1, history.getEpoch());
     return new ReceiptDocument(
-        history.getChainId(), receipt, history.getRecords().subList(0, receipt.getEpoch()));
+        history.getChainId(), receipt, history.getRecords().subList(0, recordCount));
   }
 
   @Override
-  public List<String> verify(EpochHistory genesisHistory) {
-    EpochHistory history = Documents.appendRecords(genesisHistory, epochRecords);
-    receipt.verify(history);
-    return List.of(
-        Findings.describeEntry(receipt),
-        Findings.describeCertificate(receipt, history),
-        receipt.blockProof().isFinal()
-            ? "The receipt is final: a certified checkpoint covers its block."
-            : "The receipt is saved. It becomes final when a certified checkpoint covers its block.");
+  public List<String> verify(EpochHistory anchor) {
+    return createVerdict(anchor, anchor).findings();
+  }
+
+  @Override
+  public Verdict createVerdict(EpochHistory anchor, EpochHistory known) {
+    EpochHistory history = known.mergeRecords(epochRecords);
+    BlockVerdict finality = receipt.verify(history);
+    List<String> findings =
+        List.of(
+            Findings.describeEntry(receipt),
+            Findings.describeCertificate(receipt, history, anchor),
+            Findings.describeFinality(receipt, history),
+            Findings.describeTrust(history, anchor));
+    return new Verdict(findings, finality, null, Attribution.EMPTY);
   }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import tools.jackson.databind.JsonNode;
@@ -28,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Maps records to JSON objects with one snake-case field for each component, so renaming a
  * component changes the file format. A {@code long} is a string, because JSON readers round numbers
  * above 2^53. An implementation of a sealed interface also has a {@code kind} field. Every field is
- * required, and only a {@link Nullable} one may be null.
+ * required unless it is {@link OmittedIfNull}, and only another {@link Nullable} one may be null.
  */
 public final class RecordMapper {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
@@ -44,9 +45,11 @@ public final class RecordMapper {
     }
     for (RecordComponent component : value.getClass().getRecordComponents()) {
       Object field = invokeMethod(component.getAccessor(), value);
-      node.set(
-          toSnakeCase(component.getName()),
-          writeValue(field, component.getGenericType(), component.getName()));
+      if (field != null || !component.isAnnotationPresent(OmittedIfNull.class)) {
+        node.set(
+            toSnakeCase(component.getName()),
+            writeValue(field, component.getGenericType(), component.getName()));
+      }
     }
     return node;
   }
@@ -158,9 +161,15 @@ public final class RecordMapper {
   private static @Nullable Object readComponent(
       JsonNode parent, RecordComponent component, String path, boolean isOutermost) {
     String fieldName = toSnakeCase(component.getName());
+    boolean isOmittedIfNull = component.isAnnotationPresent(OmittedIfNull.class);
+    if (isOmittedIfNull && !parent.has(fieldName)) {
+      return null;
+    }
     InvalidDataException.require(parent.has(fieldName), "%s lacks the field %s", path, fieldName);
     JsonNode node = parent.get(fieldName);
-    if (node.isNull() && component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+    if (node.isNull()
+        && !isOmittedIfNull
+        && component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
       return null;
     }
     return readValue(

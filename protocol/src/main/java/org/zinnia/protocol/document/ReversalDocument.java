@@ -2,8 +2,10 @@ package org.zinnia.protocol.document;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -21,24 +23,49 @@ public record ReversalDocument(
   }
 
   @Override
-  public List<String> verify(EpochHistory genesisHistory) {
-    EpochHistory history = Documents.appendRecords(genesisHistory, epochRecords);
+  public List<String> verify(EpochHistory anchor) {
+    return createVerdict(anchor, anchor).findings();
+  }
+
+  @Override
+  public Verdict createVerdict(EpochHistory anchor, EpochHistory known) {
+    EpochHistory history = known.mergeRecords(epochRecords);
     reversal.verify(history);
-    Culprit.verifyList(culprits, reversal.proofs(), history);
+    Culprit.verifyList(culprits, reversal.proofs(), history.getPrefix(epochRecords.size()));
     Receipt displaced = reversal.displacedReceipt();
+    int epoch = displaced.getEpoch();
     List<String> findings = new ArrayList<>();
     findings.add(Findings.describeEntry(displaced));
-    findings.add(Findings.describeCertificate(displaced, history));
+    findings.add(Findings.describeCertificate(displaced, history, anchor));
     findings.add(
-        "That block is not in the history that the recovery of epoch %d kept."
-            .formatted(displaced.getEpoch()));
+        "That block is not in the history that the recovery of epoch %d kept.".formatted(epoch));
     Receipt current = reversal.current();
-    findings.add(
-        current == null
-            ? "The file holds no receipt for this sequence number from the surviving history."
-            : "The entry is %s. In the surviving history: %s"
-                .formatted(reversal.getDisposition(), Findings.describeEntry(current)));
-    findings.addAll(Findings.verifyAndDescribeProofs(reversal.proofs(), history));
-    return findings;
+    BlockVerdict finality =
+        current == null ? null : history.classifyBlockProof(current.blockProof());
+    boolean isConfirmed = current != null && finality != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
+    if (current == null) {
+      findings.add(
+          "The file holds no receipt for this sequence number from the surviving history.");
+    } else {
+      findings.add(
+          isConfirmed
+              ? "The entry is %s. In the surviving history: %s"
+                  .formatted(reversal.getDisposition(), Findings.describeEntry(current))
+              : "Unconfirmed: the file's current receipt would make the entry %s. It states: %s"
+                  .formatted(reversal.getDisposition(), Findings.describeEntry(current)));
+      findings.add(Findings.describeFinality(current, history));
+    }
+    List<Proof> causes = ReversalProof.selectCauses(reversal.proofs(), history, epoch);
+    Attribution attribution =
+        Attribution.of(Culprit.listSeated(causes, history, epoch), history, anchor);
+    findings.addAll(Findings.describeProofs(causes, attribution));
+    if (causes.size() < reversal.proofs().size()) {
+      findings.add(
+          "The file has %d further proofs of other incidents, which are not the cause of this reversal."
+              .formatted(reversal.proofs().size() - causes.size()));
+    }
+    findings.add(Findings.describeTrust(history, anchor));
+    return new Verdict(
+        findings, finality, isConfirmed ? reversal.getDisposition() : null, attribution);
   }
 }

@@ -57,10 +57,43 @@ public final class EpochHistory {
     InvalidDataException.require(
         header.height() == 1 && header.payloadDigest().equals(record.decision().computeDigest()),
         "the decision is not the certified block at height 1");
+    InvalidDataException.require(
+        record.blockProof().winnerPath() == null, "an epoch record cannot have a winner path");
     record.blockProof().verify(verifier, Instance.EPOCH_CHANGE, verifyClosingRule(record));
     Committee next = verifyNextCommittee(record.decision());
     return new EpochHistory(
         genesis, verifier, appendElement(committees, next), appendElement(records, record));
+  }
+
+  /**
+   * Returns the longer of this history and the one that {@code otherRecords} give from the genesis,
+   * with {@code otherRecords} as its first records. Throws if one is invalid or has another
+   * decision than this history.
+   */
+  public EpochHistory mergeRecords(List<EpochRecord> otherRecords) {
+    EpochHistory other = getPrefix(0);
+    for (EpochRecord record : otherRecords) {
+      int epoch = other.getEpoch();
+      other = other.appendRecord(record);
+      InvalidDataException.require(
+          epoch >= getEpoch() || record.hasSameDecision(records.get(epoch)),
+          "epoch %d has two successors: the epoch record contradicts the trusted one",
+          epoch);
+    }
+    if (other.getEpoch() >= getEpoch()) {
+      return other;
+    }
+    return new EpochHistory(
+        genesis,
+        verifier,
+        committees,
+        Stream.concat(otherRecords.stream(), records.stream().skip(otherRecords.size())).toList());
+  }
+
+  /** Returns this history as it was while {@code epoch} was the newest. */
+  public EpochHistory getPrefix(int epoch) {
+    return new EpochHistory(
+        genesis, verifier, committees.subList(0, epoch + 1), records.subList(0, epoch));
   }
 
   /**
@@ -82,10 +115,35 @@ public final class EpochHistory {
   }
 
   /** Throws unless {@code proof} commits a main-chain block under its own epoch's committee. */
-  public void verifyBlockProof(BlockProof proof) {
+  public BlockVerdict verifyBlockProof(BlockProof proof) {
     Statement statement = proof.certificate().statement();
     proof.verify(
         verifier, Instance.MAIN, statement.kind().selectRule(getCommittee(statement.epoch())));
+    return classifyBlockProof(proof);
+  }
+
+  /**
+   * Returns the verdict of a proof that was verified before, possibly in an earlier epoch. Checks
+   * no signature, and throws if the proof has a winner path that is wrong or cannot be checked.
+   */
+  public BlockVerdict classifyBlockProof(BlockProof proof) {
+    int epoch = getCommittee(proof.certificate().statement().epoch()).getEpoch();
+    List<Digest> winnerPath = proof.winnerPath();
+    if (epoch == getEpoch()) {
+      InvalidDataException.require(
+          winnerPath == null,
+          "the proof has a winner path, but no epoch record closes epoch %d",
+          epoch);
+      return proof.isFinal() ? BlockVerdict.FINAL : BlockVerdict.SAVED;
+    }
+    BlockHeader winner = getStartHeader(epoch + 1);
+    if (winnerPath != null) {
+      winner.verifyAncestor(proof.header().computeId(), winnerPath);
+      return BlockVerdict.FINAL;
+    }
+    return winner.equals(proof.header()) || winner.equals(proof.getCertifiedHeader())
+        ? BlockVerdict.FINAL
+        : BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
   }
 
   public Genesis getGenesis() {

@@ -45,6 +45,11 @@ public record EpochRecord(
     return blockProof.certificate().statement().epoch();
   }
 
+  /** Compares the decision blocks, because their certificates and counted documents can differ. */
+  public boolean hasSameDecision(EpochRecord other) {
+    return blockProof.header().equals(other.blockProof.header());
+  }
+
   /** Returns the proofs of the decision and those that the certificate counts. */
   public List<Proof> getAllProofs() {
     return Stream.concat(decision.proofs().stream(), countedProofs.stream()).distinct().toList();

@@ -10,11 +10,12 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 
-/** Certifies that an entry executed with an outcome. Saved, or final if its block proof is. */
+/** Certifies that an entry executed with an outcome. {@link #verify} gives its verdict. */
 public record Receipt(
     EntryContent content,
     Outcome outcome,
@@ -47,9 +48,16 @@ public record Receipt(
     return blockProof.certificate().statement().epoch();
   }
 
-  public void verify(EpochHistory history) {
+  public Receipt withBlockProof(BlockProof proof) {
+    return new Receipt(content, outcome, leafIndex, resultsPath, proof);
+  }
+
+  /**
+   * Throws if the receipt is invalid. A valid receipt of a closed epoch need not be in the history.
+   */
+  public BlockVerdict verify(EpochHistory history) {
     verifyInclusion();
-    history.verifyBlockProof(blockProof);
+    return history.verifyBlockProof(blockProof);
   }
 
   /** Checks only the path to the block header, for callers that cache verified block proofs. */

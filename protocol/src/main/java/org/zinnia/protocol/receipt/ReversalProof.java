@@ -9,10 +9,11 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
-import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
@@ -80,8 +81,21 @@ public record ReversalProof(
   }
 
   /**
-   * Returns the banks whose keys are proven, or throws. {@code history} must contain the record
-   * that closes the displaced receipt's epoch.
+   * Returns the proofs that can explain a fork of {@code epoch}: those of that epoch or an earlier
+   * one, against a key that has a seat in it.
+   */
+  public static List<Proof> selectCauses(List<Proof> proofs, EpochHistory history, int epoch) {
+    Committee committee = history.getCommittee(epoch);
+    return proofs.stream()
+        .filter(proof -> proof.first().epoch() <= epoch)
+        .filter(proof -> !committee.findBanks(Proof.collectKeys(List.of(proof))).isEmpty())
+        .toList();
+  }
+
+  /**
+   * Returns the seats that {@link #selectCauses} proves faulty, or throws. {@code history} must
+   * contain the record that closes the displaced receipt's epoch. The disposition holds only if
+   * {@link EpochHistory#classifyBlockProof} finds the current receipt saved or final.
    */
   public BankSet verify(EpochHistory history) {
     displacedReceipt.verify(history);
@@ -93,17 +107,15 @@ public record ReversalProof(
       verifyCurrentReceipt(history, current, epoch);
     }
     proofs.forEach(proof -> proof.verify(history.getVerifier()));
-    BankSet culprits = BankSet.EMPTY;
-    for (PublicKey key : Proof.collectKeys(proofs)) {
-      Integer bank = history.findBank(key);
-      culprits = bank == null ? culprits : culprits.add(bank);
-    }
-    int requiredCount = Thresholds.getFaultBound(history.getCommittee(epoch).getSize()) + 1;
+    Committee committee = history.getCommittee(epoch);
+    BankSet culprits = committee.findBanks(Proof.collectKeys(selectCauses(proofs, history, epoch)));
+    int requiredCount = Thresholds.getFaultBound(committee.getSize()) + 1;
     InvalidDataException.require(
         culprits.size() >= requiredCount,
-        "proofs name %d replicas, %d required",
+        "proofs name %d replicas, %d required; only the seats and the offenses up to epoch %d count",
         culprits.size(),
-        requiredCount);
+        requiredCount,
+        epoch);
     return culprits;
   }
 
@@ -123,16 +135,17 @@ public record ReversalProof(
   }
 
   private void verifyCurrentReceipt(EpochHistory history, Receipt receipt, int displacedEpoch) {
-    receipt.verify(history);
+    BlockVerdict verdict = receipt.verify(history);
     EntryContent content = displacedReceipt.content();
     InvalidDataException.require(
         receipt.content().gatewayId() == content.gatewayId()
             && receipt.content().sequence() == content.sequence(),
         "the current receipt is for another sequence number");
-    // Only a checkpoint or a certificate of a later epoch shows that the block is on the surviving
-    // branch.
+    // A commit certificate of the forked epoch can be of the displaced branch itself.
     InvalidDataException.require(
-        receipt.getEpoch() > displacedEpoch || receipt.blockProof().isFinal(),
+        receipt.getEpoch() > displacedEpoch
+            || receipt.blockProof().isFinal()
+            || verdict == BlockVerdict.FINAL,
         "the current receipt is not certified after epoch %d",
         displacedEpoch);
   }

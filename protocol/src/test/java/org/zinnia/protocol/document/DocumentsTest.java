@@ -88,7 +88,8 @@ class DocumentsTest {
 
   @Test
   void writesReadableFields() {
-    JsonNode json = Documents.toJson(ReceiptDocument.of(FORK.displacedReceipt, FORK.history));
+    JsonNode json =
+        Documents.toJson(ReceiptDocument.of(FORK.displacedReceipt, FORK.history.getPrefix(0)));
 
     assertThat(json.at("/receipt/content").toString())
         .isEqualTo(
@@ -149,7 +150,7 @@ class DocumentsTest {
       String original, String replacement, String expectedMessage) {
     String text =
         new String(
-            Documents.format(ReceiptDocument.of(FORK.displacedReceipt, FORK.history)),
+            Documents.format(ReceiptDocument.of(FORK.displacedReceipt, FORK.history.getPrefix(0))),
             StandardCharsets.UTF_8);
     byte[] content = text.replace(original, replacement).getBytes(StandardCharsets.UTF_8);
 

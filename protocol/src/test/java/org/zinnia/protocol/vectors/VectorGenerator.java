@@ -1,6 +1,7 @@
 package org.zinnia.protocol.vectors;
 
 import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
+import static org.zinnia.protocol.fixture.Scenario.createHistory;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -16,10 +17,11 @@ import org.zinnia.protocol.document.EvidenceDocument;
 import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.ReversalDocument;
+import org.zinnia.protocol.document.TrustAnchorDocument;
+import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.fixture.Consortium;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.receipt.ReversalProof;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -34,7 +36,8 @@ final class VectorGenerator {
             ReceiptVectors.createVectors(),
             EvidenceVectors.createVectors(),
             EpochVectors.createVectors(),
-            ReversalVectors.createVectors())
+            ReversalVectors.createVectors(),
+            ClosedEpochVectors.createVectors())
         .flatMap(Function.identity());
   }
 
@@ -50,6 +53,10 @@ final class VectorGenerator {
             });
     files.put("index.json", index);
     files.put("genesis.json", Documents.toJson(createGenesisDocument()));
+    files.put(
+        "trust-anchor.json",
+        Documents.toJson(
+            TrustAnchorDocument.of(createHistory(3), createGenesisDocument().approvals())));
     files.put("encodings.json", EncodingVectors.createJson());
     return files;
   }
@@ -57,18 +64,20 @@ final class VectorGenerator {
   /** Returns what a verifier reports about a valid document. */
   static ObjectNode createResult(Document document) {
     ObjectNode result = JsonNodeFactory.instance.objectNode();
+    Verdict verdict =
+        Documents.createVerdict(document, CONSORTIUM.getHistory(), CONSORTIUM.getHistory());
     switch (document) {
       case ReceiptDocument(_, Receipt receipt, _) ->
           result
               .put("outcome", receipt.outcome().name())
-              .put("finality", receipt.blockProof().isFinal() ? "FINAL" : "SAVED");
+              .put("finality", verdict.finality().name());
       case EvidenceDocument(_, List<Culprit> culprits, List<Proof> proofs, _) -> {
         ArrayNode offenses = result.putArray("offenses");
         proofs.forEach(proof -> offenses.add(proof.verify(CONSORTIUM.getVerifier()).name()));
         culprits.forEach(culprit -> result.withArrayProperty("culprits").add(culprit.bank()));
       }
-      case ReversalDocument(_, _, ReversalProof reversal, _) ->
-          result.put("disposition", Objects.toString(reversal.getDisposition(), null));
+      case ReversalDocument _ ->
+          result.put("disposition", Objects.toString(verdict.disposition(), null));
       default -> throw new IllegalArgumentException("no result for " + document.getClass());
     }
     return result;

@@ -1,0 +1,102 @@
+package org.zinnia.protocol.document;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * A genesis with the epoch records that its reader trusts. It replaces the genesis file, so that
+ * neither the keys nor the machines of a closed epoch matter to the reader.
+ *
+ * @param addresses those of the newest committee, which the epoch records determine
+ */
+public record TrustAnchorDocument(
+    Digest chainId,
+    List<SeatAddress> addresses,
+    Genesis genesis,
+    List<AdminSignature> approvals,
+    List<EpochRecord> epochRecords)
+    implements Document {
+  public record SeatAddress(int bank, String peerAddress, String gatewayAddress) {}
+
+  public static TrustAnchorDocument of(EpochHistory history, List<AdminSignature> approvals) {
+    return new TrustAnchorDocument(
+        history.getChainId(),
+        listAddresses(history),
+        history.getGenesis(),
+        approvals,
+        history.getRecords());
+  }
+
+  /** Reads a trust anchor, or a genesis file as the anchor of epoch 0. Checks no signature. */
+  public static TrustAnchorDocument readFile(Path file) throws IOException {
+    Document document =
+        Documents.read(file, List.of(GenesisDocument.class, TrustAnchorDocument.class));
+    return document instanceof GenesisDocument(_, Genesis genesis, List<AdminSignature> approvals)
+        ? of(new EpochHistory(genesis, LibraryVerifier.INSTANCE), approvals)
+        : (TrustAnchorDocument) document;
+  }
+
+  public GenesisDocument toGenesisDocument() {
+    return new GenesisDocument(chainId, genesis, approvals);
+  }
+
+  /**
+   * Returns the epochs of this anchor, or throws if an approval, a record or an address is wrong.
+   */
+  public EpochHistory verifyHistory(SignatureVerifier verifier) {
+    toGenesisDocument().verifyApprovals(LibraryVerifier.INSTANCE);
+    EpochHistory history = new EpochHistory(genesis, verifier).mergeRecords(epochRecords);
+    InvalidDataException.require(
+        addresses.equals(listAddresses(history)),
+        "addresses differs from the seats of epoch %d",
+        history.getEpoch());
+    return history;
+  }
+
+  @Override
+  public List<String> verify(EpochHistory anchor) {
+    EpochHistory own = verifyHistory(anchor.getVerifier().signatureVerifier());
+    EpochHistory history = anchor.mergeRecords(epochRecords);
+    List<String> findings = new ArrayList<>(toGenesisDocument().verify(anchor));
+    findings.add(
+        "It is a trust anchor of epoch %d, with the fingerprint %s."
+            .formatted(own.getEpoch(), computeFingerprint().toHex()));
+    findings.add(Findings.describeTrust(history, anchor));
+    return findings;
+  }
+
+  /**
+   * Returns a hash of the chain id and the decision blocks. It is the same for every honest
+   * exporter in one epoch, although their files can differ.
+   */
+  public Digest computeFingerprint() {
+    return Digest.compute(
+        new ByteWriter()
+            .write(chainId)
+            .writeList(
+                epochRecords.stream()
+                    .map(record -> record.blockProof().header().computeId().hash())
+                    .toList())
+            .toBytes());
+  }
+
+  private static List<SeatAddress> listAddresses(EpochHistory history) {
+    return history.getCommittee().getSeats().entrySet().stream()
+        .map(
+            seat ->
+                new SeatAddress(
+                    seat.getKey(), seat.getValue().peerAddress(), seat.getValue().gatewayAddress()))
+        .toList();
+  }
+}

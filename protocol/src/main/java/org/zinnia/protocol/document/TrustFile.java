@@ -1,0 +1,75 @@
+package org.zinnia.protocol.document;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.TrustState;
+import org.zinnia.protocol.file.DurableFiles;
+
+/** A {@link TrustState} that survives restarts. Threads and processes can share one file. */
+public final class TrustFile {
+  /** A file lock belongs to the whole process, so its threads must not request it concurrently. */
+  private static final Object PROCESS_LOCK = new Object();
+
+  private final @Nullable Path file;
+  private volatile TrustState state;
+
+  private TrustFile(@Nullable Path file, TrustState state) {
+    this.file = file;
+    this.state = state;
+  }
+
+  /** {@code file} is created after the first epoch change. With null, nothing is stored. */
+  public static TrustFile open(EpochHistory anchor, @Nullable Path file) throws IOException {
+    TrustFile trust = new TrustFile(file, TrustState.of(anchor));
+    if (anchor.getEpoch() > 0 || (file != null && Files.exists(file))) {
+      trust.state = trust.storeState(trust.state);
+    }
+    return trust;
+  }
+
+  public TrustState getState() {
+    return state;
+  }
+
+  /** Applies {@link TrustState#acceptRecord}. The result is durable before any thread sees it. */
+  public synchronized TrustState acceptRecord(EpochRecord record) throws IOException {
+    TrustState next = state.acceptRecord(record);
+    if (!next.equals(state)) {
+      state = storeState(next);
+    }
+    return state;
+  }
+
+  /** Returns {@code next} merged with what other processes have stored. */
+  private TrustState storeState(TrustState next) throws IOException {
+    if (file == null) {
+      return next;
+    }
+    Files.createDirectories(file.toAbsolutePath().getParent());
+    Path lockFile = file.resolveSibling(file.getFileName() + ".lock");
+    synchronized (PROCESS_LOCK) {
+      try (FileChannel channel =
+          FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        channel.lock();
+        byte[] stored = Files.exists(file) ? Files.readAllBytes(file) : null;
+        TrustState merged = stored == null ? next : next.mergeStored(stored);
+        byte[] encoded = merged.encode();
+        if (!Arrays.equals(encoded, stored)) {
+          DurableFiles.replaceFile(file, encoded);
+        }
+        return merged;
+      } catch (InvalidDataException exception) {
+        throw new IOException(
+            file + " is not a valid file of epoch records: " + exception.getMessage(), exception);
+      }
+    }
+  }
+}

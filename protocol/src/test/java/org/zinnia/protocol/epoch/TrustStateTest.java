@@ -1,0 +1,164 @@
+package org.zinnia.protocol.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.protocol.fixture.Rejections.assertRejected;
+import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
+import static org.zinnia.protocol.fixture.Scenario.RECORDS;
+import static org.zinnia.protocol.fixture.Scenario.REPLAY;
+import static org.zinnia.protocol.fixture.Scenario.SUPERMAJORITY;
+import static org.zinnia.protocol.fixture.Scenario.SURVIVORS;
+import static org.zinnia.protocol.fixture.Scenario.WINNER;
+import static org.zinnia.protocol.fixture.Scenario.createHistory;
+import static org.zinnia.protocol.fixture.Scenario.createSavedReceipt;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.document.TrustAnchorDocument;
+import org.zinnia.protocol.document.TrustFile;
+import org.zinnia.protocol.fixture.Consortium;
+import org.zinnia.protocol.fixture.Keys;
+import org.zinnia.protocol.fixture.Scenario;
+
+class TrustStateTest {
+  private static final EpochHistory GENESIS = createHistory(0);
+
+  /** The four seats of epoch 1 sign a second decision after the readmission. */
+  private static final EpochRecord RIVAL =
+      CONSORTIUM.createRecord(
+          1,
+          CONSORTIUM.createDecision(List.of(), null, WINNER),
+          SURVIVORS,
+          Keys::getReplicaKey,
+          null);
+
+  @TempDir Path directory;
+
+  @Test
+  void acceptsAnotherCertificateOfTheSameDecision() {
+    EpochRecord copy =
+        CONSORTIUM.createRecord(
+            0, RECORDS.getFirst().decision(), SURVIVORS, Keys::getReplicaKey, null);
+    TrustState state = acceptRecords(GENESIS, RECORDS);
+
+    assertThat(copy).isNotEqualTo(RECORDS.getFirst());
+    assertThat(state.acceptRecord(copy)).isSameAs(state);
+  }
+
+  @Test
+  void neverGoesBackToAnOlderAnchor() {
+    TrustState restored =
+        TrustState.restore(createHistory(1), acceptRecords(GENESIS, RECORDS).encode());
+
+    assertThat(restored.getHistory().getRecords()).isEqualTo(RECORDS);
+    assertThat(restored.getAnchorEpoch()).isOne();
+    assertThat(restored.getRivalRecord()).isNull();
+  }
+
+  @Test
+  void stopsAtASecondSuccessorUntilAnAnchorClosesItsEpoch() {
+    byte[] stored = acceptRecords(GENESIS, RECORDS).acceptRecord(RIVAL).encode();
+
+    assertThat(TrustState.restore(createHistory(1), stored).findStopReason())
+        .contains("Epoch 1 has two successors");
+    TrustState resolved = TrustState.restore(createHistory(2), stored);
+    assertThat(resolved.findStopReason()).isNull();
+    assertThat(resolved.findAlarm()).contains("Epoch 1 has two successors");
+    assertThat(resolved.getHistory().getRecords()).isEqualTo(RECORDS);
+  }
+
+  @Test
+  void goesBackIfTheAnchorContradictsTheStoredRecords() {
+    EpochRecord successorOfRival =
+        CONSORTIUM.createRecord(
+            2,
+            CONSORTIUM.createDecision(List.of(), null, WINNER),
+            SURVIVORS,
+            Keys::getReplicaKey,
+            null);
+    TrustState deceived =
+        acceptRecords(GENESIS, List.of(RECORDS.getFirst(), RIVAL, successorOfRival));
+
+    TrustState restored = TrustState.restore(createHistory(2), deceived.encode());
+
+    assertThat(restored.getHistory().getRecords()).isEqualTo(RECORDS.subList(0, 2));
+    assertThat(restored.findStopReason()).isNull();
+    assertThat(restored.findAlarm()).isNotNull();
+  }
+
+  @Test
+  void anAlarmDoesNotHideALaterSecondSuccessor() {
+    EpochRecord laterRival =
+        CONSORTIUM.createRecord(
+            2,
+            CONSORTIUM.createDecision(List.of(), null, REPLAY),
+            SUPERMAJORITY,
+            Scenario::getLatestKey,
+            null);
+
+    TrustState state =
+        acceptRecords(createHistory(2), List.of(RECORDS.get(2), RIVAL, laterRival, RIVAL));
+
+    assertThat(state.findStopReason()).contains("Epoch 2 has two successors");
+  }
+
+  @Test
+  void anInvalidRecordStopsNothing() {
+    EpochRecord forged =
+        CONSORTIUM.createRecord(
+            1, RIVAL.decision(), BankSet.of(3, 4, 5), Keys::getReplicaKey, null);
+
+    assertRejected(() -> acceptRecords(GENESIS, RECORDS).acceptRecord(forged), "only 3 signers");
+    assertRejected(() -> TrustState.of(GENESIS).acceptRecord(RIVAL), "expected 0");
+  }
+
+  @Test
+  void processesThatShareAFileSeeEachOthersRecords() throws IOException {
+    Path file = directory.resolve("state/epochs");
+    TrustFile first = TrustFile.open(createHistory(1), file);
+    TrustFile second = TrustFile.open(GENESIS, file);
+
+    first.acceptRecord(RECORDS.get(1));
+
+    assertThat(second.acceptRecord(RIVAL).findStopReason()).isNotNull();
+    assertThat(TrustFile.open(GENESIS, file).getState().findStopReason()).isNotNull();
+  }
+
+  @Test
+  void refusesAFileOfAnotherChain() throws IOException {
+    Path file = directory.resolve("epochs");
+    TrustFile.open(createHistory(1), file);
+
+    assertThatThrownBy(() -> TrustFile.open(new Consortium("Other", 4).getHistory(), file))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("are of chain");
+  }
+
+  @Test
+  void anAnchorFileRejectsADocumentWithTheSecondSuccessor() throws IOException {
+    Path file = directory.resolve("anchor.json");
+    Documents.write(file, TrustAnchorDocument.of(createHistory(2), List.of()));
+    var document =
+        new ReceiptDocument(
+            CONSORTIUM.getChainId(),
+            createSavedReceipt(REPLAY, 0, SURVIVORS),
+            List.of(RECORDS.getFirst(), RIVAL));
+
+    assertThat(Documents.verify(document, GENESIS)).isNotEmpty();
+    assertRejected(() -> Documents.verify(document, Documents.readAnchor(file)), "two successors");
+  }
+
+  private static TrustState acceptRecords(EpochHistory anchor, List<EpochRecord> records) {
+    TrustState state = TrustState.of(anchor);
+    for (EpochRecord record : records) {
+      state = state.acceptRecord(record);
+    }
+    return state;
+  }
+}
