@@ -55,13 +55,14 @@ public final class Backup {
     verifyManifest(backup);
     verifySegments(backup);
     for (Path path : TableFiles.listTables(backup.getIndexDirectory())) {
-      try (IndexTable table = new IndexTable(path)) {
+      try (IndexTable table = new IndexTable(new Disk(FaultInjector.NONE), path)) {
         table.verifyPages();
       }
     }
     for (Path path : SnapshotFiles.listSnapshots(backup.getSnapshotDirectory())) {
       try {
-        SnapshotFiles.readSnapshot(path);
+        new SnapshotFiles(backup.getSnapshotDirectory(), new Disk(FaultInjector.NONE))
+            .readSnapshot(path);
       } catch (InvalidDataException exception) {
         throw new IOException(
             "snapshot " + path + " is corrupt: " + exception.getMessage(), exception);
@@ -90,8 +91,10 @@ public final class Backup {
     // Snapshots and tables come first: each exists only after the log that it depends on is
     // durable.
     linkDerivedFiles(source, target, disk);
-    SegmentFiles sourceFiles = new SegmentFiles(source.getLogDirectory(), archiveDirectory);
-    SegmentFiles targetFiles = new SegmentFiles(target.getLogDirectory(), null);
+    SegmentFiles sourceFiles =
+        new SegmentFiles(new Disk(FaultInjector.NONE), source.getLogDirectory(), archiveDirectory);
+    SegmentFiles targetFiles =
+        new SegmentFiles(new Disk(FaultInjector.NONE), target.getLogDirectory(), null);
     NavigableSet<Integer> segments = sourceFiles.listSegments();
     int openSegment = segments.isEmpty() ? 0 : segments.last();
     for (int segment = 0; segment < openSegment; segment++) {
@@ -175,7 +178,8 @@ public final class Backup {
   }
 
   private static void verifySegments(DataDirectory backup) throws IOException {
-    SegmentFiles files = new SegmentFiles(backup.getLogDirectory(), null);
+    SegmentFiles files =
+        new SegmentFiles(new Disk(FaultInjector.NONE), backup.getLogDirectory(), null);
     NavigableSet<Integer> segments = files.listSegments();
     for (int segment : segments) {
       SegmentScanner scanner = new SegmentScanner(files, segment, false);
@@ -218,7 +222,8 @@ public final class Backup {
   }
 
   private static List<Path> listDataFiles(DataDirectory directory) throws IOException {
-    SegmentFiles files = new SegmentFiles(directory.getLogDirectory(), null);
+    SegmentFiles files =
+        new SegmentFiles(new Disk(FaultInjector.NONE), directory.getLogDirectory(), null);
     return Stream.concat(
             files.listSegments().stream().map(files::getLocalPath),
             listDerivedFiles(directory).stream())

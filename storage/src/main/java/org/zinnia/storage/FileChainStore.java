@@ -6,9 +6,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -39,6 +43,11 @@ import org.zinnia.storage.log.SegmentScanner;
  * write and sync throws {@link UncheckedIOException} until the store is closed and opened again.
  */
 public final class FileChainStore implements ChainStore, Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileChainStore.class);
+
+  /** A start on a full disk archives until this many segments fit. */
+  private static final long ARCHIVE_TARGET_SEGMENT_COUNT = 4;
+
   private final DataDirectory directory;
   private final Digest chainId;
   private final Disk disk;
@@ -112,13 +121,14 @@ public final class FileChainStore implements ChainStore, Closeable {
     this.chainId = chainId;
     this.resources = resources;
     disk = new Disk(options.faultInjector());
-    segments = new SegmentFiles(directory.getLogDirectory(), options.archiveDirectory());
+    segments = new SegmentFiles(disk, directory.getLogDirectory(), options.archiveDirectory());
     snapshots = new SnapshotFiles(directory.getSnapshotDirectory(), disk);
     failures = new FailureLatch(directory.root());
     if (isWritable) {
       disk.createDirectory(directory.root());
       resources.add(DirectoryLock.acquireLock(directory.root()));
       directory.prepareLayout(disk, chainId);
+      archiveForSpace(options);
       directory.prepareReserve(disk, options);
       segments.prepareLog();
     }
@@ -131,7 +141,7 @@ public final class FileChainStore implements ChainStore, Closeable {
       tableFiles.deleteOtherTables(tables);
     }
     chain = new ChainIndex(tree);
-    blocks = new BlockIndex(tree, segments, disk.getMetrics(), this::findQueuedRecord);
+    blocks = new BlockIndex(tree, chain, segments, this::findQueuedRecord);
     resources.add(blocks);
     LogRecovery recovery = new LogRecovery(segments, disk, tree, chain, blocks);
     SegmentScanner scanner =
@@ -174,7 +184,44 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   @Override
   public boolean hasBlock(BlockId id) {
-    return blocks.findHeader(id) != null;
+    return blocks.hasBlock(id);
+  }
+
+  @Override
+  public List<BlockId> listDamagedBlocks(int limit) {
+    return blocks.listDamagedBlocks(limit);
+  }
+
+  @Override
+  public StoreRead<FullBlock> readBlock(BlockId id) {
+    return readGuarded(
+        () -> {
+          StoreRead<FullBlock> read = ChainStore.super.readBlock(id);
+          return read instanceof StoreRead.Unavailable && blocks.isInMissingArchive(id)
+              ? new StoreRead.Unavailable<>(
+                  StoreRead.Cause.ARCHIVE_MISSING,
+                  "the block at height " + id.height() + " is in an archive that is not mounted")
+              : read;
+        });
+  }
+
+  @Override
+  public StoreRead<FullBlock> readCommittedBlock(long height) {
+    return readGuarded(() -> ChainStore.super.readCommittedBlock(height));
+  }
+
+  @Override
+  public StoreRead<Long> readEntryHeight(int gatewayId, long sequence) {
+    return readGuarded(
+        () -> {
+          List<BlockId> unindexed = chain.listUnindexedBlocks();
+          StoreRead<Long> read = ChainStore.super.readEntryHeight(gatewayId, sequence);
+          return read instanceof StoreRead.Absent && !unindexed.isEmpty()
+              ? new StoreRead.Unavailable<>(
+                  StoreRead.Cause.DAMAGED,
+                  "the block at height " + unindexed.getFirst().height() + " is damaged")
+              : read;
+        });
   }
 
   @Override
@@ -314,11 +361,18 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   /**
    * Moves all but the newest {@code retainedSegmentCount} segments to the archive directory, and
-   * returns how many it moved. Any thread may call it; reads and writes continue.
+   * returns how many it moved. Any thread may call it, also after a failure; reads and writes
+   * continue. {@link #close} ends it after the current segment.
    */
-  public synchronized int archiveSegments(int retainedSegmentCount) throws IOException {
-    getWriter();
-    return segments.archiveSegments(disk, retainedSegmentCount);
+  public int archiveSegments(int retainedSegmentCount) throws IOException {
+    if (writer == null) {
+      throw new IllegalStateException("store in " + directory.root() + " is read-only");
+    }
+    int movedCount = 0;
+    while (archiveOldestSegment(retainedSegmentCount)) {
+      movedCount++;
+    }
+    return movedCount;
   }
 
   public long getDiskFreeBytes() {
@@ -349,10 +403,43 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   /** Waits for background work, syncs unless the store has failed, and releases the lock. */
   @Override
-  public synchronized void close() throws IOException {
-    if (!isClosed) {
-      isClosed = true;
-      closeResources(resources);
+  public void close() throws IOException {
+    isClosed = true;
+    synchronized (this) {
+      List<Closeable> openResources = List.copyOf(resources);
+      resources.clear();
+      closeResources(openResources);
+    }
+  }
+
+  private synchronized boolean archiveOldestSegment(int retainedSegmentCount) throws IOException {
+    return !isClosed && segments.archiveOldestSegment(retainedSegmentCount);
+  }
+
+  /** A start needs free space, so it archives even the segments that would be retained. */
+  private void archiveForSpace(StoreOptions options) {
+    try {
+      while (options.archiveDirectory() != null
+          && directory.getFreeBytes() < ARCHIVE_TARGET_SEGMENT_COUNT * options.segmentBytes()
+          && segments.archiveOldestSegment(1)) {
+        LOGGER.warn(
+            "moved a segment to {}, because {} is full",
+            options.archiveDirectory(),
+            directory.root());
+      }
+    } catch (IOException exception) {
+      LOGGER.warn(
+          "cannot move segments to {}: {}", options.archiveDirectory(), exception.toString());
+    }
+  }
+
+  /** A read of a corrupt index page, or of a file that cannot be opened, throws. */
+  private static <T> StoreRead<T> readGuarded(Supplier<StoreRead<T>> read) {
+    try {
+      return read.get();
+    } catch (UncheckedIOException exception) {
+      return new StoreRead.Unavailable<>(
+          StoreRead.Cause.DAMAGED, String.valueOf(exception.getMessage()));
     }
   }
 

@@ -69,7 +69,7 @@ final class LogRecovery {
       if (scanner.getSkippedBlockCount() > 0) {
         disk.getMetrics().corruptionCount.add(scanner.getSkippedBlockCount());
         LOGGER.error(
-            "{} has {} corrupt blocks; they read as absent",
+            "{} has {} corrupt blocks; they are fetched again",
             files.findPath(segment),
             scanner.getSkippedBlockCount());
       }
@@ -110,7 +110,7 @@ final class LogRecovery {
     int segment = LogRecord.getSegment(scanner.getEndPosition());
     Path previousPath = files.findPath(segment);
     if (report.corruption() != null) {
-      String suffix = ".discarded-" + System.currentTimeMillis();
+      String suffix = SegmentFiles.DISCARDED_SUFFIX + System.currentTimeMillis();
       disk.copyFile(previousPath, Path.of(previousPath + suffix));
       // Before its successors are renamed, so that the segment is still scanned as sealed.
       disk.replaceFile(files.getLocalPath(segment), scanner::writeValidPrefix);
@@ -118,12 +118,13 @@ final class LogRecovery {
         Path path = files.findPath(laterSegment);
         disk.renameFile(path, Path.of(path + suffix));
       }
-      if (!previousPath.equals(files.getLocalPath(segment))) {
-        Files.delete(previousPath);
-      }
+
     } else {
       disk.replaceFile(files.getLocalPath(segment), scanner::writeValidPrefix);
     }
+    // Also without corruption, because an earlier repair may have been interrupted before this
+    // step.
+    files.deleteDiscardedCopy(segment);
   }
 
   private NavigableSet<Integer> listLaterSegments(SegmentScanner scanner) {

@@ -1,10 +1,8 @@
 package org.zinnia.storage;
 
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -97,21 +95,18 @@ record SnapshotFiles(Path directory, Disk disk) {
     return null;
   }
 
-  /** Throws {@link InvalidDataException} if the file is corrupt. */
-  static CertifiedSnapshot readSnapshot(Path path) throws IOException {
-    try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 256 << 10))) {
-      ByteReader header = new ByteReader(ByteBuffer.wrap(readFrame(input, -1)));
+  /** Throws {@link InvalidDataException} if the file is corrupt or has an unreadable page. */
+  CertifiedSnapshot readSnapshot(Path path) throws IOException {
+    try (RandomAccessFile file = Disk.openForReading(path)) {
+      ByteReader header = new ByteReader(ByteBuffer.wrap(readFrame(path, file, -1)));
       header.readVersion("snapshot", DataDirectory.FORMAT_VERSION);
       Certificate checkpoint = Certificate.read(header);
       int chunkCount = header.readInt();
       List<byte[]> chunks = new ArrayList<>();
       for (int index = 0; index < chunkCount; index++) {
-        chunks.add(readFrame(input, index));
+        chunks.add(readFrame(path, file, index));
       }
       return new CertifiedSnapshot(checkpoint, LedgerSnapshot.fromChunks(chunks));
-    } catch (EOFException _) {
-      throw new InvalidDataException("file is truncated");
     }
   }
 
@@ -126,16 +121,26 @@ record SnapshotFiles(Path directory, Disk disk) {
     output.writeInt(Checksums.computeChecksum(index, content, 0, content.length));
   }
 
-  private static byte[] readFrame(DataInputStream input, int index) throws IOException {
-    int length = input.readInt();
+  private byte[] readFrame(Path path, RandomAccessFile file, int index) throws IOException {
+    int length = readBytes(path, file, Integer.BYTES).getInt();
     InvalidDataException.require(
         length >= 0 && length <= MAXIMUM_FRAME_BYTES, "frame %d has length %d", index, length);
-    byte[] content = new byte[length];
-    input.readFully(content);
+    byte[] content = readBytes(path, file, length).array();
     InvalidDataException.require(
-        input.readInt() == Checksums.computeChecksum(index, content, 0, length),
+        readBytes(path, file, Integer.BYTES).getInt()
+            == Checksums.computeChecksum(index, content, 0, length),
         "frame %d has a wrong checksum",
         index);
     return content;
+  }
+
+  private ByteBuffer readBytes(Path path, RandomAccessFile file, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    long offset = file.getFilePointer();
+    InvalidDataException.require(
+        disk.tryReadBytes(path, file, offset, bytes, 0, length),
+        "file is truncated or unreadable at offset %d",
+        offset);
+    return ByteBuffer.wrap(bytes);
   }
 }

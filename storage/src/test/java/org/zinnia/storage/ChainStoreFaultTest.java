@@ -112,7 +112,7 @@ class ChainStoreFaultTest {
         assertThat(exception).hasMessageContaining("is corrupt");
       }
       try (var store = openStore();
-          var rebuiltTable = new IndexTable(table)) {
+          var rebuiltTable = new IndexTable(new Disk(FaultInjector.NONE), table)) {
         assertChain(store, 19);
         rebuiltTable.verifyPages();
       }

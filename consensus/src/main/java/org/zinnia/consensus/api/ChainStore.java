@@ -1,8 +1,10 @@
 package org.zinnia.consensus.api;
 
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
@@ -15,13 +17,22 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  * The replica's blocks and small documents. One thread writes; any thread may read, and sees every
  * completed write. A write is durable only after {@link Environment#syncStorage}. After a crash the
  * store holds a prefix of its writes. An I/O failure throws {@link java.io.UncheckedIOException}. A
- * block whose checksum fails reads as absent, and can be stored again. No block is ever deleted.
+ * block whose read fails is unavailable and is listed as damaged until it is stored again. No block
+ * is ever deleted.
  */
 public interface ChainStore extends BlockSource {
   /** Stores a block of any branch. Does nothing if it is already stored and intact. */
   void putBlock(BlockId id, FullBlock block);
 
+  /**
+   * Returns whether the block is stored and no read has found it damaged. It reads only the index.
+   */
   boolean hasBlock(BlockId id);
+
+  /**
+   * Returns up to {@code limit} blocks, of any branch, that were stored and must be fetched again.
+   */
+  List<BlockId> listDamagedBlocks(int limit);
 
   /** Appends a stored block to the committed chain: at height 0, or one above the tip. */
   void commitBlock(BlockId id, FullBlock block);
@@ -43,7 +54,7 @@ public interface ChainStore extends BlockSource {
   /** Returns null if nothing is committed. */
   @Nullable BlockId getCommittedTip();
 
-  /** Returns the lowest committed height; 0 unless a backfill is outstanding. */
+  @Override
   long getLowestHeight();
 
   /**
@@ -59,8 +70,27 @@ public interface ChainStore extends BlockSource {
     return node == null ? Digest.ZERO : node;
   }
 
-  /** Returns the height of the committed block that consumed this sequence number, or -1. */
+  /**
+   * Returns the height of the committed block that consumed this sequence number, or -1 if the
+   * index has none. Only {@link #readEntryHeight} can tell that the number is unused.
+   */
   long findEntryHeight(int gatewayId, long sequence);
+
+  /** Like {@link #findEntryHeight}, but absent only if the index covers every committed block. */
+  default StoreRead<Long> readEntryHeight(int gatewayId, long sequence) {
+    // Read first: the backfill can index the entry and end between the two reads.
+    long lowestHeight = getLowestHeight();
+    long height = findEntryHeight(gatewayId, sequence);
+    if (height >= 0) {
+      return new StoreRead.Present<>(height);
+    }
+    lowestHeight = Math.max(lowestHeight, getLowestHeight());
+    return lowestHeight == 0
+        ? new StoreRead.Absent<>()
+        : new StoreRead.Unavailable<>(
+            StoreRead.Cause.NOT_BACKFILLED,
+            "the blocks below height " + lowestHeight + " are not fetched yet");
+  }
 
   /** Replaces the document. There are few names; one is rewritten on every commit. */
   void putDocument(String name, byte[] content);

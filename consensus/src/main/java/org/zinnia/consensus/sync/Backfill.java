@@ -2,25 +2,21 @@ package org.zinnia.consensus.sync;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Set;
 import org.zinnia.consensus.api.ChainStore;
-import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.message.Message;
-import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
 
 /**
  * Fills in the history below a fetched checkpoint and the displaced blocks of all epochs, and
- * fetches again committed blocks that turn out to be corrupt.
+ * fetches again the blocks that turn out to be damaged.
  */
 public final class Backfill {
   private final ReplicaContext context;
   private final BlockFetcher fetcher;
   private final HistoryDownload history;
-  private final Set<BlockId> corruptBlocks = BoundedMap.createSet(Message.MAXIMUM_BLOCK_COUNT);
+  private final BlockRepair repair;
   private final ArrayDeque<DisplacedSegment> displacedSegments = new ArrayDeque<>();
   private int queuedEpochCount;
   private long requestedChangeCount = -1;
@@ -29,22 +25,19 @@ public final class Backfill {
     this.context = context;
     this.fetcher = fetcher;
     history = new HistoryDownload(context, fetcher);
+    repair = new BlockRepair(context, fetcher);
   }
 
-  /** Fetches the block at {@code height} again if it is committed and not readable. */
+  /** A failed read is enough: the store then lists the block as damaged. */
   public void repairBlock(long height) {
-    BlockId id = context.getStore().getCommittedId(height);
-    if (id != null) {
-      corruptBlocks.add(id);
-    }
+    context.getStore().getCommittedBlock(height);
   }
 
   public void runTasks() {
     ChainStore store = context.getStore();
     if (requestedChangeCount != fetcher.getChangeCount()) {
       requestedChangeCount = fetcher.getChangeCount();
-      corruptBlocks.removeIf(store::hasBlock);
-      fetcher.requestBlocks(List.copyOf(corruptBlocks), BankSet.EMPTY);
+      repair.requestBlocks();
       if (store.getLowestHeight() > 0) {
         history.requestBlocks();
       } else {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -96,8 +97,7 @@ final class HistoryDownload {
     List<FullBlock> blocks = new ArrayList<>();
     BlockId id = firstId;
     for (int entryCount = 0; id != null && entryCount < STEP_ENTRY_COUNT; ) {
-      FullBlock block = store.getBlock(id);
-      if (block == null) {
+      if (!(store.readBlock(id) instanceof StoreRead.Present<FullBlock>(FullBlock block))) {
         break;
       }
       blocks.add(block);

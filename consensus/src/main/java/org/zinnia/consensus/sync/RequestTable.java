@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -52,10 +53,24 @@ final class RequestTable<K, V> {
 
   /** The same for a request whose answer is as large as {@code weight} ordinary ones. */
   boolean send(K key, V value, int weight, BankSet holders, Message message) {
-    Peer peer =
-        isFull() || requests.containsKey(key)
-            ? null
-            : selector.selectPeer(holders, this::hasCapacity);
+    return sendToPeer(
+        key, value, weight, () -> selector.selectPeer(holders, this::hasCapacity), message);
+  }
+
+  /** Like {@link #send}, but asks no other peer if none of {@code seats} is free. */
+  boolean sendToSeat(K key, V value, BankSet seats, Message message) {
+    return sendToPeer(
+        key,
+        value,
+        1,
+        () ->
+            selector.selectPeer(seats, peer -> seats.contains(peer.getBank()) && hasCapacity(peer)),
+        message);
+  }
+
+  private boolean sendToPeer(
+      K key, V value, int weight, Supplier<@Nullable Peer> selectPeer, Message message) {
+    Peer peer = isFull() || requests.containsKey(key) ? null : selectPeer.get();
     if (peer == null) {
       return false;
     }

@@ -1,84 +1,122 @@
 package org.zinnia.consensus.sync;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 
-/** Creates the answers to each peer's requests in the background, at the rate of its budget. */
+/**
+ * Creates the answers to the peers' requests in the background: each peer's at the rate of its
+ * budget, and the peers in turn, so that the replica's own background work waits behind only a few.
+ */
 final class ResponseQueue {
   static final int JOBS_PER_PEER = 8;
+  private static final int MAXIMUM_RUNNING_COUNT = 8;
 
   /** Reading one header from the store costs about as much as sending this many bytes. */
   private static final int HEADER_COST_BYTES = 1 << 10;
 
+  /** The same for a block that is not stored, which is searched in every index table. */
+  static final int MISS_COST_BYTES = 16 << 10;
+
+  /** {@code message} is null if there is no answer. */
+  record Response(@Nullable Message message, long costBytes) {
+    static final Response NONE = new Response(null, 0);
+
+    static Response ofHeaders(SyncMessage.HeaderResponse response) {
+      return new Response(response, (long) response.headers().size() * HEADER_COST_BYTES);
+    }
+
+    static Response of(Message message) {
+      return new Response(message, message.encode().length);
+    }
+  }
+
   private static final class Jobs {
-    final ArrayDeque<Supplier<Optional<Message>>> waiting = new ArrayDeque<>();
+    final ArrayDeque<Supplier<Response>> waiting = new ArrayDeque<>();
     int runningCount;
   }
 
   private final ReplicaContext context;
+
+  /** The peer whose last job started longest ago is first. */
   private final Map<Peer, Jobs> jobsByPeer = new LinkedHashMap<>();
+
+  private int runningCount;
 
   ResponseQueue(ReplicaContext context) {
     this.context = context;
   }
 
-  /** Drops the job if the peer has too many. */
-  void addJob(Peer peer, Supplier<Optional<Message>> createResponse) {
+  /**
+   * Drops the job if the peer has too many. If a read of the store fails, the peer gets {@code
+   * fallback}: the store repairs itself, and a peer's request must not stop this replica.
+   */
+  void addJob(Peer peer, Supplier<Response> createResponse, @Nullable Message fallback) {
     Jobs jobs = jobsByPeer.computeIfAbsent(peer, _ -> new Jobs());
     if (jobs.waiting.size() + jobs.runningCount < JOBS_PER_PEER) {
-      jobs.waiting.add(createResponse);
-      startJobs(peer, jobs);
+      jobs.waiting.add(
+          () -> {
+            try {
+              return createResponse.get();
+            } catch (UncheckedIOException _) {
+              return new Response(fallback, SyncServer.RESPONSE_BYTES);
+            }
+          });
+      startJobs();
     }
   }
 
   /** Call this periodically. */
   void runTimers() {
-    jobsByPeer.forEach(this::startJobs);
+    startJobs();
     jobsByPeer.values().removeIf(jobs -> jobs.waiting.isEmpty() && jobs.runningCount == 0);
   }
 
-  private void startJobs(Peer peer, Jobs jobs) {
-    while (!jobs.waiting.isEmpty() && peer.hasBudget(Budget.SYNC_BYTES, context.getTimeMillis())) {
-      peer.chargeBudget(Budget.SYNC_BYTES, Budget.REQUEST_BYTES, context.getTimeMillis());
-      jobs.runningCount++;
-      Supplier<Optional<Message>> createResponse = jobs.waiting.remove();
-      context
-          .getEnvironment()
-          .runInBackground(
-              () -> createResponse.get().map(Response::new),
-              response -> {
-                jobs.runningCount--;
-                response.ifPresent(present -> sendResponse(peer, present));
-              });
+  private void startJobs() {
+    Peer peer;
+    while (runningCount < MAXIMUM_RUNNING_COUNT && (peer = findNextPeer()) != null) {
+      startJob(peer);
     }
   }
 
-  private void sendResponse(Peer peer, Response response) {
-    peer.chargeBudget(Budget.SYNC_BYTES, response.costBytes, context.getTimeMillis());
-    context.getPeers().send(peer, response.message);
+  private @Nullable Peer findNextPeer() {
+    return jobsByPeer.entrySet().stream()
+        .filter(
+            entry ->
+                !entry.getValue().waiting.isEmpty()
+                    && entry.getKey().hasBudget(Budget.SYNC_BYTES, context.getTimeMillis()))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
   }
 
-  private record Response(Message message, long costBytes) {
-    Response(Message message) {
-      this(
-          message,
-          switch (message) {
-            case SyncMessage.HeaderResponse response ->
-                (long) response.headers().size() * HEADER_COST_BYTES;
-            case SyncMessage.BlockResponse response ->
-                response.blocks().stream().mapToLong(BlockFetcher::estimateLength).sum();
-            case SyncMessage.ChunkResponse response ->
-                response.chunks().stream().mapToLong(chunk -> chunk.length).sum();
-            default -> message.encode().length;
-          });
-    }
+  private void startJob(Peer peer) {
+    Jobs jobs = Objects.requireNonNull(jobsByPeer.remove(peer));
+    jobsByPeer.put(peer, jobs);
+    peer.chargeBudget(Budget.SYNC_BYTES, Budget.REQUEST_BYTES, context.getTimeMillis());
+    jobs.runningCount++;
+    runningCount++;
+    context
+        .getEnvironment()
+        .runInBackground(
+            jobs.waiting.remove(),
+            response -> {
+              jobs.runningCount--;
+              runningCount--;
+              peer.chargeBudget(Budget.SYNC_BYTES, response.costBytes, context.getTimeMillis());
+              if (response.message != null) {
+                context.getPeers().send(peer, response.message);
+              }
+              startJobs();
+            });
   }
 }

@@ -1,10 +1,7 @@
 package org.zinnia.consensus.sync;
 
-import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
@@ -12,35 +9,35 @@ import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.SyncMessage;
-import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.hash.MerkleTree;
 
-/** Takes the state of a certified checkpoint in verified chunks from several peers. */
+/**
+ * Decides when to take the state of a certified checkpoint, and whose manifest to follow. Each seat
+ * has one turn in each of two rounds, so faulty seats cost a bounded time. The first round ends a
+ * download early if most seats lack its state. After the second, the replica fetches blocks
+ * instead.
+ */
 public final class SnapshotFetcher {
-  private static final int CHUNKS_PER_REQUEST = 256;
-  private static final int MAXIMUM_REQUESTS = 16;
+  private static final int ROUND_COUNT = 2;
 
-  /**
-   * A transfer without progress for this many request timeouts starts again at a newer checkpoint.
-   */
+  /** A download without progress for this many request timeouts is abandoned. */
   private static final int STALL_TIMEOUT_COUNT = 3;
 
-  /**
-   * Progress is this many new bytes or one request's new chunks. A correct answer has that much, so
-   * a peer cannot prolong a transfer with single chunks of a state that only it holds.
-   */
-  private static final int PROGRESS_BYTES = 1 << 20;
+  /** The entries of a block at the peak rate, roughly. */
+  private static final int FULL_BLOCK_ENTRY_COUNT = 4_096;
+
+  /** A block costs as much as this many entries. */
+  private static final int BLOCK_COST = 64;
 
   /** A complete, verified download. */
   public record Result(CertifiedSnapshot state, FullBlock block, MerkleFrontier history) {}
@@ -50,17 +47,17 @@ public final class SnapshotFetcher {
   private final SourceSelector selector;
   private final Consumer<Result> onComplete;
   private final RequestTable<Boolean, Boolean> manifestRequests;
-  private final RequestTable<Integer, Integer> chunkRequests;
-  private SyncMessage.@Nullable ManifestResponse manifest;
-  private final NavigableMap<Integer, byte[]> chunks = new TreeMap<>();
-  private long minimumHeight = -1;
-  private long consideredHeight = -1;
-  private long lastProgressMillis;
-  private int chunkCountAtProgress;
-  private long bytesSinceProgress;
 
   /** The peers that may send one manifest, even after the request's timeout. */
   private final Set<Peer> askedPeers = BoundedMap.createSet(Ids.MAXIMUM_BANK_COUNT);
+
+  private @Nullable SnapshotDownload download;
+  private @Nullable Statement knownCheckpoint;
+  private BankSet askedSeats = BankSet.EMPTY;
+  private int round;
+  private int epoch;
+  private long minimumHeight = -1;
+  private long consideredHeight = -1;
 
   public SnapshotFetcher(
       ReplicaContext context, BlockFetcher blockFetcher, Consumer<Result> onComplete) {
@@ -69,66 +66,159 @@ public final class SnapshotFetcher {
     this.onComplete = onComplete;
     selector = new SourceSelector(context);
     manifestRequests = new RequestTable<>(context, selector, 1);
-    chunkRequests = new RequestTable<>(context, selector, MAXIMUM_REQUESTS);
+    epoch = context.getEpoch();
   }
 
   public boolean isActive() {
-    return minimumHeight >= 0;
+    return minimumHeight >= 0 && epoch == context.getEpoch();
   }
 
   /**
-   * Starts a download if {@code checkpoint}, a verified certificate, is far above the committed
-   * tip.
+   * Starts a download if {@code checkpoint} is far above the committed tip. The caller has verified
+   * the certificate, and if its epoch is closed, that the current committee stands behind its state
+   * root.
    */
   public void considerCheckpoint(Certificate checkpoint) {
-    long ownHeight = Objects.requireNonNull(context.getStore().getCommittedTip()).height();
-    long distance = checkpoint.getRank().height() - ownHeight;
-    // The local history is replaced and fetched again, so it must be smaller than what is missing.
-    long threshold =
-        ownHeight == 0
-            ? context.getConfig().snapshotSyncDistance() / 16
-            : Math.max(
-                context.getConfig().snapshotSyncDistance(),
-                Math.min(ownHeight, BlockFetcher.MAXIMUM_HEADER_COUNT / 2));
-    if (!isActive() && distance > threshold && checkpoint.getRank().height() > consideredHeight) {
-      minimumHeight = ownHeight + distance / 2;
-      consideredHeight = checkpoint.getRank().height();
-      lastProgressMillis = context.getTimeMillis();
+    followEpoch();
+    knownCheckpoint = checkpoint.statement();
+    BlockId tip = Objects.requireNonNull(context.getStore().getCommittedTip());
+    long height = checkpoint.getRank().height();
+    if (!isActive() && height > consideredHeight && isFarBehind(tip, checkpoint)) {
+      minimumHeight = tip.height() + (height - tip.height()) / 2;
+      consideredHeight = height;
+      askedSeats = BankSet.EMPTY;
+      round = 0;
     }
   }
 
   /** Call this periodically. */
   public void runTimers() {
+    followEpoch();
     manifestRequests.expireRequests(_ -> {});
-    chunkRequests.expireRequests(_ -> {});
-    long timeoutCount =
-        (context.getTimeMillis() - lastProgressMillis) / selector.getRequestTimeoutMillis();
-    if (timeoutCount >= STALL_TIMEOUT_COUNT) {
-      manifest = null;
-      chunks.clear();
+    if (download != null
+        && download.getIdleMillis() >= STALL_TIMEOUT_COUNT * selector.getRequestTimeoutMillis()) {
+      selector.recordFailure(download.getSender());
+      download = null;
     }
-    // Every peer has had its turn, so perhaps none holds this state. Blocks are fetched instead.
-    if (timeoutCount >= STALL_TIMEOUT_COUNT + 2L * context.getCommittee().getSize()) {
-      minimumHeight = -1;
+    if (download != null) {
+      download.runTimers();
+    } else if (isActive()) {
+      requestManifest();
     }
-    sendRequests();
   }
 
   public void onManifestResponse(Peer peer, SyncMessage.ManifestResponse response) {
+    followEpoch();
     manifestRequests.complete(true, peer);
     Statement statement = response.checkpoint().statement();
     // Otherwise one peer could answer first at every restart, with a state that no other peer
     // holds.
-    if (!askedPeers.remove(peer) || !isActive() || manifest != null) {
+    if (!askedPeers.remove(peer) || !isActive() || download != null) {
       return;
     }
-    if (statement.getHeight() < minimumHeight || statement.epoch() > context.getEpoch()) {
+    // The keys of a closed epoch can certify any state root.
+    if (statement.getHeight() < minimumHeight
+        || (statement.epoch() != epoch && !statement.equals(knownCheckpoint))) {
       selector.recordMiss(peer);
       return;
     }
+    verifyManifest(response);
+    download = new SnapshotDownload(context, selector, peer, response);
+    download.sendRequests();
+  }
+
+  public void onChunkResponse(Peer peer, SyncMessage.ChunkResponse response) {
+    followEpoch();
+    SnapshotDownload current = download;
+    if (current == null) {
+      return;
+    }
+    blockFetcher.addFetchedBytes(current.addChunks(peer, response));
+    if (!current.isComplete()
+        && !current.isContradictedBySender()
+        && !(round == 0 && current.isLackedByMost())) {
+      current.sendRequests();
+      return;
+    }
+    download = null;
+    current.chargeMismatches();
+    if (current.isComplete()) {
+      SyncMessage.ManifestResponse manifest = current.getManifest();
+      CertifiedSnapshot state =
+          new CertifiedSnapshot(manifest.checkpoint(), current.createSnapshot());
+      minimumHeight = -1;
+      onComplete.accept(new Result(state, manifest.block(), manifest.history()));
+    }
+  }
+
+  /**
+   * A snapshot makes the replica link its own history again before it can serve it. So a replica
+   * that holds more blocks than it lacks takes one only if it lacks the work of that many full
+   * blocks.
+   */
+  private boolean isFarBehind(BlockId tip, Certificate checkpoint) {
+    long limit = context.getConfig().snapshotSyncDistance();
+    long distance = checkpoint.getRank().height() - tip.height();
+    if (distance <= (tip.height() == 0 ? limit / 16 : limit)) {
+      return false;
+    }
+    if (distance > Math.min(tip.height(), BlockFetcher.MAXIMUM_HEADER_COUNT / 2)) {
+      return true;
+    }
+    BlockHeader own = blockFetcher.getHeader(tip);
+    BlockHeader certified = blockFetcher.getHeader(checkpoint.getBlockId());
+    if (certified == null) {
+      blockFetcher.requestHeaders(checkpoint.getBlockId(), 1, checkpoint.signers());
+    }
+    long entryCount =
+        own == null || certified == null ? 0 : certified.entryCount() - own.entryCount();
+    return (entryCount + BLOCK_COST * distance) / FULL_BLOCK_ENTRY_COUNT > limit;
+  }
+
+  /** A checkpoint that was accepted in an epoch that has since closed no longer counts. */
+  private void followEpoch() {
+    if (epoch != context.getEpoch()) {
+      epoch = context.getEpoch();
+      download = null;
+      knownCheckpoint = null;
+      minimumHeight = -1;
+      consideredHeight = -1;
+    }
+  }
+
+  /** Only seats are asked, because a bank can admit any number of observers. */
+  private void requestManifest() {
+    if (manifestRequests.isFull()) {
+      return;
+    }
+    BankSet remainingSeats =
+        BankSet.of(
+                context.getPeers().getReachablePeers().stream()
+                    .mapToInt(Peer::getBank)
+                    .filter(bank -> bank >= 0)
+                    .distinct()
+                    .toArray())
+            .subtract(askedSeats);
+    if (remainingSeats.isEmpty() && !askedSeats.isEmpty()) {
+      askedSeats = BankSet.EMPTY;
+      round++;
+      if (round == ROUND_COUNT) {
+        minimumHeight = -1;
+      }
+    } else if (manifestRequests.sendToSeat(
+        true, true, remainingSeats, new SyncMessage.ManifestRequest())) {
+      Peer peer = Objects.requireNonNull(manifestRequests.findPeer(true));
+      askedPeers.add(peer);
+      askedSeats = askedSeats.add(peer.getBank());
+    }
+  }
+
+  private void verifyManifest(SyncMessage.ManifestResponse response) {
+    Statement statement = response.checkpoint().statement();
     BlockHeader header = response.block().getHeader();
     InvalidDataException.require(
         statement.kind() == StatementKind.CONFIRM
+            && header.epoch() == statement.epoch()
             && header.computeId().equals(statement.getBlockId())
             && response.history().size() == header.height()
             && response.history().computeRoot().equals(header.historyRoot())
@@ -143,87 +233,5 @@ public final class SnapshotFetcher {
             response.checkpoint(),
             context.getHistory().getCommittee(statement.epoch()).getCheckpointRule());
     BlockFetcher.verifyBlock(context.getHistory(), response.block());
-    manifest = response;
-    recordProgress();
-    sendRequests();
-  }
-
-  public void onChunkResponse(Peer peer, SyncMessage.ChunkResponse response) {
-    SyncMessage.ManifestResponse current = manifest;
-    if (current == null
-        || !response.stateRoot().equals(current.checkpoint().statement().dataDigest())) {
-      return;
-    }
-    chunkRequests.complete(response.firstIndex() / CHUNKS_PER_REQUEST, peer);
-    if (response.chunks().isEmpty()) {
-      selector.recordMiss(peer);
-    }
-    int index = response.firstIndex();
-    for (byte[] chunk : response.chunks()) {
-      if (index >= current.chunkHashes().size()
-          || !Merkle.hashLeaf(chunk).equals(current.chunkHashes().get(index))) {
-        selector.recordFailure(peer);
-        throw new InvalidDataException("state chunk " + index + " does not match the manifest");
-      }
-      if (chunks.put(index++, chunk) == null) {
-        blockFetcher.addFetchedBytes(chunk.length);
-        bytesSinceProgress += chunk.length;
-      }
-    }
-    if (bytesSinceProgress >= PROGRESS_BYTES
-        || chunks.size() - chunkCountAtProgress >= CHUNKS_PER_REQUEST) {
-      recordProgress();
-    }
-    if (chunks.size() == current.chunkHashes().size()) {
-      finishDownload(current);
-    }
-    sendRequests();
-  }
-
-  private void recordProgress() {
-    lastProgressMillis = context.getTimeMillis();
-    chunkCountAtProgress = chunks.size();
-    bytesSinceProgress = 0;
-  }
-
-  private void finishDownload(SyncMessage.ManifestResponse complete) {
-    LedgerSnapshot snapshot = LedgerSnapshot.fromChunks(List.copyOf(chunks.values()));
-    chunks.clear();
-    manifest = null;
-    minimumHeight = -1;
-    onComplete.accept(
-        new Result(
-            new CertifiedSnapshot(complete.checkpoint(), snapshot),
-            complete.block(),
-            complete.history()));
-  }
-
-  private void sendRequests() {
-    SyncMessage.ManifestResponse current = manifest;
-    if (current == null) {
-      if (isActive()
-          && manifestRequests.send(true, true, BankSet.EMPTY, new SyncMessage.ManifestRequest())) {
-        askedPeers.add(Objects.requireNonNull(manifestRequests.findPeer(true)));
-      }
-      return;
-    }
-    int chunkCount = current.chunkHashes().size();
-    Digest stateRoot = current.checkpoint().statement().dataDigest();
-    for (int group = 0;
-        group * CHUNKS_PER_REQUEST < chunkCount && !chunkRequests.isFull();
-        group++) {
-      int end = Math.min(chunkCount, (group + 1) * CHUNKS_PER_REQUEST);
-      int first = group * CHUNKS_PER_REQUEST;
-      while (first < end && chunks.containsKey(first)) {
-        first++;
-      }
-      if (first < end) {
-        chunkRequests.send(
-            group,
-            group,
-            BankSet.EMPTY,
-            new SyncMessage.ChunkRequest(stateRoot, first, end - first));
-      }
-    }
   }
 }

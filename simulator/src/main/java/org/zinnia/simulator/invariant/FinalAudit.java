@@ -117,13 +117,9 @@ public final class FinalAudit {
     }
   }
 
-  /** Does what a node does when a read for a gateway finds a corrupt block. */
+  /** Reads every committed block, as the gateways' reads would, so that damage is found. */
   public void reportCorruptBlocks() {
-    for (Host host : hosts) {
-      for (long height : listCorruptHeights(host)) {
-        host.callReplica(replica -> replica.repairBlock(height));
-      }
-    }
+    hosts.forEach(FinalAudit::listCorruptHeights);
   }
 
   /** Returns why some honest replica or gateway is not yet in normal operation, or null. */

@@ -1,9 +1,11 @@
 package org.zinnia.simulator.world;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
@@ -19,6 +21,7 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  */
 final class ChainContent {
   final Map<BlockId, FullBlock> blocks = new HashMap<>();
+  final Set<BlockId> damagedRecords = new HashSet<>();
   final NavigableMap<Long, BlockId> committedIds = new TreeMap<>();
   final Map<String, byte[]> documents = new HashMap<>();
   @Nullable CertifiedSnapshot snapshot;

@@ -3,7 +3,10 @@ package org.zinnia.simulator.world;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,8 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  */
 public final class MemoryDisk implements ChainStore {
   private final List<Consumer<ChainContent>> writes;
+  private final Set<BlockId> failingReads = new HashSet<>();
+  private final Set<BlockId> detectedDamage = new LinkedHashSet<>();
   private ChainContent content = new ChainContent();
   private int durableWriteCount;
   private long committedReadCount;
@@ -51,9 +56,28 @@ public final class MemoryDisk implements ChainStore {
     return signerState;
   }
 
-  /** Makes the block read as absent, as after a failed checksum. */
+  /** Removes the block and its header, as an index rebuild around a corrupt record does. */
   public void corruptBlock(BlockId id) {
     applyWrite(target -> target.blocks.remove(id));
+  }
+
+  /**
+   * Damages the record of a stored block. Its header stays in the index, and only a read notices.
+   */
+  public void damageRecord(BlockId id) {
+    if (content.blocks.containsKey(id)) {
+      applyWrite(target -> target.damagedRecords.add(id));
+    }
+  }
+
+  /** Makes the next read of a stored block fail with an I/O error, which a restart cures. */
+  public void failNextRead(BlockId id) {
+    failingReads.add(id);
+  }
+
+  /** Returns whether a read would return the block. Unlike a read, this does not start a repair. */
+  public boolean isIntact(BlockId id) {
+    return hasBlock(id) && !content.damagedRecords.contains(id) && !failingReads.contains(id);
   }
 
   /** Makes every write after the next {@code writeCount} throw, as on a full disk. */
@@ -112,29 +136,53 @@ public final class MemoryDisk implements ChainStore {
     }
     syncWriteCount = -1;
     offeredSnapshot = null;
+    failingReads.clear();
+    detectedDamage.clear();
     keepWrites(keptCount);
   }
 
   @Override
   public void putBlock(BlockId id, FullBlock block) {
-    if (!hasBlock(id)) {
-      applyWrite(target -> target.blocks.put(id, block));
+    if (!isIntact(id)) {
+      applyWrite(
+          target -> {
+            target.blocks.put(id, block);
+            target.damagedRecords.remove(id);
+          });
+      failingReads.remove(id);
+      detectedDamage.remove(id);
     }
   }
 
   @Override
   public boolean hasBlock(BlockId id) {
-    return content.blocks.containsKey(id);
+    return content.blocks.containsKey(id) && !detectedDamage.contains(id);
+  }
+
+  @Override
+  public List<BlockId> listDamagedBlocks(int limit) {
+    detectedDamage.removeIf(
+        id ->
+            content.blocks.containsKey(id)
+                && !content.damagedRecords.contains(id)
+                && !failingReads.contains(id));
+    return detectedDamage.stream().limit(limit).toList();
   }
 
   @Override
   public @Nullable FullBlock getBlock(BlockId id) {
-    return content.blocks.get(id);
+    if (isIntact(id)) {
+      return content.blocks.get(id);
+    }
+    if (content.blocks.containsKey(id) || id.equals(getCommittedId(id.height()))) {
+      detectedDamage.add(id);
+    }
+    return null;
   }
 
   @Override
   public @Nullable BlockHeader getHeader(BlockId id) {
-    FullBlock block = getBlock(id);
+    FullBlock block = content.blocks.get(id);
     return block == null ? null : block.getHeader();
   }
 

@@ -182,7 +182,7 @@ class SyncTest {
     if (isRestarted) {
       script.restartBanks(TARGET);
     }
-    host.callReplica(replica -> replica.repairBlock(height));
+
     script.runUntil(() -> host.getDisk().getCommittedBlock(height) != null);
     script.assertNothingIsDisplaced();
   }
@@ -262,15 +262,30 @@ class SyncTest {
     return script;
   }
 
-  /** Honest answers of {@code messageType} are dropped until a malicious one has been rejected. */
+  /**
+   * Honest answers of {@code messageType} are dropped until a malicious one has been rejected. A
+   * wrong chunk is rejected only after honest chunks have proven the manifest, so those wait only
+   * until it was sent.
+   */
   private static void syncAfterRejection(ScriptedCluster script, String messageType) {
     BooleanSupplier isRejected =
         () -> script.getRejections().stream().anyMatch(line -> line.contains(messageType));
+    var hasWrongChunk = new AtomicBoolean();
     script.dropMessages(
-        (sender, _, message) ->
-            !sender.isMalicious()
-                && message.getClass().getSimpleName().equals(messageType)
-                && !isRejected.getAsBoolean());
+        (sender, _, message) -> {
+          if (sender.isMalicious()
+              && message instanceof SyncMessage.ChunkResponse response
+              && !response.chunks().isEmpty()) {
+            hasWrongChunk.set(true);
+          }
+          boolean isAwaited =
+              message instanceof SyncMessage.ChunkResponse
+                  ? !hasWrongChunk.get()
+                  : !isRejected.getAsBoolean();
+          return !sender.isMalicious()
+              && message.getClass().getSimpleName().equals(messageType)
+              && isAwaited;
+        });
     var hasSnapshot = new AtomicBoolean();
     script.dropMessages(
         (_, _, message) -> message instanceof SyncMessage.HeaderRequest && !hasSnapshot.get());

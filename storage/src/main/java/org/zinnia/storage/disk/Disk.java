@@ -2,16 +2,20 @@ package org.zinnia.storage.disk;
 
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -32,6 +36,10 @@ public final class Disk {
   public interface ContentWriter {
     void writeContent(OutputStream output) throws IOException;
   }
+
+  /** {@code isComplete} is false if zeros stand for pages that the device could not read. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record FileContent(byte[] bytes, boolean isComplete) {}
 
   private final FaultInjector faultInjector;
   private final StorageMetrics metrics = new StorageMetrics();
@@ -95,7 +103,8 @@ public final class Disk {
   /** Makes a file, or the entries of a directory, durable. */
   public void syncPath(Path path) throws IOException {
     faultInjector.checkOperation(FileOperation.SYNC, path);
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+    try (FileChannel channel =
+        faultInjector.wrapChannel(path, FileChannel.open(path, StandardOpenOption.READ))) {
       channel.force(true);
     }
   }
@@ -122,8 +131,113 @@ public final class Disk {
     }
   }
 
+  /** Unreadable pages become zeros, which the checksums of the copy detect. */
   public void copyFile(Path source, Path target) throws IOException {
-    replaceFile(target, output -> Files.copy(source, output));
+    try (RandomAccessFile file = openForReading(source)) {
+      byte[] buffer = new byte[STREAM_BUFFER_BYTES];
+      long length = file.length();
+      replaceFile(
+          target,
+          output -> {
+            for (long offset = 0; offset < length; offset += buffer.length) {
+              int byteCount = (int) Math.min(buffer.length, length - offset);
+              salvageBytes(source, file, offset, buffer, 0, byteCount);
+              output.write(buffer, 0, byteCount);
+            }
+          });
+    }
+  }
+
+  /** Compares two files as {@link #copyFile} reads them. */
+  public boolean hasEqualContent(Path first, Path second) throws IOException {
+    try (RandomAccessFile firstFile = openForReading(first);
+        RandomAccessFile secondFile = openForReading(second)) {
+      byte[] firstBytes = new byte[STREAM_BUFFER_BYTES];
+      byte[] secondBytes = new byte[STREAM_BUFFER_BYTES];
+      long length = firstFile.length();
+      boolean isEqual = length == secondFile.length();
+      for (long offset = 0; isEqual && offset < length; offset += STREAM_BUFFER_BYTES) {
+        int byteCount = (int) Math.min(STREAM_BUFFER_BYTES, length - offset);
+        salvageBytes(first, firstFile, offset, firstBytes, 0, byteCount);
+        salvageBytes(second, secondFile, offset, secondBytes, 0, byteCount);
+        isEqual = Arrays.equals(firstBytes, secondBytes);
+      }
+      return isEqual;
+    }
+  }
+
+  /**
+   * Throws {@link NoSuchFileException} only if the file does not exist. Unlike a FileChannel, the
+   * result is not closed by an interrupt of the reader.
+   */
+  public static RandomAccessFile openForReading(Path path) throws IOException {
+    try {
+      return new RandomAccessFile(path.toFile(), "r");
+    } catch (FileNotFoundException exception) {
+      // This exception also reports a denied permission and an exhausted descriptor limit.
+      if (Files.notExists(path)) {
+        throw new NoSuchFileException(path.toString());
+      }
+      throw exception;
+    }
+  }
+
+  /** Returns false if the range is beyond the end of the file, or the device cannot read it. */
+  public boolean tryReadBytes(
+      Path path, RandomAccessFile file, long fileOffset, byte[] bytes, int offset, int length) {
+    try {
+      faultInjector.checkRead(path, fileOffset, length);
+      file.seek(fileOffset);
+      file.readFully(bytes, offset, length);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Reads up to {@code maximumLength} bytes from the start of a file. */
+  public FileContent readFile(Path path, int maximumLength) throws IOException {
+    try (RandomAccessFile file = openForReading(path)) {
+      byte[] bytes = new byte[(int) Math.min(file.length(), maximumLength)];
+      boolean isComplete = true;
+      // One large read would allocate a native buffer of the same length.
+      for (int offset = 0; offset < bytes.length; offset += STREAM_BUFFER_BYTES) {
+        isComplete &=
+            salvageBytes(
+                path,
+                file,
+                offset,
+                bytes,
+                offset,
+                Math.min(STREAM_BUFFER_BYTES, bytes.length - offset));
+      }
+      return new FileContent(bytes, isComplete);
+    }
+  }
+
+  /**
+   * Puts zeros for each unreadable page, and returns whether there was none. Throws if a whole
+   * buffer is unreadable, because then the device has failed, and its content may come back.
+   */
+  private boolean salvageBytes(
+      Path path, RandomAccessFile file, long fileOffset, byte[] bytes, int offset, int length)
+      throws IOException {
+    if (tryReadBytes(path, file, fileOffset, bytes, offset, length)) {
+      return true;
+    }
+    int lostBytes = 0;
+    for (int start = 0; start < length; start += PAGE_BYTES) {
+      int byteCount = Math.min(PAGE_BYTES, length - start);
+      if (!tryReadBytes(path, file, fileOffset + start, bytes, offset + start, byteCount)) {
+        Arrays.fill(bytes, offset + start, offset + start + byteCount, (byte) 0);
+        lostBytes += byteCount;
+      }
+    }
+    if (lostBytes == STREAM_BUFFER_BYTES) {
+      throw new IOException(
+          "cannot read " + length + " bytes of " + path + " at offset " + fileOffset);
+    }
+    return lostBytes == 0;
   }
 
   public void renameFile(Path source, Path target) throws IOException {
@@ -151,9 +265,9 @@ public final class Disk {
     private final Path path;
     private final FileChannel channel;
 
-    private OpenFile(Path path, FileChannel channel) {
+    private OpenFile(Path path, FileChannel channel) throws IOException {
       this.path = path;
-      this.channel = channel;
+      this.channel = faultInjector.wrapChannel(path, channel);
     }
 
     public void writeBytes(ByteBuffer bytes, long offset) throws IOException {

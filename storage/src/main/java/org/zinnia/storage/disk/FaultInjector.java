@@ -1,6 +1,7 @@
 package org.zinnia.storage.disk;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** Lets a test fail the file operations of a store, as a full or defective disk would. */
@@ -16,4 +17,15 @@ public interface FaultInjector {
 
   /** Called before each operation, on any thread. An exception replaces the operation. */
   void checkOperation(FileOperation operation, Path path) throws IOException;
+
+  /**
+   * Called before each read of a segment, table, snapshot or signer state. An exception replaces
+   * it.
+   */
+  default void checkRead(Path path, long offset, int length) throws IOException {}
+
+  /** Called for each file or directory that is opened for a write or a sync. */
+  default FileChannel wrapChannel(Path path, FileChannel channel) throws IOException {
+    return channel;
+  }
 }

@@ -10,6 +10,7 @@ public final class StorageMetrics {
   final LongAdder syncCount = new LongAdder();
   final LongAdder syncNanos = new LongAdder();
   public final LongAdder corruptionCount = new LongAdder();
+  public final LongAdder postponedMergeCount = new LongAdder();
 
   StorageMetrics() {}
 
@@ -41,6 +42,11 @@ public final class StorageMetrics {
   /** Returns how many corrupt records, index tables and snapshots were detected. */
   public long getCorruptionCount() {
     return corruptionCount.sum();
+  }
+
+  /** Returns how often an index merge was postponed, for lack of space or after a failure. */
+  public long getPostponedMergeCount() {
+    return postponedMergeCount.sum();
   }
 
   public void recordSync(long startNanos) {

@@ -3,12 +3,12 @@ package org.zinnia.storage.index;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -43,10 +43,11 @@ public final class BlockIndex implements Closeable {
 
   private final BlockPrefetcher prefetcher = new BlockPrefetcher();
   private final MergeTree tree;
+  private final ChainIndex chain;
   private final SegmentFiles files;
   private final StorageMetrics metrics;
   private final LongFunction<@Nullable LogRecord> queuedRecords;
-  private final Set<Long> corruptPositions = ConcurrentHashMap.newKeySet();
+  private final DamagedBlocks damagedBlocks = new DamagedBlocks();
 
   // Two caches, so that a peer that fetches old blocks does not evict the newest ones.
   private final BoundedCache<BlockId, FullBlock> writtenBlocks =
@@ -56,12 +57,13 @@ public final class BlockIndex implements Closeable {
 
   public BlockIndex(
       MergeTree tree,
+      ChainIndex chain,
       SegmentFiles files,
-      StorageMetrics metrics,
       LongFunction<@Nullable LogRecord> queuedRecords) {
     this.tree = tree;
     this.files = files;
-    this.metrics = metrics;
+    this.chain = chain;
+    this.metrics = files.disk().getMetrics();
     this.queuedRecords = queuedRecords;
   }
 
@@ -70,6 +72,7 @@ public final class BlockIndex implements Closeable {
         IndexKeys.createBlockKey(id),
         new Location(record.position(), record.getLength(), block.getHeader()).encode());
     writtenBlocks.putValue(id, block);
+    damagedBlocks.removeBlock(id);
   }
 
   public @Nullable BlockHeader findHeader(BlockId id) {
@@ -81,6 +84,35 @@ public final class BlockIndex implements Closeable {
     return location == null ? null : location.header();
   }
 
+  public boolean hasBlock(BlockId id) {
+    return findHeader(id) != null && damagedBlocks.findDamage(id) == null;
+  }
+
+  public List<BlockId> listDamagedBlocks(int limit) {
+    chain.listUnindexedBlocks().forEach(this::recordUnindexedBlock);
+    return damagedBlocks.listBlocks(limit);
+  }
+
+  /** Returns the segment in which a read found the block damaged, or -1. */
+  public int findDamagedSegment(BlockId id) {
+    DamagedBlocks.Damage damage = damagedBlocks.findDamage(id);
+    return damage == null
+            || damage.cause() != StoreRead.Cause.DAMAGED
+            || damage.position() == DamagedBlocks.NO_POSITION
+        ? -1
+        : LogRecord.getSegment(damage.position());
+  }
+
+  public boolean isInMissingArchive(BlockId id) {
+    Location location = findLocation(id);
+    try {
+      return location != null && findCause(location) == StoreRead.Cause.ARCHIVE_MISSING;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot list the segments", exception);
+    }
+  }
+
+  /** Returns null if the block is not stored or is unreadable. */
   public @Nullable FullBlock findBlock(BlockId id) {
     FullBlock block = writtenBlocks.getValue(id);
     if (block == null) {
@@ -93,7 +125,18 @@ public final class BlockIndex implements Closeable {
       return block;
     }
     Location location = findLocation(id);
-    block = location == null ? null : readBlock(id, location);
+    if (location == null) {
+      if (id.equals(chain.findCommittedId(id.height()))) {
+        recordUnindexedBlock(id);
+      }
+      return null;
+    }
+    DamagedBlocks.Damage damage = damagedBlocks.findDamage(id);
+    // A defective sector can take seconds to fail again, but an archive can come back.
+    block =
+        damage != null && damage.cause() == StoreRead.Cause.DAMAGED
+            ? null
+            : readBlock(id, location);
     if (block != null) {
       readBlocks.putValue(id, block);
     }
@@ -117,36 +160,70 @@ public final class BlockIndex implements Closeable {
 
   private @Nullable Location findLocation(BlockId id) {
     byte[] value = tree.findValue(IndexKeys.createBlockKey(id));
-    Location location = value == null ? null : ByteReader.decode(value, Location::read);
-    return location == null || corruptPositions.contains(location.position()) ? null : location;
+    return value == null ? null : ByteReader.decode(value, Location::read);
   }
 
   private @Nullable FullBlock readBlock(BlockId id, Location location) {
-    LogRecord record = readRecord(location);
-    if (record != null && record.getType() == LogRecord.Type.BLOCK) {
-      ByteReader reader = record.createPayloadReader();
-      if (BlockId.read(reader).equals(id)) {
-        return FullBlock.read(reader);
+    try {
+      LogRecord queued = queuedRecords.apply(location.position());
+      LogRecord record =
+          queued != null ? queued : files.readRecord(location.position(), location.length());
+      if (record != null && record.getType() == LogRecord.Type.BLOCK) {
+        ByteReader reader = record.createPayloadReader();
+        if (BlockId.read(reader).equals(id)) {
+          damagedBlocks.removeBlock(id);
+          return FullBlock.read(reader);
+        }
       }
+      recordDamage(id, location);
+      return null;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot read the block at height " + id.height(), exception);
     }
-    if (corruptPositions.add(location.position())) {
+  }
+
+  private StoreRead.Cause findCause(Location location) throws IOException {
+    return files.isInMissingArchive(LogRecord.getSegment(location.position()))
+        ? StoreRead.Cause.ARCHIVE_MISSING
+        : StoreRead.Cause.DAMAGED;
+  }
+
+  private void recordDamage(BlockId id, Location location) throws IOException {
+    StoreRead.Cause cause = findCause(location);
+    if (!damagedBlocks.addBlock(id, location.position(), location.length(), cause)) {
+      return;
+    }
+    // The writer can have stored the block again during the read.
+    if (!location.equals(findLocation(id))) {
+      damagedBlocks.removeBlock(id);
+    } else if (cause == StoreRead.Cause.DAMAGED) {
       metrics.corruptionCount.increment();
       LOGGER.error(
-          "block at height {} is corrupt or missing in {} at offset {}; it reads as absent",
+          "block at height {} is corrupt, unreadable or missing in {} at offset {}",
           id.height(),
           files.findPath(LogRecord.getSegment(location.position())),
           LogRecord.getOffset(location.position()));
+      // Damage is seldom confined to one record. Each damaged neighbor continues the search.
+      prefetcher.runTask(
+          () -> {
+            checkCommittedBlock(id.height() - 1);
+            checkCommittedBlock(id.height() + 1);
+          });
     }
-    return null;
   }
 
-  private @Nullable LogRecord readRecord(Location location) {
-    LogRecord record = queuedRecords.apply(location.position());
-    try {
-      return record != null ? record : files.readRecord(location.position(), location.length());
-    } catch (IOException exception) {
-      throw new UncheckedIOException(
-          "cannot read the block at height " + location.header().height(), exception);
+  private void checkCommittedBlock(long height) {
+    BlockId id = chain.findCommittedId(height);
+    Location location = id == null ? null : findLocation(id);
+    if (id != null && location != null && damagedBlocks.findDamage(id) == null) {
+      readBlock(id, location);
+    }
+  }
+
+  private void recordUnindexedBlock(BlockId id) {
+    if (damagedBlocks.addBlock(id, DamagedBlocks.NO_POSITION, 0, StoreRead.Cause.DAMAGED)
+        && findLocation(id) != null) {
+      damagedBlocks.removeBlock(id);
     }
   }
 

@@ -43,6 +43,15 @@ final class BlockPrefetcher implements Closeable {
     }
   }
 
+  /** Runs optional reads. They are skipped if the queue is full or the store is closed. */
+  void runTask(Runnable task) {
+    try {
+      var _ = executor.submit(task);
+    } catch (RejectedExecutionException _) {
+      // The next reader of those blocks does the same reads.
+    }
+  }
+
   /** Returns null if no read was started or it failed; the caller's own read reports the cause. */
   @Nullable FullBlock takeBlock(BlockId id) {
     Read read = reads.removeValue(id);

@@ -1,7 +1,10 @@
 package org.zinnia.storage.index;
 
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.block.FullBlock;
@@ -70,6 +73,12 @@ public final class ChainIndex {
 
   private final MergeTree tree;
 
+  /**
+   * The blocks that were unreadable when a rebuild reached their commit, so their entries are not
+   * indexed.
+   */
+  private final Set<BlockId> unindexedBlocks = new CopyOnWriteArraySet<>();
+
   /** Every receipt lookup and every comparison of branches reads commits. */
   private final AtomicReferenceArray<@Nullable CachedCommit> cachedCommits =
       new AtomicReferenceArray<>(CACHED_COMMIT_COUNT);
@@ -82,10 +91,21 @@ public final class ChainIndex {
     byte[] value = tree.findValue(IndexKeys.createChainStateKey());
     state =
         value == null ? new ChainState(null, 0, 0, 0) : ByteReader.decode(value, ChainState::read);
+    byte[] ids = tree.findValue(IndexKeys.createUnindexedBlocksKey());
+    if (ids != null) {
+      unindexedBlocks.addAll(
+          ByteReader.decode(
+              ids, reader -> reader.readList("unindexedBlocks", ids.length, BlockId::read)));
+    }
   }
 
   public ChainState getState() {
     return state;
+  }
+
+  /** Returns the committed blocks whose entries {@link #findEntryHeight} cannot find. */
+  public List<BlockId> listUnindexedBlocks() {
+    return unindexedBlocks.stream().filter(id -> id.equals(findCommittedId(id.height()))).toList();
   }
 
   public @Nullable BlockId findCommittedId(long height) {
@@ -159,6 +179,7 @@ public final class ChainIndex {
     if (commit != null && commit.hash().equals(id.hash())) {
       tree.getOpenSequences().addBlock(block, id.height(), commit.generation());
     }
+    removeUnindexedBlock(id);
   }
 
   public void finishSegment() {
@@ -185,7 +206,21 @@ public final class ChainIndex {
     putHistoryNode(next, 0, id.height(), id.hashHistoryLeaf());
     if (block != null) {
       tree.getOpenSequences().addBlock(block, id.height(), next.generation());
+    } else if (unindexedBlocks.add(id)) {
+      saveUnindexedBlocks();
     }
+  }
+
+  private void removeUnindexedBlock(BlockId id) {
+    if (unindexedBlocks.remove(id)) {
+      saveUnindexedBlocks();
+    }
+  }
+
+  private void saveUnindexedBlocks() {
+    tree.putValue(
+        IndexKeys.createUnindexedBlocksKey(),
+        new ByteWriter().writeList(List.copyOf(unindexedBlocks)).toBytes());
   }
 
   private @Nullable Commit findCommit(long height) {

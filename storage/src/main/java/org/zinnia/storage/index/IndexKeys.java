@@ -18,11 +18,16 @@ public final class IndexKeys {
   private static final byte COMMIT = 3;
   private static final byte HISTORY_NODE = 4;
   private static final byte SEQUENCE_BUCKET = 5;
+  private static final byte UNINDEXED_BLOCKS = 6;
 
   private IndexKeys() {}
 
   static byte[] createChainStateKey() {
     return new byte[] {CHAIN_STATE};
+  }
+
+  static byte[] createUnindexedBlocksKey() {
+    return new byte[] {UNINDEXED_BLOCKS};
   }
 
   public static byte[] createDocumentKey(String name) {

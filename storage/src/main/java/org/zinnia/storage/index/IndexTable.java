@@ -1,7 +1,6 @@
 package org.zinnia.storage.index;
 
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -18,6 +17,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.storage.disk.Checksums;
 import org.zinnia.storage.disk.DataDirectory;
+import org.zinnia.storage.disk.Disk;
 
 /** Reads one index table. Any thread may call it. */
 public final class IndexTable implements Closeable {
@@ -96,20 +96,23 @@ public final class IndexTable implements Closeable {
     private static final long serialVersionUID = 1;
 
     CorruptTableException(Path path, long offset) {
-      super("index table " + path + " is corrupt at offset " + offset);
+      super("index table " + path + " is corrupt or unreadable at offset " + offset);
     }
   }
 
   private record CachedPage(byte[] bytes, int[] entryOffsets) {}
 
+  private final Disk disk;
   private final Path path;
   private final RandomAccessFile file;
   private final Footer footer;
   private final BoundedCache<Long, CachedPage> pageCache =
       new BoundedCache<>(CACHE_BYTES, page -> page.bytes.length);
   private volatile boolean isCorrupt;
+  private boolean isClosed;
 
-  public IndexTable(Path path) throws IOException {
+  public IndexTable(Disk disk, Path path) throws IOException {
+    this.disk = disk;
     this.path = path;
     file = new RandomAccessFile(path.toFile(), "r");
     try {
@@ -163,15 +166,16 @@ public final class IndexTable implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    isClosed = true;
     file.close();
   }
 
   private Footer readFooter() throws IOException {
     long footerEnd = file.length() - TableWriter.TRAILER_BYTES;
-    if (footerEnd >= 0) {
-      file.seek(footerEnd);
-      long offset = file.readLong();
+    byte[] trailer = new byte[TableWriter.TRAILER_BYTES];
+    if (footerEnd >= 0 && disk.tryReadBytes(path, file, footerEnd, trailer, 0, trailer.length)) {
+      long offset = ByteBuffer.wrap(trailer).getLong();
       if (offset >= Math.max(0, footerEnd - MAXIMUM_FOOTER_BYTES)
           && offset < footerEnd - Checksums.LENGTH) {
         return Footer.read(
@@ -184,14 +188,12 @@ public final class IndexTable implements Closeable {
 
   private synchronized byte[] readPage(PageLocation location) throws IOException {
     byte[] bytes = new byte[location.length()];
-    try {
-      file.seek(location.offset());
-      file.readFully(bytes);
-      if (Checksums.hasValidTrailer(location.offset(), bytes, 0, bytes.length)) {
-        return bytes;
-      }
-    } catch (EOFException _) {
-      // A truncated file is reported like a wrong checksum.
+    if (isClosed) {
+      throw new IOException("index table " + path + " is closed");
+    }
+    if (disk.tryReadBytes(path, file, location.offset(), bytes, 0, bytes.length)
+        && Checksums.hasValidTrailer(location.offset(), bytes, 0, bytes.length)) {
+      return bytes;
     }
     isCorrupt = true;
     throw new CorruptTableException(path, location.offset());

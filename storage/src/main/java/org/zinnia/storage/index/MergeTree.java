@@ -15,6 +15,8 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.zinnia.storage.disk.FailureLatch;
 
 /**
@@ -23,6 +25,7 @@ import org.zinnia.storage.disk.FailureLatch;
  * one saves, one merges, and any thread reads.
  */
 public final class MergeTree implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MergeTree.class);
   private static final int MERGE_INPUT_COUNT = 4;
 
   private record MemoryTable(
@@ -123,16 +126,28 @@ public final class MergeTree implements Closeable {
                 current.memoryTables().stream().skip(1).toList()));
   }
 
-  /** Does every merge that is due. */
+  /**
+   * Does every merge that is due. A merge only speeds up reads, so one that fails, or that would
+   * take more than half of the free space, waits for the next call.
+   */
   public void mergeTables() throws IOException {
-    for (List<IndexTable> inputs = findMergeInputs();
+    int spanLimit = Integer.MAX_VALUE;
+    for (List<IndexTable> inputs = findMergeInputs(spanLimit);
         !inputs.isEmpty();
-        inputs = findMergeInputs()) {
+        inputs = findMergeInputs(spanLimit)) {
       try {
+        files.requireMergeSpace(inputs);
         replaceTables(inputs, files.mergeTables(inputs));
       } catch (IndexTable.CorruptTableException exception) {
         files.disk().getMetrics().corruptionCount.increment();
         throw exception;
+      } catch (IOException exception) {
+        spanLimit = inputs.getFirst().getSegmentRange().countSegments();
+        files.disk().getMetrics().postponedMergeCount.increment();
+        LOGGER.warn(
+            "postponing the merge of the index tables from {}: {}",
+            inputs.getFirst().getPath(),
+            exception.getMessage());
       }
     }
   }
@@ -166,12 +181,16 @@ public final class MergeTree implements Closeable {
     }
   }
 
-  private List<IndexTable> findMergeInputs() {
+  /**
+   * Returns adjacent tables that each cover the same number of segments, below {@code spanLimit}.
+   */
+  private List<IndexTable> findMergeInputs(int spanLimit) {
     List<IndexTable> tables = getVersion().tables();
     for (int start = 0; start + MERGE_INPUT_COUNT <= tables.size(); start++) {
       List<IndexTable> inputs = tables.subList(start, start + MERGE_INPUT_COUNT);
-      if (inputs.stream().map(table -> table.getSegmentRange().countSegments()).distinct().count()
-          == 1) {
+      int span = inputs.getFirst().getSegmentRange().countSegments();
+      if (span < spanLimit
+          && inputs.stream().allMatch(table -> table.getSegmentRange().countSegments() == span)) {
         return inputs;
       }
     }

@@ -78,7 +78,19 @@ public record TableFiles(Path directory, Disk disk) {
           }
           writer.finishTable();
         });
-    return new IndexTable(path);
+    return new IndexTable(disk, path);
+  }
+
+  /** A merge that filled the disk would make the log's writes fail. */
+  void requireMergeSpace(List<IndexTable> tables) throws IOException {
+    long inputBytes = 0;
+    for (IndexTable table : tables) {
+      inputBytes += Files.size(table.getPath());
+    }
+    long freeBytes = Files.getFileStore(directory).getUsableSpace();
+    if (inputBytes > freeBytes / 2) {
+      throw new IOException("it needs " + inputBytes + " bytes, and " + freeBytes + " are free");
+    }
   }
 
   /** Merges adjacent tables, oldest first, into a new one and keeps the inputs. */
@@ -106,7 +118,7 @@ public record TableFiles(Path directory, Disk disk) {
           }
           writer.finishTable();
         });
-    return new IndexTable(path);
+    return new IndexTable(disk, path);
   }
 
   private void addTables(SegmentFiles segmentFiles, List<IndexTable> tables) throws IOException {
@@ -119,7 +131,7 @@ public record TableFiles(Path directory, Disk disk) {
         paths.stream().map(IndexTable.SegmentRange::parseName).sorted(longestFirst).toList()) {
       if (range.first() == countIndexedSegments(tables) && segments.higher(range.last()) != null) {
         try {
-          tables.add(new IndexTable(directory.resolve(range.createName())));
+          tables.add(new IndexTable(disk, directory.resolve(range.createName())));
         } catch (IndexTable.CorruptTableException exception) {
           disk.getMetrics().corruptionCount.increment();
           LOGGER.warn("{}; its segments are indexed again", exception.getMessage());

@@ -3,19 +3,23 @@ package org.zinnia.storage.log;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.storage.disk.Disk;
 
 /** Iterates over the valid prefix of one segment. */
 public final class SegmentScanner {
   private final int segment;
   private final byte[] content;
   private final boolean isSealed;
+  private final boolean hasUnreadablePage;
   private int validLength;
   private int skippedBlockCount;
 
   /** {@code isSealed} is whether a later segment exists, which proves that this one was synced. */
   public SegmentScanner(SegmentFiles files, int segment, boolean isSealed) throws IOException {
     this.segment = segment;
-    this.content = files.readSegment(segment);
+    Disk.FileContent file = files.readSegment(segment);
+    this.content = file.bytes();
+    this.hasUnreadablePage = !file.isComplete();
     this.isSealed = isSealed;
   }
 
@@ -83,7 +87,7 @@ public final class SegmentScanner {
         return true;
       }
     }
-    return isSealed;
+    return isSealed || hasUnreadablePage;
   }
 
   public void writeValidPrefix(OutputStream output) throws IOException {

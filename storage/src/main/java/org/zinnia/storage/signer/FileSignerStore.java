@@ -106,7 +106,7 @@ public final class FileSignerStore implements Closeable {
     }
     disk.syncPath(path);
     disk.syncPath(path.resolveSibling("."));
-    byte[] content = Files.readAllBytes(path);
+    byte[] content = disk.readFile(path, 2 * SignerSlot.SLOT_BYTES).bytes();
     SignerSlot even = SignerSlot.decodeSlot(content, SignerSlot.getSlotOffset(0));
     SignerSlot odd = SignerSlot.decodeSlot(content, SignerSlot.getSlotOffset(1));
     SignerSlot current = even.isCurrent(odd) ? even : odd.isCurrent(even) ? odd : null;
@@ -117,23 +117,32 @@ public final class FileSignerStore implements Closeable {
     }
     generation = current.generation();
     file = disk.openAligned(path);
-    // The state may come from a write whose sync failed. It must be durable before it is used.
-    writeState(Objects.requireNonNull(current.state()));
+    byte[] loadedState = Objects.requireNonNull(current.state());
+    // The loaded slot may exist only in the page cache, after a failed sync. The other slot then
+    // holds
+    // the last durable state, and must not be overwritten before this one is durable.
+    writeSlot(file, generation, loadedState);
+    writeState(loadedState);
   }
 
   private void writeState(byte[] nextState) throws IOException {
     if (file == null) {
       createFile(nextState);
     } else {
-      byte[] sectors = SignerSlot.encodeState(generation + 1, nextState);
-      if (buffer.capacity() < sectors.length) {
-        buffer = Disk.allocateAlignedBuffer(2 * sectors.length);
-      }
-      file.writeBytes(buffer.clear().put(sectors).flip(), SignerSlot.getSlotOffset(generation + 1));
-      file.syncData();
+      writeSlot(file, generation + 1, nextState);
     }
     generation++;
     state = nextState.clone();
+  }
+
+  private void writeSlot(Disk.OpenFile output, long slotGeneration, byte[] content)
+      throws IOException {
+    byte[] sectors = SignerSlot.encodeState(slotGeneration, content);
+    if (buffer.capacity() < sectors.length) {
+      buffer = Disk.allocateAlignedBuffer(2 * sectors.length);
+    }
+    output.writeBytes(buffer.clear().put(sectors).flip(), SignerSlot.getSlotOffset(slotGeneration));
+    output.syncData();
   }
 
   /**
