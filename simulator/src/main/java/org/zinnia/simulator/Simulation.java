@@ -142,6 +142,14 @@ public final class Simulation {
         REQUIRED_CONVERGENCE_MILLIS);
   }
 
+  /** Runs until {@code bank} leads the view of every running honest replica. */
+  public void moveLeadTo(int bank) {
+    List<Host> hosts = cluster.getHonestHosts().stream().filter(Host::isRunning).toList();
+    runUntil(
+        () -> hosts.stream().allMatch(host -> host.getReplica().getStatus().leader() == bank),
+        REQUIRED_CONVERGENCE_MILLIS);
+  }
+
   /** Signs with the genesis key of {@code bank}, under no signing rule. */
   public Vote signVote(int bank, Statement statement) {
     return Vote.sign(
