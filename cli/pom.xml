@@ -25,6 +25,11 @@
       <artifactId>jackson-dataformat-csv</artifactId>
     </dependency>
     <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.22.0</version>
+    </dependency>
+    <dependency>
       <groupId>com.prowidesoftware</groupId>
       <artifactId>pw-iso20022</artifactId>
       <version>SRU2025-10.3.4</version>

@@ -119,6 +119,7 @@ class PaymentFileTest {
         .extracting(PaymentTransaction110::getTxSts)
         .containsExactly("ACSC", "RJCT");
     assertThat(statuses.getFirst().getOrgnlEndToEndId()).isEqualTo("<A&B>");
+    assertThat(statuses.getFirst().getOrgnlUETR()).endsWith("f458");
     assertThat(statuses.getLast().getStsRsnInf().getFirst().getRsn().getCd()).isEqualTo("AM04");
     assertThat(consortium.runJson(0, "account get 0:0 --verify" + CALLER).get("balance").asString())
         .isEqualTo("750");

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.csv.DelimiterConverter;
 import org.zinnia.cli.option.AdminKeyOption;
 import org.zinnia.cli.option.OutputOption;
 import org.zinnia.cli.option.SignedCopyOption;
@@ -110,6 +111,7 @@ public final class GenesisCommand extends BaseCommand {
 
     @Option(
         names = "--delimiter",
+        converter = DelimiterConverter.class,
         paramLabel = "CHARACTER",
         description = "What separates the CSV columns.")
     private char delimiter = ',';

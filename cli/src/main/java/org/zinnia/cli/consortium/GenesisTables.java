@@ -5,6 +5,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.csv.CsvTable;
@@ -19,6 +23,10 @@ import org.zinnia.protocol.entry.Ids;
  */
 public record GenesisTables(List<Member> members, char delimiter) {
   private static final long ACCOUNT_INDEX_COUNT = 1L << Integer.SIZE;
+
+  /** One group without a leading zero, as in "100,500", is also an ordinary balance and count. */
+  private static final Pattern GROUPED_NUMBER =
+      Pattern.compile("-?[1-9][0-9]{0,2}((,[0-9]{3}){2,}|,0[0-9]{2})(?![0-9])");
 
   /**
    * Returns the fewest ranges, ordered by account, so the order of rows does not affect the chain
@@ -75,6 +83,7 @@ public record GenesisTables(List<Member> members, char delimiter) {
   }
 
   private Genesis.AccountRange parseRange(CsvTable.Row row) {
+    checkDigitGroups(row);
     long index = row.getInteger("index", 0, ACCOUNT_INDEX_COUNT - 1);
     long creditLimit = row.getOptionalInteger("credit_limit_minor_units", 0, Long.MAX_VALUE, 0);
     return new Genesis.AccountRange(
@@ -85,6 +94,23 @@ public record GenesisTables(List<Member> members, char delimiter) {
         Inputs.parseCurrency(row.getText("currency")),
         row.getInteger("balance_minor_units", -creditLimit, Long.MAX_VALUE),
         creditLimit);
+  }
+
+  /** The groups of a number such as 2,500,000 can fill optional columns that the row omits. */
+  private void checkDigitGroups(CsvTable.Row row) {
+    for (String column : List.of("balance_minor_units", "count", "credit_limit_minor_units")) {
+      String cells =
+          row.cells().entrySet().stream()
+              .dropWhile(cell -> !cell.getKey().equals(column))
+              .map(Map.Entry::getValue)
+              .collect(Collectors.joining(String.valueOf(delimiter)));
+      Matcher number = GROUPED_NUMBER.matcher(cells);
+      if (number.lookingAt()) {
+        throw new InvalidDataException(
+            "%s continues in the next column as the grouped number %s; write plain digits, or put another column between these"
+                .formatted(column, number.group()));
+      }
+    }
   }
 
   private int findBank(CsvTable.Row row) {

@@ -15,8 +15,12 @@ import tools.jackson.dataformat.csv.CsvSchema;
 public final class CsvFile implements Closeable {
   private static final CsvMapper MAPPER = new CsvMapper();
 
-  /** A spreadsheet evaluates a cell that starts with one of these, also after white space. */
-  private static final Pattern FORMULA = Pattern.compile("(?sU)\\s*[=+\\-@＝＋－＠].*");
+  /**
+   * A spreadsheet evaluates a cell that starts with one of these, also after white space. In many
+   * locales it starts a cell at each semicolon or tab.
+   */
+  private static final Pattern FORMULA_START =
+      Pattern.compile("(?U)(?:^|(?<=[^\\s][;\\t])|(?<=;))(?=[\\s\"]*[=+\\-@＝＋－＠])");
 
   private final PendingFile file;
   private final SequenceWriter writer;
@@ -31,9 +35,9 @@ public final class CsvFile implements Closeable {
     writeRow(columns);
   }
 
-  /** Returns {@code text}, with a leading apostrophe if a spreadsheet would evaluate it. */
+  /** Returns {@code text} with an apostrophe before each part that a spreadsheet would evaluate. */
   public static String escapeFormula(String text) {
-    return FORMULA.matcher(text).matches() ? "'" + text : text;
+    return FORMULA_START.matcher(text).replaceAll("'");
   }
 
   /** Numbers stay numbers, and text stays text. */

@@ -1,17 +1,21 @@
 package org.zinnia.cli.csv;
 
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
 import org.zinnia.protocol.codec.InvalidDataException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.MappingIterator;
@@ -27,7 +31,7 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
   private static final CsvMapper MAPPER =
       CsvMapper.builder().enable(CsvReadFeature.WRAP_AS_ARRAY).build();
 
-  /** The cells of one row, without surrounding white space. */
+  /** The cells of one row in the order of the columns, without surrounding white space. */
   public record Row(Map<String, String> cells) {
     public String getText(String column) {
       String text = cells.getOrDefault(column, "");
@@ -68,7 +72,7 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
     int rowNumber = 1;
     boolean hasDataRow = false;
     List<String> header = List.of();
-    try (InputStream input = Files.newInputStream(file);
+    try (Reader input = openReader(file);
         MappingIterator<String[]> rows =
             MAPPER
                 .readerFor(String[].class)
@@ -82,17 +86,14 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
         if (header.isEmpty()) {
           header = parseHeader(cells);
         } else {
+          checkEnclosedRows(cells);
           visitor.accept(parseRow(header, cells));
           hasDataRow = true;
         }
       }
     } catch (JacksonException exception) {
       throw new InvalidDataException(
-          file
-              + ", row "
-              + rowNumber
-              + ": invalid CSV in UTF-8: "
-              + exception.getOriginalMessage());
+          file + ", row " + rowNumber + ": invalid CSV: " + exception.getOriginalMessage());
     } catch (InvalidDataException exception) {
       throw new InvalidDataException(file + ", row " + rowNumber + ": " + exception.getMessage());
     }
@@ -100,7 +101,38 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
         hasDataRow, "%s has no data row; expected the columns %s", file, requiredColumns);
   }
 
+  /**
+   * Every column that is interpreted accepts only ASCII, so a byte that is not UTF-8 is either
+   * refused there or is in an ignored column.
+   */
+  private static Reader openReader(Path file) throws IOException {
+    BOMInputStream input =
+        BOMInputStream.builder()
+            .setInputStream(Files.newInputStream(file))
+            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .get();
+    return new InputStreamReader(
+        input, Objects.requireNonNullElse(input.getBOMCharsetName(), "UTF-8"));
+  }
+
+  /** Two stray quotation marks make one cell of all the rows between them. */
+  private void checkEnclosedRows(List<String> cells) {
+    for (String cell : cells) {
+      InvalidDataException.require(
+          cell.lines()
+              .skip(1)
+              .noneMatch(
+                  line ->
+                      line.chars().filter(character -> character == delimiter).count()
+                          >= requiredColumns.size() - 1),
+          "a quotation mark in this row is closed only in a later row; remove it, or write it twice inside a quoted cell");
+    }
+  }
+
   private List<String> parseHeader(List<String> cells) {
+    InvalidDataException.require(
+        !cells.getFirst().startsWith("<"),
+        "this is XML, not CSV; the name of an ISO 20022 message must end in .xml");
     List<String> header =
         cells.stream().map(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_')).toList();
     InvalidDataException.require(
@@ -132,7 +164,7 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
         "%d cells, but the header has %d",
         cells.size(),
         header.size());
-    Map<String, String> values = new HashMap<>();
+    Map<String, String> values = new LinkedHashMap<>();
     for (int index = 0; index < cells.size(); index++) {
       InvalidDataException.require(
           !header.get(index).isEmpty() || cells.get(index).isEmpty(),

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.csv.CsvTable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Member;
@@ -21,6 +22,7 @@ public final class BankDirectory {
 
   private final Map<String, List<Integer>> banksByBic;
   private final Map<AccountKey, Long> settlementAccounts = new HashMap<>();
+  private final Map<String, String> bicsByMemberId = new HashMap<>();
 
   public BankDirectory(List<Member> members) {
     banksByBic =
@@ -31,7 +33,7 @@ public final class BankDirectory {
 
   /** Reads a CSV file with at most one account for each bank and currency. */
   public void readSettlementAccounts(Path file, char delimiter) throws IOException {
-    new CsvTable(List.of("bic", "currency", "index"), List.of(), delimiter)
+    new CsvTable(List.of("bic", "currency", "index"), List.of("member_id"), delimiter)
         .visitRows(
             file,
             row -> {
@@ -43,6 +45,13 @@ public final class BankDirectory {
                   "%s has a second account in %s",
                   row.getText("bic"),
                   key.currency);
+              String memberId = row.cells().getOrDefault("member_id", "");
+              InvalidDataException.require(
+                  memberId.isEmpty()
+                      || findBank(bicsByMemberId.computeIfAbsent(memberId, _ -> row.getText("bic")))
+                          == key.bank,
+                  "member_id %s belongs to two banks",
+                  memberId);
             });
   }
 
@@ -50,8 +59,25 @@ public final class BankDirectory {
     return Ids.createAccountId(bank, (int) row.getInteger(indexColumn, 0, MAXIMUM_ACCOUNT_INDEX));
   }
 
+  boolean isMember(String bic) {
+    return !listBanks(bic).isEmpty();
+  }
+
+  /** Returns null unless the settlement accounts list this clearing system member id. */
+  @Nullable String findBic(String memberId) {
+    return bicsByMemberId.get(memberId);
+  }
+
+  /** A branch that is not a member itself settles through its head office. */
+  private List<Integer> listBanks(String bic) {
+    String headOffice = bic.length() == 11 ? bic.substring(0, 8) : bic;
+    return banksByBic.getOrDefault(
+        Member.normalizeBic(bic),
+        banksByBic.getOrDefault(Member.normalizeBic(headOffice), List.of()));
+  }
+
   int findBank(String bic) {
-    List<Integer> banks = banksByBic.getOrDefault(Member.normalizeBic(bic), List.of());
+    List<Integer> banks = listBanks(bic);
     InvalidDataException.require(
         banks.size() == 1,
         "%s member of the genesis has the BIC \"%s\"",

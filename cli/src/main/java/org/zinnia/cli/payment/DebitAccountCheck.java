@@ -41,6 +41,23 @@ public final class DebitAccountCheck {
           label,
           payment.currency(),
           currency);
+      checkCreditCurrency(payment, genesisAccounts);
+    }
+  }
+
+  /** A bank cannot read another bank's account, so only the genesis can show this mistake early. */
+  private static void checkCreditCurrency(Payment payment, GenesisAccounts genesisAccounts) {
+    long account = payment.transfer().creditAccount();
+    Genesis.AccountRange range = genesisAccounts.findRange(account);
+    if (range != null) {
+      String currency = Currency.formatCode(range.currency());
+      InvalidDataException.require(
+          currency.equals(payment.currency().getCurrencyCode()),
+          "transfer \"%s\" credits account %s in %s, but the account is in %s",
+          payment.id(),
+          Ids.formatAccountId(account),
+          payment.currency(),
+          currency);
     }
   }
 

@@ -10,6 +10,8 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Ids;
@@ -19,6 +21,19 @@ import org.zinnia.protocol.hash.Digest;
 /** Maps the transactions of one message to transfers, by the rules of docs/payment-files.md. */
 record PacsMapping(
     BankDirectory banks, int gatewayId, boolean isCustomerTransfer, XmlFields header) {
+
+  private static final Pattern LEDGER_ACCOUNT = Pattern.compile("[0-9]+\\s*:\\s*[0-9]+");
+
+  PacsMapping {
+    String method = header.getText("SttlmInf/SttlmMtd");
+    InvalidDataException.require(
+        method.equals("CLRG"),
+        "SttlmMtd is %s, so %s; only a message with CLRG settles in the log",
+        method,
+        method.equals("COVE")
+            ? "this message only announces a payment that its pacs.009 cover settles"
+            : "the agents settle this message on their own accounts");
+  }
 
   Payment createPayment(XmlFields transaction) {
     checkSettlementDate(transaction.hasElement("IntrBkSttlmDt") ? transaction : header);
@@ -125,7 +140,10 @@ record PacsMapping(
     String bic = findSettlingBic(transaction, party, agents);
     for (String element : List.of(party + "AgtAcct", party + "Acct")) {
       String text = transaction.findText(element + "/Id/Othr/Id");
-      if (text != null && text.contains(":")) {
+      if (text != null
+          && (element.endsWith("AgtAcct")
+              ? text.contains(":")
+              : LEDGER_ACCOUNT.matcher(text).matches())) {
         long account = IdParser.parseAccountId(text);
         InvalidDataException.require(
             Ids.getAccountBank(account) == banks.findBank(bic),
@@ -141,12 +159,39 @@ record PacsMapping(
 
   private String findSettlingBic(XmlFields transaction, String party, List<String> agents) {
     for (String agent : agents) {
-      for (XmlFields fields : List.of(transaction, header)) {
-        if (fields.hasElement(agent)) {
-          return fields.getText(agent + "/FinInstnId/BICFI");
-        }
+      XmlFields fields = transaction.hasElement(agent) ? transaction : header;
+      if (fields.hasElement(agent)
+          && !isClearingHouse(fields, agent)
+          && !isUnlistedSender(fields, agent)) {
+        return getBic(fields, agent);
       }
     }
-    return transaction.getText((isCustomerTransfer ? party + "Agt" : party) + "/FinInstnId/BICFI");
+    return getBic(transaction, isCustomerTransfer ? party + "Agt" : party);
+  }
+
+  /** A SEPA bulk is addressed to the clearing house, which is not a member. */
+  private boolean isClearingHouse(XmlFields fields, String agent) {
+    return fields == header && agent.equals("InstdAgt") && !banks.isMember(getBic(fields, agent));
+  }
+
+  /** The debited bank can only be the gateway's, so the sender's member id need not be listed. */
+  private boolean isUnlistedSender(XmlFields fields, String agent) {
+    return agent.equals("InstgAgt") && findBic(fields, agent) == null;
+  }
+
+  private String getBic(XmlFields fields, String agent) {
+    String bic = findBic(fields, agent);
+    if (bic == null) {
+      throw new InvalidDataException(
+          agent
+              + " has neither a FinInstnId/BICFI nor a ClrSysMmbId/MmbId that is in the column member_id of --settlement-accounts");
+    }
+    return bic;
+  }
+
+  private @Nullable String findBic(XmlFields fields, String agent) {
+    String bic = fields.findText(agent + "/FinInstnId/BICFI");
+    String memberId = fields.findText(agent + "/FinInstnId/ClrSysMmbId/MmbId");
+    return bic != null || memberId == null ? bic : banks.findBic(memberId);
   }
 }

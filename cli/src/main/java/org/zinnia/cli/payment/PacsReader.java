@@ -18,10 +18,12 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 
-/** Reads the one pacs.008 or pacs.009 Document of a file, which may be inside any envelope. */
+/** Reads the one pacs.008 or pacs.009 message of a file, which may be inside any envelope. */
 public record PacsReader(BankDirectory banks, int gatewayId) {
   private static final long MAXIMUM_FILE_BYTES = 1L << 30;
   private static final int MINIMUM_VERSION = 7;
+  private static final String CUSTOMER_TRANSFER = "FIToFICstmrCdtTrf";
+  private static final String INSTITUTION_TRANSFER = "FICdtTrf";
   private static final Pattern NAMESPACE =
       Pattern.compile(".*:xsd:(pacs\\.00([89])\\.001\\.([0-9]{2}))");
 
@@ -38,9 +40,10 @@ public record PacsReader(BankDirectory banks, int gatewayId) {
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
       reader = factory.createXMLStreamReader(input);
       InvalidDataException.require(
-          skipToDocument(reader), "there is no ISO 20022 Document element");
-      PacsMessage message = readDocument(reader);
-      InvalidDataException.require(!skipToDocument(reader), "a file can have only one Document");
+          skipToMessage(reader), "there is no pacs.008 or pacs.009 message");
+      PacsMessage message = readTransactions(reader);
+      InvalidDataException.require(
+          !skipToMessage(reader), "a file can have only one Document, with one message");
       return message;
     } catch (XMLStreamException | JAXBException | InvalidDataException exception) {
       int line = reader == null ? 1 : reader.getLocation().getLineNumber();
@@ -49,33 +52,55 @@ public record PacsReader(BankDirectory banks, int gatewayId) {
     }
   }
 
-  private static boolean skipToDocument(XMLStreamReader reader) throws XMLStreamException {
+  /** A bulk file of a clearing house has the message element without a Document around it. */
+  private static boolean skipToMessage(XMLStreamReader reader) throws XMLStreamException {
     while (reader.hasNext()) {
       InvalidDataException.require(
           reader.next() != XMLStreamConstants.DTD, "a DOCTYPE is not allowed");
-      if (reader.isStartElement() && reader.getLocalName().equals("Document")) {
-        return true;
+      switch (reader.isStartElement() ? reader.getLocalName() : "") {
+        case CUSTOMER_TRANSFER, INSTITUTION_TRANSFER -> {
+          return true;
+        }
+        case "Document", "GrpHdr" -> {
+          parseNamespace(reader);
+          InvalidDataException.require(
+              reader.getLocalName().equals("Document"),
+              "GrpHdr is outside the element %s or %s",
+              CUSTOMER_TRANSFER,
+              INSTITUTION_TRANSFER);
+        }
+        case "CpyDplct" ->
+            throw new InvalidDataException(
+                "the application header has CpyDplct, so this message is a copy for information and settles nothing");
+        default -> {}
       }
     }
     return false;
   }
 
-  private PacsMessage readDocument(XMLStreamReader reader)
-      throws XMLStreamException, JAXBException {
-    String namespace = String.valueOf(reader.getNamespaceURI());
-    Matcher name = NAMESPACE.matcher(namespace);
+  private static Matcher parseNamespace(XMLStreamReader reader) {
+    Matcher name = NAMESPACE.matcher(String.valueOf(reader.getNamespaceURI()));
     InvalidDataException.require(
         name.matches(),
-        "the namespace of Document is %s; expected that of pacs.008 or pacs.009",
-        namespace);
-    boolean isCustomerTransfer = name.group(2).equals("8");
-    MessageTypes types =
-        MessageTypes.findTypes(name.group(1), isCustomerTransfer, Integer.parseInt(name.group(3)));
-    XmlFieldReader fieldReader = new XmlFieldReader(reader, namespace, types.message);
-    reader.nextTag();
-    requireElement(reader, isCustomerTransfer ? "FIToFICstmrCdtTrf" : "FICdtTrf");
+        "the namespace of %s is %s; expected that of pacs.008 or pacs.009",
+        reader.getLocalName(),
+        reader.getNamespaceURI());
+    return name;
+  }
+
+  private PacsMessage readTransactions(XMLStreamReader reader)
+      throws XMLStreamException, JAXBException {
+    boolean isCustomerTransfer = reader.getLocalName().equals(CUSTOMER_TRANSFER);
     reader.nextTag();
     requireElement(reader, "GrpHdr");
+    Matcher name = parseNamespace(reader);
+    InvalidDataException.require(
+        isCustomerTransfer == name.group(2).equals("8"),
+        "the message element is not that of %s",
+        name.group(1));
+    MessageTypes types =
+        MessageTypes.findTypes(name.group(1), isCustomerTransfer, Integer.parseInt(name.group(3)));
+    XmlFieldReader fieldReader = new XmlFieldReader(reader, name.group(), types.message);
     XmlFields header = fieldReader.readElement(types.header);
     PacsMapping mapping = new PacsMapping(banks, gatewayId, isCustomerTransfer, header);
     PaymentList payments = new PaymentList();
@@ -92,8 +117,6 @@ public record PacsReader(BankDirectory banks, int gatewayId) {
             "transaction " + (payments.getCount() + 1) + ": " + exception.getMessage());
       }
     }
-    InvalidDataException.require(
-        reader.nextTag() == XMLStreamConstants.END_ELEMENT, "a Document can have only one message");
     List<Payment> paymentList = payments.listPayments();
     mapping.checkControlTotals(paymentList);
     return new PacsMessage(name.group(1), header.getIdentifier("MsgId"), paymentList);
@@ -125,6 +148,12 @@ public record PacsReader(BankDirectory banks, int gatewayId) {
     // The parser prefixes the location, and JAXB prints each name with its empty namespace.
     return String.valueOf(error.getMessage())
         .replaceFirst("^ParseError at .*\\RMessage: ", "invalid XML: ")
+        .replaceFirst(
+            "The markup in the document following the root element.*",
+            "there is a second root element; put AppHdr and Document into one envelope element")
+        .replaceFirst(
+            "Content is not allowed in prolog.*",
+            "the file does not start with XML in the encoding that its first line declares")
         .replace("uri:\"\", local:", "")
         .replaceFirst("\\. Expected elements are .*", " for this message version");
   }

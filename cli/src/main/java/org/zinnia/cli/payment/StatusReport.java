@@ -1,72 +1,109 @@
 package org.zinnia.cli.payment;
 
-import com.prowidesoftware.swift.model.mx.MxPacs00200110;
-import com.prowidesoftware.swift.model.mx.MxWriteParams;
-import com.prowidesoftware.swift.model.mx.dic.FIToFIPaymentStatusReportV10;
-import com.prowidesoftware.swift.model.mx.dic.GroupHeader91;
-import com.prowidesoftware.swift.model.mx.dic.OriginalGroupHeader17;
-import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
-import com.prowidesoftware.swift.model.mx.dic.StatusReason6Choice;
-import com.prowidesoftware.swift.model.mx.dic.StatusReasonInformation12;
-import java.nio.charset.StandardCharsets;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import javax.xml.stream.XMLOutputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** The results of a pacs.008 or pacs.009 message as a pacs.002.001.10 message. */
 public final class StatusReport {
-  private StatusReport() {}
+  private static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
 
-  public static byte[] formatResults(PacsMessage original, List<PaymentResult> results) {
-    FIToFIPaymentStatusReportV10 report =
-        new FIToFIPaymentStatusReportV10()
-            .setGrpHdr(
-                new GroupHeader91()
-                    .setMsgId(UUID.randomUUID().toString().replace("-", ""))
-                    .setCreDtTm(OffsetDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS)))
-            .addOrgnlGrpInfAndSts(
-                new OriginalGroupHeader17()
-                    .setOrgnlMsgId(original.messageId())
-                    .setOrgnlMsgNmId(original.name())
-                    .setOrgnlNbOfTxs(Integer.toString(results.size())));
-    results.forEach(result -> report.addTxInfAndSts(createTransactionStatus(result)));
-    MxWriteParams parameters = new MxWriteParams();
-    parameters.prefix = null;
-    return new MxPacs00200110()
-        .setFIToFIPmtStsRpt(report)
-        .document(parameters)
-        .getBytes(StandardCharsets.UTF_8);
+  private final XMLStreamWriter writer;
+
+  private StatusReport(XMLStreamWriter writer) {
+    this.writer = writer;
   }
 
-  private static PaymentTransaction110 createTransactionStatus(PaymentResult result) {
-    Payment payment = result.payment();
-    Payment.Identification identification = Objects.requireNonNull(payment.identification());
-    PaymentTransaction110 transaction =
-        new PaymentTransaction110()
-            .setOrgnlInstrId(identification.instructionId())
-            .setOrgnlEndToEndId(identification.endToEndId())
-            .setOrgnlTxId(identification.transactionId())
-            .setOrgnlUETR(
-                identification.uetr() == null ? null : payment.transfer().reference().toString())
-            .setTxSts(result.getStatus().name());
+  public static byte[] formatResults(PacsMessage original, List<PaymentResult> results) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      new StatusReport(XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output, "UTF-8"))
+          .writeDocument(original, results);
+    } catch (XMLStreamException exception) {
+      throw new IllegalStateException("writing XML to memory failed", exception);
+    }
+    return output.toByteArray();
+  }
+
+  private void writeDocument(PacsMessage original, List<PaymentResult> results)
+      throws XMLStreamException {
+    writer.writeStartDocument("UTF-8", "1.0");
+    startGroup("Document");
+    writer.writeDefaultNamespace(NAMESPACE);
+    startGroup("FIToFIPmtStsRpt");
+    startGroup("GrpHdr");
+    writeField("MsgId", UUID.randomUUID().toString().replace("-", ""));
+    writeField("CreDtTm", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
+    writer.writeEndElement();
+    startGroup("OrgnlGrpInfAndSts");
+    writeField("OrgnlMsgId", original.messageId());
+    writeField("OrgnlMsgNmId", original.name());
+    writeField("OrgnlNbOfTxs", Integer.toString(results.size()));
+    writer.writeEndElement();
+    for (PaymentResult result : results) {
+      writeTransactionStatus(result);
+    }
+    writer.writeEndDocument();
+    writer.writeCharacters("\n");
+    writer.close();
+  }
+
+  private void writeTransactionStatus(PaymentResult result) throws XMLStreamException {
+    Payment.Identification identification =
+        Objects.requireNonNull(result.payment().identification());
+    UUID reference = result.payment().transfer().reference();
+    // The schema admits only a version 4 UUID.
+    boolean hasValidUetr =
+        identification.uetr() != null && reference.version() == 4 && reference.variant() == 2;
+    startGroup("TxInfAndSts");
+    writeField("OrgnlInstrId", identification.instructionId());
+    writeField("OrgnlEndToEndId", identification.endToEndId());
+    writeField("OrgnlTxId", identification.transactionId());
+    writeField("OrgnlUETR", hasValidUetr ? reference.toString() : null);
+    writeField("TxSts", result.getStatus().name());
     Receipt receipt = result.result().receipt();
     if (receipt != null) {
-      transaction.setClrSysRef(
-          Ids.formatGatewayId(receipt.content().gatewayId()) + "/" + result.sequence());
       if (result.getStatus() == PaymentResult.Status.RJCT) {
-        transaction.addStsRsnInf(
-            new StatusReasonInformation12()
-                .setRsn(new StatusReason6Choice().setCd(getReasonCode(receipt.outcome())))
-                .addAddtlInf(receipt.outcome().name()));
+        writeReason(getReasonCode(receipt.outcome()), receipt.outcome().name());
       }
+      writeField(
+          "ClrSysRef",
+          Ids.formatGatewayId(receipt.content().gatewayId()) + "/" + result.sequence());
     }
-    return transaction;
+    writer.writeEndElement();
+  }
+
+  private void writeReason(String code, String description) throws XMLStreamException {
+    writer.writeStartElement("StsRsnInf");
+    writer.writeStartElement("Rsn");
+    writeField("Cd", code);
+    writer.writeEndElement();
+    writeField("AddtlInf", description);
+    writer.writeEndElement();
+  }
+
+  private void startGroup(String name) throws XMLStreamException {
+    writer.writeCharacters("\n");
+    writer.writeStartElement(name);
+  }
+
+  /** Writes nothing if {@code text} is null. */
+  private void writeField(String name, @Nullable String text) throws XMLStreamException {
+    if (text != null) {
+      writer.writeStartElement(name);
+      writer.writeCharacters(text);
+      writer.writeEndElement();
+    }
   }
 
   /** Returns a code of the ISO 20022 list ExternalStatusReason1Code. */

@@ -48,6 +48,8 @@ final class XmlFields {
     String text = getText(path);
     InvalidDataException.require(
         text.codePointCount(0, text.length()) <= 35, "%s has more than 35 characters", path);
+    InvalidDataException.require(
+        text.chars().noneMatch(Character::isISOControl), "%s has a control character", path);
     return text;
   }
 

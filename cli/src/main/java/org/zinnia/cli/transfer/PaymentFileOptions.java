@@ -11,6 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.csv.DelimiterConverter;
 import org.zinnia.cli.payment.BankDirectory;
 import org.zinnia.cli.payment.CsvPaymentReader;
 import org.zinnia.cli.payment.PacsMessage;
@@ -44,6 +45,7 @@ final class PaymentFileOptions {
 
   @Option(
       names = "--delimiter",
+      converter = DelimiterConverter.class,
       paramLabel = "CHARACTER",
       description = "Separates the columns of CSV input. Default: a comma.")
   private @Nullable Character delimiter;

@@ -33,6 +33,11 @@ class CsvFileTest {
   }
 
   @Test
+  void escapesAFormulaAfterTheDelimiterOfAnotherLocale() {
+    assertThat(CsvFile.escapeFormula("x;=A1; @B\t+C;d")).isEqualTo("x;'=A1;' @B\t'+C;d");
+  }
+
+  @Test
   void leavesNoFileUnlessItIsPublished() throws IOException {
     new CsvFile(directory.resolve("table.csv"), List.of("name")).close();
 

@@ -3,7 +3,9 @@ package org.zinnia.cli.payment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -169,6 +172,15 @@ class PaymentReadersTest {
           pacs.008.001.08      | pacs.008.001.02        | too old
           pacs.008.001.08      | pacs.008.001.99        | newer
           pacs.008             | pacs.004               | expected that of pacs.008
+          CLRG                 | COVE                   | only announces
+          CLRG                 | INGA                   | on their own accounts
+          CLRG                 | INDA                   | on their own accounts
+          INVOICE-17           | A&#13;B                | control character
+          UTF-8                | utf-16                 | encoding that its first line declares
+          <Document            | <AppHdr/><Document     | second root element
+          <Document            | <E><AppHdr><CpyDplct>COPY</CpyDplct></AppHdr><Document | copy for information
+          <Dbtr>               | <InstdAgt><FinInstnId><BICFI>NONEDEFF</BICFI></FinInstnId></InstdAgt><Dbtr> | no member
+          <BICFI>TESTZZZ0001</BICFI> | <ClrSysMmbId><MmbId>7</MmbId></ClrSysMmbId> | column member_id
           </Document>          | <!--                   | invalid XML
           """)
   void refusesAnInvalidMessage(String original, String replacement, String expectedMessage) {
@@ -190,6 +202,84 @@ class PaymentReadersTest {
             .replace("NOTPROVIDED", "&id;");
 
     assertThatThrownBy(() -> readMessage(message)).hasMessageEndingWith("a DOCTYPE is not allowed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          </GrpHdr> | <InstdAgt><FinInstnId><BICFI>CLEADEFF</BICFI></FinInstnId></InstdAgt></GrpHdr>
+          <Dbtr>    | <InstgAgt><FinInstnId><ClrSysMmbId><MmbId>1</MmbId></ClrSysMmbId></FinInstnId></InstgAgt><Dbtr>
+          </Cdtr>   | </Cdtr><CdtrAcct><Id><Othr><Id>CUSTOMER:4711</Id></Othr></Id></CdtrAcct>
+          """)
+  void ignoresIdentifiersThatAreNotOfTheLedger(String original, String replacement)
+      throws IOException {
+    String message = readExample("pacs.008.xml");
+
+    assertThat(message).contains(original);
+    assertThat(readMessage(message.replace(original, replacement))).isEqualTo(readMessage(message));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<BICFI>BANKDEFF123</BICFI>",
+        "<ClrSysMmbId><MmbId>000000004</MmbId></ClrSysMmbId>"
+      })
+  void findsABankByItsBranchOrMemberId(String identifier) throws IOException {
+    banks.readSettlementAccounts(
+        Files.writeString(
+            directory.resolve("accounts.csv"),
+            "bic,currency,index,member_id\nBANKDEFF,USD,9,000000004"),
+        ',');
+
+    assertThat(
+            readMessage(
+                readExample("pacs.008.xml").replace("<BICFI>TESTZZZ0001</BICFI>", identifier)))
+        .extracting(PaymentReadersTest::describeTransfer)
+        .containsExactly("0:0 4:9 125050", "0:0 2:7 1999");
+  }
+
+  @Test
+  void readsABulkFileWithoutADocumentElement() throws IOException {
+    String message = readExample("pacs.008.xml");
+    String bulk =
+        message
+            .replace("<Document", "<b:Bulk xmlns:b='urn:bulk'")
+            .replace("</Document", "</b:Bulk")
+            .replace("FIToFICstmrCdtTrf", "b:FIToFICstmrCdtTrf");
+
+    assertThat(readMessage(bulk)).isEqualTo(readMessage(message));
+  }
+
+  @Test
+  void namesTheCauseIfAMessageIsReadAsCsv() {
+    assertThatThrownBy(() -> readCsv(readExample("pacs.008.xml"), ',', false))
+        .hasMessageContaining("must end in .xml");
+  }
+
+  @Test
+  void reportsAnyAcceptedIdentifierWithinTheSchema() throws IOException {
+    String text =
+        readExample("pacs.008.xml")
+            .replace("INVOICE-17", "𠮷田&amp;1")
+            .replaceFirst("(<UETR>.{14})4", "$11");
+    List<Payment> payments = readMessage(text);
+    byte[] report =
+        StatusReport.formatResults(
+            new PacsMessage("pacs.008.001.08", "M", payments),
+            payments.stream()
+                .map(payment -> new PaymentResult(payment, 0, false, SubmissionResult.UNKNOWN))
+                .toList());
+
+    var statuses =
+        MxPacs00200110.parse(new String(report, StandardCharsets.UTF_8))
+            .getFIToFIPmtStsRpt()
+            .getTxInfAndSts();
+    assertThat(statuses.getFirst().getOrgnlEndToEndId()).isEqualTo("𠮷田&1");
+    assertThat(payments.getFirst().transfer().reference().version()).isEqualTo(1);
+    assertThat(statuses.getFirst().getOrgnlUETR()).isNull();
   }
 
   private static String describeTransfer(Payment payment) {
