@@ -44,20 +44,30 @@ final class CertificateRouter {
         rule.isSufficient(certificate.signers()),
         "certificate has only %d valid signatures",
         certificate.signers().size());
-    routeCertificate(certificate);
+    routeCertificate(certificate, -1);
     if (statement.kind().isBlockVote()) {
       parts.detector.examineCertificate(certificate);
     }
   }
 
-  void routeCertificate(Certificate certificate) {
+  /** Returns whether a closed epoch's certificate needs work. Its keys can sign any number. */
+  boolean isLateEvidence(Certificate certificate) {
+    Statement statement = certificate.statement();
+    return statement.epoch() < context.getEpoch()
+        && statement.instance() == Instance.MAIN
+        && statement.kind().isBlockVote()
+        && !isKnown(certificate);
+  }
+
+  /** {@code senderBank} is the seat whose status holds the certificate, or -1. */
+  void routeCertificate(Certificate certificate, int senderBank) {
     Statement statement = certificate.statement();
     parts.rejoin.observeCertificate(certificate);
     if (statement.epoch() > context.getEpoch()) {
       return;
     }
-    if (statement.kind() == StatementKind.CONFIRM) {
-      parts.checkpointer.onCertificate(certificate);
+    if (statement.kind().isCheckpoint()) {
+      parts.checkpointer.onCertificate(certificate, senderBank);
       return;
     }
     ConsensusInstance consensus = epochs.findConsensus(statement.epoch(), statement.instance());
@@ -72,9 +82,7 @@ final class CertificateRouter {
               && statement.getHeight() > tip.height()
               && tip.getRank(statement.epoch()).isBelow(statement.rank());
       if (!isAhead && !isKnown(certificate)) {
-        context
-            .getVerifier()
-            .verifyCertificate(certificate, context.getHistory().getCommittee(statement.epoch()));
+        context.verifyCertificate(certificate);
         parts.detector.examineCertificate(certificate);
         parts.displacedCommits.addCertificate(certificate);
         if (statement.epoch() == context.getEpoch()) {

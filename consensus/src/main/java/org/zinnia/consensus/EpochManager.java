@@ -133,7 +133,9 @@ final class EpochManager {
     parts.governance.dropClosedDocuments();
     record.getAllProofs().forEach(parts.proofs::addProof);
     parts.batchPool.clear();
+    parts.fetcher.beginEpoch();
     parts.committer.beginEpoch();
+    parts.checkpointer.beginEpoch();
     parts.frozenSeats.beginEpoch();
     parts.rejoin.beginEpoch();
     parts.lastCommitMillis = context.getTimeMillis();
@@ -186,7 +188,7 @@ final class EpochManager {
     return conflict != null
         || hasProvenTooMany()
         || !parts.governance.getChanges().isEmpty()
-        || (state.epoch() == context.getEpoch() && state.report() != null);
+        || (parts.signer.isInEpoch(context.getEpoch()) && state.report() != null);
   }
 
   private void assignKeys() {
@@ -208,7 +210,7 @@ final class EpochManager {
   }
 
   private ConsensusInstance createMainConsensus() {
-    parts.signer.beginEpoch(context.getEpoch());
+    parts.signer.beginEpoch(context.getEpoch(), context.getDecisionHash());
     MainChain chain =
         new MainChain(
             context,

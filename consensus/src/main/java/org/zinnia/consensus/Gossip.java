@@ -125,9 +125,12 @@ final class Gossip {
   private GossipMessage.Status createStatus(long nonce, List<Vote> receiverVotes) {
     List<@Nullable Certificate> certificates = new ArrayList<>();
     certificates.add(parts.checkpointer.getHighestCertificate());
+    certificates.add(parts.checkpointer.getUnconfirmedCertificate());
     certificates.add(parts.committer.getCertificate());
     certificates.add(epochs.getConflict());
     certificates.add(parts.displacedCommits.selectCertificate());
+    certificates.add(parts.retainedCommits.selectCertificate());
+    certificates.add(epochs.isFrozen() ? parts.detector.selectOpenCommit() : null);
     EpochChange change = epochs.getChange();
     if (nonce != 0) {
       ConsensusInstance consensus = change == null ? epochs.getMain() : change.getConsensus();

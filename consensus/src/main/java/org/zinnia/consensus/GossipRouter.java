@@ -39,7 +39,9 @@ final class GossipRouter {
       case GossipMessage.Status status -> {
         parts.frozenSeats.onStatus(peer, status);
         gossip.sendMissingDocuments(peer, status);
-        status.certificates().forEach(certificates::routeCertificate);
+        status
+            .certificates()
+            .forEach(certificate -> certificates.routeCertificate(certificate, peer.getBank()));
         parts.rejoin.onAnswer(peer, status);
       }
       case GossipMessage.ProofMessage(Proof proof) -> parts.proofs.addProof(proof);

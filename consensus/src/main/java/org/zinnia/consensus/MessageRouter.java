@@ -18,7 +18,6 @@ import org.zinnia.protocol.epoch.Report;
  * InvalidDataException}.
  */
 final class MessageRouter {
-  private final ReplicaParts parts;
   private final ReplicaContext context;
   private final CertificateRouter certificates;
   private final OrderingRouter ordering;
@@ -27,7 +26,6 @@ final class MessageRouter {
   private final SyncRouter sync;
 
   MessageRouter(ReplicaParts parts, EpochManager epochs, Gossip gossip) {
-    this.parts = parts;
     certificates = new CertificateRouter(parts, epochs);
     ordering = new OrderingRouter(parts, epochs, certificates);
     dissemination = new DisseminationRouter(parts);
@@ -65,7 +63,7 @@ final class MessageRouter {
       case GossipMessage.CommitteeChangeMessage _ ->
           context.admitWork(peer, message, Budget.CERTIFICATES, 1);
       case GossipMessage.Status status
-          when status.certificates().stream().anyMatch(parts.displacedCommits::isNew) ->
+          when status.certificates().stream().anyMatch(certificates::isLateEvidence) ->
           context.admitWork(peer, message, Budget.CERTIFICATES, status.certificates().size());
       case DisseminationMessage.BatchAcknowledgement _, OrderingMessage.Ping _ ->
           context.admitWork(peer, message, Budget.LISTS, 1);

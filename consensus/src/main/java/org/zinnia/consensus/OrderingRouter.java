@@ -4,6 +4,7 @@ import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
@@ -28,8 +29,9 @@ final class OrderingRouter {
       case OrderingMessage.VoteMessage(Vote vote) -> routeVote(peer, vote);
       case OrderingMessage.Proposal proposal -> routeProposal(peer, proposal);
       case OrderingMessage.Timeout timeout -> {
-        if (timeout.viewEntry() != null) {
-          certificates.routeCertificate(timeout.viewEntry());
+        Certificate entry = timeout.viewEntry();
+        if (entry != null && entry.statement().epoch() >= context.getEpoch()) {
+          certificates.routeCertificate(entry, -1);
         }
         routeVote(peer, timeout.vote());
       }

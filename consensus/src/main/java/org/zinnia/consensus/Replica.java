@@ -238,6 +238,7 @@ public final class Replica {
     parts.fetcher.runTimers();
     parts.syncServer.runTimers();
     parts.checkpointer.runTimers();
+    parts.retainedCommits.runTimers();
     parts.detector.runTimers();
     parts.displacedCommits.runTimers();
     if (change == null) {

@@ -2,6 +2,7 @@ package org.zinnia.consensus;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.batch.BatchPool;
@@ -13,12 +14,14 @@ import org.zinnia.consensus.chain.Executor;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.evidence.ForkDetector;
 import org.zinnia.consensus.evidence.ProofPool;
+import org.zinnia.consensus.evidence.RetainedCommits;
 import org.zinnia.consensus.finality.Checkpointer;
 import org.zinnia.consensus.recovery.DisplacedCommits;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.recovery.Governance;
 import org.zinnia.consensus.rejoin.FrozenSeats;
 import org.zinnia.consensus.rejoin.Rejoin;
+import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.consensus.sync.Backfill;
@@ -49,6 +52,7 @@ final class ReplicaParts {
   final Checkpointer checkpointer;
   final ForkDetector detector;
   final DisplacedCommits displacedCommits;
+  final RetainedCommits retainedCommits;
   final Backfill backfill;
   final SyncServer syncServer;
   final AbandonedBlockPruner pruner;
@@ -75,8 +79,16 @@ final class ReplicaParts {
     dissemination = new Dissemination(context, batchPool);
     fetcher = new BlockFetcher(context);
     executor = new Executor(context, batchPool, fetcher);
-    checkpointer = new Checkpointer(context, signer, executor, () -> isHeadChanged = true);
+
     committer = new Committer(context, executor, fetcher, new CommitListener());
+    checkpointer =
+        new Checkpointer(
+            context,
+            signer,
+            executor,
+            committer,
+            Ancestry.ofCommittedChain(fetcher),
+            () -> isHeadChanged = true);
     snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);
     governance = new Governance(context, () -> areRulesChanged = true);
     proofs = new ProofPool(context, this::isMemberKey, () -> areRulesChanged = true);
@@ -84,10 +96,19 @@ final class ReplicaParts {
         new ForkDetector(
             context, committer, fetcher, proofs, certificate -> conflictingCommit = certificate);
     displacedCommits = new DisplacedCommits(context, committer, fetcher);
+    retainedCommits =
+        new RetainedCommits(
+            context, committer, fetcher, detector, displacedCommits::pollCertificate);
     backfill = new Backfill(context, fetcher);
     syncServer = new SyncServer(context, backfill);
     pruner = new AbandonedBlockPruner(context, signer);
+    Certificate storedCommit =
+        context.loadDocument(Committer.CERTIFICATE_DOCUMENT, Certificate::read);
     restoreChain();
+    retainAttestedCommit();
+    if (state != null && SignerState.isFirstFormat(state)) {
+      signer.convertState(storedCommit == null ? null : context.verifyCertificate(storedCommit));
+    }
     lastCommitMillis = context.getTimeMillis();
   }
 
@@ -104,6 +125,14 @@ final class ReplicaParts {
         governance);
   }
 
+  /** The signer attests again only on a chain that is shown to extend this certificate. */
+  private void retainAttestedCommit() {
+    Certificate committed = signer.getState().committed();
+    if (committed != null && !Branch.isCommitted(fetcher, committed.getBlockId())) {
+      retainedCommits.retainCertificate(committed);
+    }
+  }
+
   private void restoreChain() {
     Certificate certificate = checkpointer.getHighestCertificate();
     CertifiedSnapshot saved =
@@ -113,7 +142,8 @@ final class ReplicaParts {
               if (certificate != null
                   && block.snapshot() != null
                   && block.id().equals(certificate.getBlockId())) {
-                checkpointer.setCheckpoint(new CertifiedSnapshot(certificate, block.snapshot()));
+                checkpointer.restoreCheckpoint(
+                    new CertifiedSnapshot(certificate, block.snapshot()));
               }
             });
     if (checkpointer.getCheckpoint() == null) {
@@ -123,6 +153,7 @@ final class ReplicaParts {
 
   private void installSnapshot(SnapshotFetcher.Result result) {
     committer.installSnapshot(result.state().snapshot(), result.block(), result.history());
+    retainAttestedCommit();
     batchPool.clear();
     checkpointer.publishCheckpoint(result.state());
   }
@@ -163,6 +194,12 @@ final class ReplicaParts {
     @Override
     public void onConflict(Certificate committed) {
       conflictingCommit = committed;
+      retainedCommits.retainCertificate(committed);
+    }
+
+    @Override
+    public void onCertificateReleased(Certificate committed) {
+      retainedCommits.retainCertificate(committed);
     }
   }
 }

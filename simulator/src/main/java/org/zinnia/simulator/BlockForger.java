@@ -53,7 +53,7 @@ public final class BlockForger {
             history.computeRoot(),
             parent.entryCount(),
             parent.checkpointHeight(),
-            isLastInView ? BlockHeader.LAST_IN_VIEW : 0,
+            BlockHeader.RULES_V2 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
             timestampMillis);
     return new Block(header, EntryPayload.EMPTY, justify);
   }

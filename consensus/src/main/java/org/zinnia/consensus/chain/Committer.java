@@ -2,11 +2,14 @@ package org.zinnia.consensus.chain;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.BranchDownload;
@@ -16,6 +19,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
@@ -35,6 +39,8 @@ public final class Committer {
   /** Checkpoints further than this below the target are not attested, so they need no snapshot. */
   private static final int SNAPSHOT_DISTANCE = 2 * MainChain.CHECKPOINT_DISTANCE;
 
+  private static final int SKIPPED_TARGET_COUNT = 256;
+
   /** What the committer tells the rest of the core. */
   public interface Listener {
     void onBlockCommitted(ExecutedBlock block);
@@ -53,6 +59,11 @@ public final class Committer {
 
     /** A commit certificate of the current epoch is not on the committed chain. */
     void onConflict(Certificate committed);
+
+    /**
+     * The committed chain is not known to contain, or is about to lose, the certificate's block.
+     */
+    void onCertificateReleased(Certificate committed);
   }
 
   private final ReplicaContext context;
@@ -60,9 +71,13 @@ public final class Committer {
   private final Executor executor;
   private final BlockFetcher fetcher;
   private final Listener listener;
-  private @Nullable Certificate certificate;
-  private @Nullable Certificate target;
-  private @Nullable Certificate highestTarget;
+
+  /** Targets that a higher one replaced. Each is compared with the chain when that reaches it. */
+  private final Set<Certificate> skippedTargets = BoundedMap.createSet(SKIPPED_TARGET_COUNT);
+
+  private @Nullable VerifiedCertificate certificate;
+  private @Nullable VerifiedCertificate target;
+  private @Nullable VerifiedCertificate highestTarget;
   private @Nullable BranchDownload winnerDownload;
   private int remainingWork;
 
@@ -85,16 +100,21 @@ public final class Committer {
    */
   public @Nullable CertifiedSnapshot restoreChain(
       long checkpointHeight, Consumer<ExecutedBlock> onCheckpointBlock) {
+    Certificate stored = context.loadDocument(CERTIFICATE_DOCUMENT, Certificate::read);
     CertifiedSnapshot saved = store.loadSnapshot();
     BlockId savedId = saved == null ? null : saved.checkpoint().getBlockId();
     BlockHeader savedHeader =
-        savedId != null && Branch.isCommitted(store, savedId) ? store.getHeader(savedId) : null;
+        saved != null
+                && savedId != null
+                && Branch.isCommitted(store, savedId)
+                && saved.hasCertifiedRoot()
+            ? store.getHeader(savedId)
+            : null;
     if (saved != null && savedHeader != null) {
       executor.loadSnapshot(saved.snapshot(), savedHeader);
     } else if (store.getCommittedTip() == null || store.getLowestHeight() > 0) {
       resetToGenesis();
     }
-    Certificate stored = context.loadDocument(CERTIFICATE_DOCUMENT, Certificate::read);
     long certifiedHeight =
         stored != null && stored.statement().epoch() == context.getEpoch()
             ? Math.max(checkpointHeight, stored.getRank().height())
@@ -110,31 +130,46 @@ public final class Committer {
     if (id != null) {
       store.rollBack(id.height() - 1);
     }
-    certificate = stored != null && Branch.isCommitted(store, stored.getBlockId()) ? stored : null;
+    certificate =
+        stored != null && Branch.isCommitted(store, stored.getBlockId())
+            ? context.verifyCertificate(stored)
+            : null;
+    if (stored != null && certificate == null) {
+      listener.onCertificateReleased(stored);
+    }
     return savedHeader == null ? null : saved;
   }
 
   /** Replaces the committed chain by a fetched checkpoint. */
   public void installSnapshot(LedgerSnapshot snapshot, FullBlock block, MerkleFrontier history) {
     BlockId id = block.getHeader().computeId();
+    releaseCertificate();
+    skippedTargets.clear();
     store.putBlock(id, block);
     store.resetToCheckpoint(id, block, history);
     executor.loadSnapshot(snapshot, block.getHeader());
     fetcher.resetDownloads();
     winnerDownload = null;
-    certificate = null;
   }
 
-  /** Drops the targets of the closed epoch. */
+  /** Gives up the targets of the closed epoch. */
   public void beginEpoch() {
+    Stream.of(target, highestTarget)
+        .filter(Objects::nonNull)
+        .forEach(unreached -> listener.onCertificateReleased(unreached.certificate()));
+    skippedTargets.clear();
     target = null;
     highestTarget = null;
     winnerDownload = null;
   }
 
   /** Returns the highest commit certificate whose block is committed. */
-  public @Nullable Certificate getCertificate() {
+  public @Nullable VerifiedCertificate getVerifiedCertificate() {
     return certificate;
+  }
+
+  public @Nullable Certificate getCertificate() {
+    return certificate == null ? null : certificate.certificate();
   }
 
   /** Returns whether the committed chain contains the current epoch's starting block. */
@@ -151,8 +186,11 @@ public final class Committer {
     return Math.max(0, height - executor.getCommittedId().height());
   }
 
-  /** Takes a verified commit certificate of the current epoch, higher than any before. */
-  public void addTarget(Certificate committed) {
+  /** Takes a commit certificate of the current epoch, higher than any before. */
+  public void addTarget(VerifiedCertificate committed) {
+    if (highestTarget != null) {
+      skippedTargets.add(highestTarget.certificate());
+    }
     highestTarget = committed;
   }
 
@@ -167,7 +205,7 @@ public final class Committer {
     }
     while (isReconciled() && !isFrozen && (target != null || highestTarget != null)) {
       // Headers are fetched backward, so the target stays fixed until it is reached.
-      Certificate current =
+      VerifiedCertificate current =
           Objects.requireNonNull(
               target == null
                       || (highestTarget != null && executor.isExecuted(highestTarget.getBlockId()))
@@ -180,20 +218,22 @@ public final class Committer {
       target = null;
       highestTarget = current.equals(highestTarget) ? null : highestTarget;
     }
+    skippedTargets.removeIf(this::compareSkippedTarget);
     return remainingWork <= 0;
   }
 
   /** Returns true when the target is reached or conflicts. */
-  private boolean commitTarget(Certificate committed) {
+  private boolean commitTarget(VerifiedCertificate committed) {
     BlockId id = committed.getBlockId();
     if (executor.isExecuted(id)) {
       while (!executor.getCommittedId().equals(id)) {
         commitLowestBlock();
       }
     } else if (id.height() < store.getLowestHeight()) {
+      listener.onCertificateReleased(committed.certificate());
       return true;
     } else if (id.height() > executor.getCommittedId().height()) {
-      BranchDownload download = fetcher.getDownload(committed);
+      BranchDownload download = fetcher.getDownload(committed.certificate());
       Branch branch = download.pollHeaders();
       if (branch == null
           || (branch.contains(executor.getCommittedId()) && !commitBranch(download, branch))) {
@@ -201,13 +241,31 @@ public final class Committer {
       }
     }
     if (!Branch.isCommitted(store, id)) {
-      listener.onConflict(committed);
+      listener.onConflict(committed.certificate());
     } else if (certificate == null || certificate.getRank().height() < id.height()) {
       certificate = committed;
-      context.saveDocument(CERTIFICATE_DOCUMENT, committed);
+      context.saveDocument(CERTIFICATE_DOCUMENT, committed.certificate());
       listener.onCommitCertified();
     }
     return true;
+  }
+
+  /** Returns false while the committed chain is shorter than the target. */
+  private boolean compareSkippedTarget(Certificate skipped) {
+    if (skipped.getRank().height() > executor.getCommittedId().height()) {
+      return false;
+    }
+    if (!Branch.isCommitted(store, skipped.getBlockId())) {
+      listener.onCertificateReleased(skipped);
+    }
+    return true;
+  }
+
+  private void releaseCertificate() {
+    if (certificate != null) {
+      listener.onCertificateReleased(certificate.certificate());
+      certificate = null;
+    }
   }
 
   private void reconcile() {
@@ -287,9 +345,9 @@ public final class Committer {
     }
     long newHeight = executor.getCommittedId().height();
     if (newHeight < oldHeight) {
+      releaseCertificate();
       store.rollBack(newHeight);
       fetcher.resetDownloads();
-      certificate = null;
       listener.onRolledBack(newHeight);
     }
     return newHeight == height;

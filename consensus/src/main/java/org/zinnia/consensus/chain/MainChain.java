@@ -3,6 +3,7 @@ package org.zinnia.consensus.chain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.batch.BatchPool;
@@ -20,6 +21,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Operation;
@@ -60,6 +62,10 @@ public final class MainChain implements InstanceChain {
   private final BlockId startId;
   private final long creationMillis;
   private long graceMillis = -1;
+
+  /** The branch of the last prepare certificate whose blocks were fetched. */
+  private @Nullable Branch preparedBranch;
+
   private long lastCheckpointMillis;
 
   /**
@@ -154,34 +160,13 @@ public final class MainChain implements InstanceChain {
     if (!isReady()) {
       return Validity.PENDING;
     }
-    // A stored block was validated here or is certified.
     if (context.getStore().hasBlock(id)) {
-      return moveHead(id);
+      return moveHead(id, block.justify());
     }
-    Validity parentValidity = moveHead(header.getParentId());
-    if (parentValidity != Validity.VALID) {
-      return parentValidity;
-    }
-    BlockSlot slot = BlockSlot.of(block);
-    slot.verifyPosition(executor.getHeadHeader(), this);
-    if (!executor.prepareNextBlock()) {
-      return Validity.PENDING;
-    }
-    List<Batch> batches =
-        executor.getLedger().isReplaying()
-            ? executor.getLedger().getReplayBatches()
-            : findBatches(block);
-    if (batches == null) {
-      return Validity.PENDING;
-    }
-    BuiltBlock built = executeBlock(slot, batches, header.isCheckpoint());
-    if (!built.block.getHeader().equals(header)) {
-      executor.getLedger().undo(batches, built.block.getOutcomes());
-      throw new InvalidDataException(
-          "the header at height " + id.height() + " differs from the recomputed one");
-    }
-    storeBlock(id, built);
-    return Validity.VALID;
+    Validity parentValidity = moveHead(header.getParentId(), block.justify());
+    return parentValidity == Validity.VALID
+        ? validateBlock(id, block, () -> findBatches(block))
+        : parentValidity;
   }
 
   @Override
@@ -195,6 +180,7 @@ public final class MainChain implements InstanceChain {
       onConflict.accept(prepared);
       return false;
     }
+    preparedBranch = branch == null ? preparedBranch : branch;
     return download.pollBlocks() != null;
   }
 
@@ -215,7 +201,9 @@ public final class MainChain implements InstanceChain {
             >= (executor.getLedger().isReplaying()
                 ? UNCOMMITTED_REPLAY_BLOCK_LIMIT
                 : UNCOMMITTED_BLOCK_LIMIT);
-    if (!isReady() || moveHead(slot.parentId()) != Validity.VALID || !executor.prepareNextBlock()) {
+    if (!isReady()
+        || moveHead(slot.parentId(), slot.justify()) != Validity.VALID
+        || !executor.prepareNextBlock()) {
       return null;
     }
     if (executor.getHeadHeader().getRank(slot.epoch()).view() < slot.view()) {
@@ -241,7 +229,7 @@ public final class MainChain implements InstanceChain {
   }
 
   @Override
-  public void commitBlock(Certificate committed) {
+  public void commitBlock(VerifiedCertificate committed) {
     committer.addTarget(committed);
   }
 
@@ -269,8 +257,14 @@ public final class MainChain implements InstanceChain {
         / ENTRIES_PER_GRACE_TIMEOUT;
   }
 
-  /** Makes a stored block the executor's head. */
-  private Validity moveHead(BlockId id) {
+  /**
+   * Makes a stored block the executor's head. Being stored shows nothing, because blocks are also
+   * fetched as evidence. So each block is validated unless a prepare certificate of this epoch
+   * covers it.
+   *
+   * @param justify a verified prepare certificate of this epoch, or null
+   */
+  private Validity moveHead(BlockId id, @Nullable Certificate justify) {
     if (executor.isExecuted(id)) {
       executor.undoAbove(id.height());
       return Validity.VALID;
@@ -285,11 +279,63 @@ public final class MainChain implements InstanceChain {
     if (!branch.contains(executor.getCommittedId())) {
       return Validity.OBSOLETE;
     }
+    long justifiedHeight =
+        justify != null && branch.contains(justify.getBlockId()) ? justify.getRank().height() : 0;
     for (BlockId next : branch.suffix()) {
-      if (!executor.isExecuted(next) && !executor.executeStoredBlock(next, true)) {
+      boolean isCertified =
+          next.height() <= justifiedHeight
+              || (preparedBranch != null && preparedBranch.contains(next));
+      if (!executor.isExecuted(next)
+          && !(isCertified ? executor.executeStoredBlock(next, true) : validateStoredBlock(next))) {
         return Validity.PENDING;
       }
     }
+    return Validity.VALID;
+  }
+
+  /** Returns false while the block or what its replay needs is unreadable. */
+  private boolean validateStoredBlock(BlockId id) {
+    FullBlock stored = context.getStore().getBlock(id);
+    if (stored == null) {
+      return false;
+    }
+    executor.undoAbove(id.height() - 1);
+    return validateBlock(id, stored.block(), stored::batches) == Validity.VALID;
+  }
+
+  /**
+   * Executes a child of the head with every check, and stores it. Throws if it is invalid.
+   *
+   * @param batchSource returns the batches that the block names, or null while one is missing
+   */
+  private Validity validateBlock(
+      BlockId id, Block block, Supplier<@Nullable List<Batch>> batchSource) {
+    BlockHeader header = block.header();
+    InvalidDataException.require(
+        header.epoch() == context.getEpoch(),
+        "the block at height %d is of epoch %d, expected %d",
+        id.height(),
+        header.epoch(),
+        context.getEpoch());
+    BlockSlot slot = BlockSlot.of(block);
+    slot.verifyPosition(executor.getHeadHeader(), this);
+    if (!executor.prepareNextBlock()) {
+      return Validity.PENDING;
+    }
+    List<Batch> batches =
+        executor.getLedger().isReplaying()
+            ? executor.getLedger().getReplayBatches()
+            : batchSource.get();
+    if (batches == null) {
+      return Validity.PENDING;
+    }
+    BuiltBlock built = executeBlock(slot, batches, header.isCheckpoint());
+    if (!built.block.getHeader().equals(header)) {
+      executor.getLedger().undo(batches, built.block.getOutcomes());
+      throw new InvalidDataException(
+          "the header at height " + id.height() + " differs from the recomputed one");
+    }
+    storeBlock(id, built);
     return Validity.VALID;
   }
 

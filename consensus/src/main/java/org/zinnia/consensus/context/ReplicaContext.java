@@ -10,13 +10,17 @@ import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.hash.Digest;
 
 /** The host's ports, the known epochs and the peer table. */
 public final class ReplicaContext {
@@ -54,6 +58,14 @@ public final class ReplicaContext {
   public void appendRecord(EpochRecord record) {
     history = history.appendRecord(record);
     saveDocument(EPOCH_DOCUMENT_PREFIX + record.getClosedEpoch(), record);
+  }
+
+  /** Verifies a main-chain certificate under the committee of its epoch. */
+  public VerifiedCertificate verifyCertificate(Certificate certificate) {
+    Statement statement = certificate.statement();
+    return getVerifier()
+        .verifyCertificate(
+            certificate, statement.kind().selectRule(getHistory().getCommittee(statement.epoch())));
   }
 
   /** Charges invalid data to the peer that sent it. This is never evidence. */
@@ -115,6 +127,14 @@ public final class ReplicaContext {
 
   public int getEpoch() {
     return history.getEpoch();
+  }
+
+  /** Returns the hash of the decision block that started the current epoch, or zero in epoch 0. */
+  public Digest getDecisionHash() {
+    List<EpochRecord> records = getHistory().getRecords();
+    return records.isEmpty()
+        ? Digest.ZERO
+        : records.getLast().blockProof().header().computeId().hash();
   }
 
   public Committee getCommittee() {

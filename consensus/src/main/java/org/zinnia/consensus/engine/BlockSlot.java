@@ -85,7 +85,7 @@ public record BlockSlot(
             history.computeRoot(),
             parent.entryCount() + content.resultCount,
             content.isCheckpoint ? height : parent.checkpointHeight(),
-            content.flags | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
+            content.flags | BlockHeader.RULES_V2 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
             timestampMillis);
     return new Block(header, content.payload, justify);
   }

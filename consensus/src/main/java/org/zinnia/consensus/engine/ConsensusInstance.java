@@ -18,6 +18,7 @@ import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.InvalidDataException;
 
@@ -38,7 +39,8 @@ public final class ConsensusInstance {
   private final Pacemaker pacemaker;
   private final ViewDurationPolicy durationPolicy;
   private final Voter voter;
-  private final Map<Statement, Certificate> certificates = new BoundedMap<>(CERTIFICATE_CACHE_SIZE);
+  private final Map<Statement, VerifiedCertificate> certificates =
+      new BoundedMap<>(CERTIFICATE_CACHE_SIZE);
   private InstanceRules rules;
   private Proposer proposer;
   private @Nullable Certificate highestPrepare;
@@ -72,7 +74,7 @@ public final class ConsensusInstance {
             pacemaker,
             vote -> publishVote(vote, new OrderingMessage.VoteMessage(vote)));
     proposer = new Proposer(context, chain, pacemaker, durationPolicy);
-    if (signer.getState().epoch() == epoch) {
+    if (signer.isInEpoch(epoch)) {
       VotingState voting = signer.getState().getVoting(instance);
       highestPrepare = voting.lock();
       if (voting.viewEntry() != null) {
@@ -123,12 +125,19 @@ public final class ConsensusInstance {
             && vote.statement().equals(Statement.forBlock(StatementKind.PREPARE, header)),
         "proposal for view %d lacks its leader's vote",
         header.view());
+    // A child with the flag would commit a parent without it.
+    InvalidDataException.require(
+        header.hasFlag(BlockHeader.RULES_V2),
+        "proposal for view %d lacks header flag %d",
+        header.view(),
+        BlockHeader.RULES_V2);
     if (isObsolete(block.justify())
         && !context.admitWork(sender, proposal, Budget.CERTIFICATES, 1)) {
       return;
     }
     block.verifyStructure();
-    Certificate justify = block.justify() == null ? null : verifyAndApply(block.justify());
+    Certificate justify =
+        block.justify() == null ? null : verifyAndApply(block.justify()).certificate();
     if (block.justify() != null
         && block.justify().getRank().view() == getView()
         && header.view() == getView()) {
@@ -143,7 +152,7 @@ public final class ConsensusInstance {
   public void onVote(Vote vote) {
     durationPolicy.recordVote(vote);
     if (isUseful(vote.statement())) {
-      Certificate certificate = votes.addVote(vote, rules.signerRule());
+      VerifiedCertificate certificate = votes.addVote(vote, rules.signerRule());
       if (certificate != null) {
         applyCertificate(certificate);
       }
@@ -227,18 +236,19 @@ public final class ConsensusInstance {
   }
 
   /** Returns a verified certificate of the same statement. */
-  private Certificate verifyAndApply(Certificate certificate) {
-    Certificate known = certificates.get(certificate.statement());
+  private VerifiedCertificate verifyAndApply(Certificate certificate) {
+    VerifiedCertificate known = certificates.get(certificate.statement());
     if (known != null) {
       return known;
     }
-    context.getVerifier().verifyCertificate(certificate, rules.signerRule());
+    VerifiedCertificate verified =
+        context.getVerifier().verifyCertificate(certificate, rules.signerRule());
     onForeignCertificate.accept(certificate);
-    applyCertificate(certificate);
-    return certificate;
+    applyCertificate(verified);
+    return verified;
   }
 
-  private void applyCertificate(Certificate certificate) {
+  private void applyCertificate(VerifiedCertificate certificate) {
     Statement statement = certificate.statement();
     certificates.put(statement, certificate);
     if (statement.kind() == StatementKind.PREPARE) {
@@ -252,9 +262,9 @@ public final class ConsensusInstance {
     enterView(certificate);
   }
 
-  private void applyPrepareCertificate(Certificate prepared) {
+  private void applyPrepareCertificate(VerifiedCertificate prepared) {
     if (highestPrepare == null || highestPrepare.getRank().isBelow(prepared.getRank())) {
-      highestPrepare = prepared;
+      highestPrepare = prepared.certificate();
       if (prepared.getRank().view() == getView()) {
         pacemaker.recordProgress();
       }
@@ -266,11 +276,11 @@ public final class ConsensusInstance {
     }
   }
 
-  private void enterView(Certificate entry) {
+  private void enterView(VerifiedCertificate entry) {
     if (entry.statement().getProvenView() > getView()) {
       signer.enterView(entry);
-      pacemaker.enterView(entry, rules);
-      durationPolicy.enterView(entry);
+      pacemaker.enterView(entry.certificate(), rules);
+      durationPolicy.enterView(entry.certificate());
       proposer = new Proposer(context, chain, pacemaker, durationPolicy);
     }
   }
@@ -294,10 +304,12 @@ public final class ConsensusInstance {
   private void proposeBlock() {
     Block block = proposer.createProposal(rules, highestPrepare);
     if (block != null
-        && !signer.signPrepare(
-            block.header(),
-            chain,
-            vote -> publishVote(vote, new OrderingMessage.Proposal(block, vote)))) {
+        && !signer
+            .signPrepare(
+                block.header(),
+                chain,
+                vote -> publishVote(vote, new OrderingMessage.Proposal(block, vote)))
+            .isSigned()) {
       // A leader that restarts in its own view must not propose a second chain.
       proposer.finishView();
       pacemaker.abandonView();

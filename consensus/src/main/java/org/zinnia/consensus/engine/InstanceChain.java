@@ -6,6 +6,7 @@ import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.VerifiedCertificate;
 
 /** The blocks of one consensus instance: what they contain, and what committing them means. */
 public interface InstanceChain extends Ancestry {
@@ -55,10 +56,8 @@ public interface InstanceChain extends Ancestry {
    */
   @Nullable Block buildBlock(BlockSlot slot, boolean isDue);
 
-  /**
-   * Commits the block of a verified commit certificate and its ancestors, fetching them if needed.
-   */
-  void commitBlock(Certificate committed);
+  /** Commits the block of a commit certificate and its ancestors, fetching them if needed. */
+  void commitBlock(VerifiedCertificate committed);
 
   /** Returns whether correct peers can still be unready, so that no timer should run. */
   default boolean isAwaitingPeers() {

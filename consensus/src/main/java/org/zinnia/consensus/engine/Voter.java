@@ -9,8 +9,8 @@ import org.zinnia.consensus.engine.ProposalQueue.QueuedProposal;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.InvalidDataException;
 
@@ -27,7 +27,7 @@ final class Voter {
   private final Pacemaker pacemaker;
   private final Consumer<Vote> publishVote;
   private final ProposalQueue proposals = new ProposalQueue();
-  private final NavigableMap<Rank, Certificate> awaitingCommitVote = new TreeMap<>();
+  private final NavigableMap<Rank, VerifiedCertificate> awaitingCommitVote = new TreeMap<>();
 
   private int remainingEntryCount;
 
@@ -50,7 +50,7 @@ final class Voter {
     }
   }
 
-  void addPrepareCertificate(Certificate prepared) {
+  void addPrepareCertificate(VerifiedCertificate prepared) {
     awaitingCommitVote.put(prepared.getRank(), prepared);
     if (awaitingCommitVote.size() > BlockSlot.PIPELINE_WINDOW) {
       awaitingCommitVote.pollFirstEntry();
@@ -71,10 +71,10 @@ final class Voter {
     processProposals(view - 1, first == null ? Long.MAX_VALUE : first.id().height() - 1);
     processProposals(view, Long.MAX_VALUE);
     while (!awaitingCommitVote.isEmpty()) {
-      Certificate prepared = awaitingCommitVote.firstEntry().getValue();
+      VerifiedCertificate prepared = awaitingCommitVote.firstEntry().getValue();
       if (prepared.getRank().view() == view
           && prepared.getRank().height() > chain.getCommittedHeight()) {
-        if (!chain.holdBlock(prepared)) {
+        if (!chain.holdBlock(prepared.certificate())) {
           return;
         }
         if (chain.hasValidHistoryRoot(prepared.getBlockId())) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.context.BoundedMap;
@@ -15,6 +16,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.evidence.Offense;
 
@@ -38,7 +40,12 @@ public final class ForkDetector {
   private final ProofExtractor extractor;
   private final Consumer<Certificate> onConflictingCommit;
   private final Map<Statement, Case> openCases = new BoundedMap<>(OPEN_CASE_COUNT);
+
+  /** Closed epochs' keys can sign any number of certificates, so those evict only each other. */
+  private final Map<Statement, Case> lateCases = new BoundedMap<>(OPEN_CASE_COUNT);
+
   private final Set<Statement> closedCases = BoundedMap.createSet(CLOSED_CASE_COUNT);
+  private int rotation;
 
   /**
    * {@code onConflictingCommit} receives a commit certificate of the current epoch that conflicts
@@ -65,6 +72,7 @@ public final class ForkDetector {
   public boolean isKnown(Certificate certificate) {
     return Branch.isCommitted(fetcher, certificate.getBlockId())
         || openCases.containsKey(certificate.statement())
+        || lateCases.containsKey(certificate.statement())
         || closedCases.contains(certificate.statement());
   }
 
@@ -74,22 +82,69 @@ public final class ForkDetector {
       long deadlineMillis =
           context.getTimeMillis()
               + CASE_TIMEOUT_COUNT * context.getConfig().progressTimeoutMillis();
-      openCases.put(certificate.statement(), new Case(certificate, deadlineMillis));
+      (certificate.statement().epoch() < context.getEpoch() ? lateCases : openCases)
+          .put(certificate.statement(), new Case(certificate, deadlineMillis));
       advanceCase(certificate);
     }
   }
 
+  /**
+   * Returns in turn the commit certificates of this epoch that are not resolved, or null. A frozen
+   * replica commits none of them, so they must meet at other replicas.
+   */
+  public @Nullable Certificate selectOpenCommit() {
+    List<Certificate> commits = listOpenCommits();
+    return commits.isEmpty() ? null : commits.get(Math.floorMod(rotation++, commits.size()));
+  }
+
   /** Call this periodically. */
   public void runTimers() {
-    openCases.values().removeIf(open -> open.deadlineMillis < context.getTimeMillis());
-    List.copyOf(openCases.values()).forEach(open -> advanceCase(open.certificate));
+    for (Map<Statement, Case> cases : List.of(openCases, lateCases)) {
+      cases.values().removeIf(open -> open.deadlineMillis < context.getTimeMillis());
+      List.copyOf(cases.values()).forEach(open -> advanceCase(open.certificate));
+    }
   }
 
   private void advanceCase(Certificate certificate) {
-    if (committer.isReconciled() && compareWithChain(certificate)) {
-      openCases.remove(certificate.statement());
-      closedCases.add(certificate.statement());
+    if (!committer.isReconciled()) {
+      return;
     }
+    if (compareWithChain(certificate)) {
+      openCases.remove(certificate.statement());
+      lateCases.remove(certificate.statement());
+      closedCases.add(certificate.statement());
+    } else if (certificate.statement().epoch() == context.getEpoch()) {
+      compareWithOpenCommits(certificate);
+    }
+  }
+
+  /** Two certificates that both extend the committed tip can still conflict with each other. */
+  private void compareWithOpenCommits(Certificate foreign) {
+    if (proofs.getProvenSeats().size()
+        > Thresholds.getFaultBound(context.getCommittee().getSize())) {
+      return;
+    }
+    for (Certificate committed : listOpenCommits()) {
+      Branch branch =
+          committed.equals(foreign) || foreign.getRank().isBelow(committed.getRank())
+              ? null
+              : fetcher.getDownload(foreign).pollHeaders();
+      if (branch != null && !branch.contains(committed.getBlockId())) {
+        extractor.extractProofs(committed, foreign, branch);
+      }
+    }
+  }
+
+  private List<Certificate> listOpenCommits() {
+    return openCases.values().stream()
+        .map(Case::certificate)
+        .filter(this::isCurrentCommit)
+        .toList();
+  }
+
+  private boolean isCurrentCommit(Certificate certificate) {
+    return certificate.statement().kind() == StatementKind.COMMIT
+        && certificate.statement().epoch() == context.getEpoch();
   }
 
   /** Returns false while the answer depends on blocks that are not held yet. */
@@ -101,6 +156,8 @@ public final class ForkDetector {
     }
     if (epoch < context.getEpoch()) {
       compareWithReports(foreign);
+    } else if (isCommit && fetcher.pollCommittedId(foreign.getRank().height()) != null) {
+      reportConflict(foreign);
     }
     List<Certificate> ownCertificates = findOwnCertificates(epoch);
     if (ownCertificates.isEmpty()
@@ -141,8 +198,7 @@ public final class ForkDetector {
   }
 
   private void reportConflict(Certificate foreign) {
-    if (foreign.statement().kind() == StatementKind.COMMIT
-        && foreign.statement().epoch() == context.getEpoch()) {
+    if (isCurrentCommit(foreign)) {
       onConflictingCommit.accept(foreign);
     }
   }

@@ -2,8 +2,9 @@ package org.zinnia.consensus.evidence;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -20,7 +21,8 @@ import org.zinnia.protocol.evidence.Proof;
 
 /**
  * The verified proofs of all epochs. A proof is kept only if it names a member's key that none
- * before it did.
+ * before it did, or did only for a later epoch: a reversal needs a proof that is not later than its
+ * own epoch.
  */
 public final class ProofPool {
   private static final String DOCUMENT = "proofs";
@@ -28,7 +30,10 @@ public final class ProofPool {
   private final ReplicaContext context;
   private final Predicate<PublicKey> isMemberKey;
   private final Runnable onProofAdded;
-  private final Set<PublicKey> provenKeys = new HashSet<>();
+
+  /** For each proven key, the lowest epoch of a proof against it. */
+  private final Map<PublicKey, Integer> provenEpochs = new HashMap<>();
+
   private List<Proof> proofs = List.of();
 
   public ProofPool(
@@ -52,17 +57,17 @@ public final class ProofPool {
   }
 
   public Set<PublicKey> getProvenKeys() {
-    return provenKeys;
+    return provenEpochs.keySet();
   }
 
   /** Returns how many keys of members are proven. Replicas compare this to find missing proofs. */
   public int countMemberKeys() {
-    return (int) provenKeys.stream().filter(isMemberKey).count();
+    return (int) getProvenKeys().stream().filter(isMemberKey).count();
   }
 
   /** Returns the current seats whose key is proven. */
   public BankSet getProvenSeats() {
-    return context.getCommittee().findBanks(provenKeys);
+    return context.getCommittee().findBanks(getProvenKeys());
   }
 
   /**
@@ -86,7 +91,9 @@ public final class ProofPool {
 
   /** Verifies, stores and gossips a proof. One that names no new culprit is dropped unverified. */
   public void addProof(Proof proof) {
-    if (proof.culprits().stream().map(Proof.Culprit::key).noneMatch(this::isNewCulprit)) {
+    if (proof.culprits().stream()
+        .map(Proof.Culprit::key)
+        .noneMatch(key -> isNewCulprit(key, proof.first().epoch()))) {
       return;
     }
     proof.verify(context.getVerifier());
@@ -107,7 +114,12 @@ public final class ProofPool {
       Proof.@Nullable Divergence divergence,
       SignerRule rule) {
     BankSet banks = first.signers().intersect(second.signers());
-    if (banks.filter(bank -> rule.getKeys(bank).stream().anyMatch(this::isNewCulprit)).isEmpty()) {
+    if (banks
+        .filter(
+            bank ->
+                rule.getKeys(bank).stream()
+                    .anyMatch(key -> isNewCulprit(key, first.statement().epoch())))
+        .isEmpty()) {
       return true;
     }
     List<Proof.Culprit> culprits = new ArrayList<>();
@@ -125,12 +137,17 @@ public final class ProofPool {
     return isValid;
   }
 
-  private boolean isNewCulprit(PublicKey key) {
-    return !provenKeys.contains(key) && isMemberKey.test(key);
+  /** A key can sign for any epoch number, so only known epochs make a further proof. */
+  private boolean isNewCulprit(PublicKey key, int epoch) {
+    Integer provenEpoch = provenEpochs.get(key);
+    return (provenEpoch == null || (epoch < provenEpoch && epoch <= context.getEpoch()))
+        && isMemberKey.test(key);
   }
 
   private void retainProof(Proof proof) {
     proofs = Stream.concat(proofs.stream(), Stream.of(proof)).toList();
-    provenKeys.addAll(Proof.collectKeys(List.of(proof)));
+    proof
+        .culprits()
+        .forEach(culprit -> provenEpochs.merge(culprit.key(), proof.first().epoch(), Math::min));
   }
 }

@@ -4,66 +4,92 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.chain.ExecutedBlock;
 import org.zinnia.consensus.chain.Executor;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.engine.VotePool;
-import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.hash.Digest;
 
-/** Attests committed checkpoint blocks, confirms them, and keeps the highest certified state. */
+/**
+ * Attests the state roots of committed checkpoint blocks, and keeps the highest certified state.
+ *
+ * <p>The keys of a closed epoch can be stolen. So its certificate counts only if this replica has
+ * computed that state itself, or if a quorum of the current seats names it.
+ */
 public final class Checkpointer {
   public static final String CERTIFICATE_DOCUMENT = "checkpoint-certificate";
 
   /** Uncertified snapshots hold memory, so only the newest few and the attested one are kept. */
   private static final int CANDIDATE_COUNT = 3;
 
-  /** About 4 MB, or half a million accounts. */
-  private static final int PAGES_PER_TICK = 512;
-
   private record Candidate(Statement attestation, LedgerSnapshot snapshot) {}
 
   private final ReplicaContext context;
   private final Signer signer;
   private final Executor executor;
+  private final Committer committer;
+  private final Ancestry committedChain;
   private final Runnable onCheckpointChanged;
-  private final VotePool votes;
+  private final StateHasher hasher;
   private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
   private final Map<Integer, Statement> newestAttestations = new HashMap<>();
-  private @Nullable ExecutedBlock nextBlock;
-  private boolean isHashing;
-  private @Nullable Runnable nextSlice;
+
+  /** The closed epoch's checkpoint that each current seat last gossiped. */
+  private final Map<Integer, Statement> namedCheckpoints = new HashMap<>();
+
+  private AttestationRounds rounds;
+  private @Nullable Candidate unattestedCandidate;
   private @Nullable Certificate highestCertificate;
   private @Nullable CertifiedSnapshot checkpoint;
   private long checkpointMillis;
 
+  /** {@code committedChain} relates the committed blocks. */
+  @SuppressWarnings("NullAway.Init") // The callbacks run only after construction.
   public Checkpointer(
-      ReplicaContext context, Signer signer, Executor executor, Runnable onCheckpointChanged) {
+      ReplicaContext context,
+      Signer signer,
+      Executor executor,
+      Committer committer,
+      Ancestry committedChain,
+      Runnable onCheckpointChanged) {
     this.context = context;
     this.signer = signer;
     this.executor = executor;
+    this.committer = committer;
+    this.committedChain = committedChain;
     this.onCheckpointChanged = onCheckpointChanged;
-    votes = new VotePool(context.getVerifier());
+    // While checkpoints are stalled, no later block can stand in for the certified one.
+    hasher =
+        new StateHasher(context.getEnvironment(), this::isHighestCheckpoint, this::addCandidate);
     highestCertificate = context.loadDocument(CERTIFICATE_DOCUMENT, Certificate::read);
+    rounds = createRounds();
   }
 
-  /** Returns the highest verified checkpoint certificate, which can be above the committed tip. */
+  /**
+   * Returns the highest checkpoint certificate that counts, which can be above the committed tip.
+   * It can fall when an epoch closes.
+   */
   public @Nullable Certificate getHighestCertificate() {
     return highestCertificate;
+  }
+
+  /** Returns the highest ATTEST certificate that still awaits its confirmations. */
+  public @Nullable Certificate getUnconfirmedCertificate() {
+    return rounds.getUnconfirmedCertificate();
   }
 
   /** Returns the highest certified checkpoint whose state this replica holds. */
@@ -93,14 +119,31 @@ public final class Checkpointer {
             });
   }
 
+  /** Forgets what the closed epoch certified, except for the state that this replica holds. */
+  public void beginEpoch() {
+    highestCertificate = checkpoint == null ? null : checkpoint.checkpoint();
+    namedCheckpoints.clear();
+    newestAttestations.clear();
+    unattestedCandidate = null;
+    rounds = createRounds();
+  }
+
   /** Adopts a state that was loaded, recomputed at a restart, or fetched. */
   public void setCheckpoint(@Nullable CertifiedSnapshot state) {
     checkpoint = state;
     checkpointMillis = state == null ? 0 : context.getEnvironment().getWallClockMillis();
   }
 
+  /** Adopts a state that a restart has recomputed, if it has the certified root. */
+  public void restoreCheckpoint(CertifiedSnapshot state) {
+    if (checkStateRoot(state)) {
+      setCheckpoint(state);
+    }
+  }
+
   public void publishCheckpoint(CertifiedSnapshot state) {
     setCheckpoint(state);
+    raiseCertificate(state.checkpoint());
     candidates.headMap(state.snapshot().getHeight(), true).clear();
     context.saveDocument(CERTIFICATE_DOCUMENT, state.checkpoint());
     context.getStore().offerSnapshot(state.checkpoint(), state.snapshot());
@@ -113,24 +156,25 @@ public final class Checkpointer {
 
   /** Call this periodically. */
   public void runTimers() {
-    Runnable slice = nextSlice;
-    nextSlice = null;
-    if (slice != null) {
-      slice.run();
-    }
+    hasher.runTimers();
+    attestCandidate();
   }
 
   public void onBlockCommitted(ExecutedBlock block) {
-    // While checkpoints are stalled, no later block can stand in for the certified one.
-    if (block.snapshot() != null && (nextBlock == null || !isHighestCheckpoint(nextBlock.id()))) {
-      nextBlock = block;
-      hashNextSnapshot();
+    if (block.snapshot() != null) {
+      hasher.addBlock(block);
     }
   }
 
   /** Too many faulty replicas can revert a checkpoint. No receipt can then be proven by it. */
   public void onRolledBack(long height) {
+    candidates.tailMap(height, false).clear();
+    unattestedCandidate = null;
     if (checkpoint != null && checkpoint.snapshot().getHeight() > height) {
+
+      if (isHighestCheckpoint(checkpoint.checkpoint().getBlockId())) {
+        highestCertificate = null;
+      }
       setCheckpoint(null);
       onCheckpointChanged.run();
     }
@@ -141,114 +185,129 @@ public final class Checkpointer {
     if (vote.statement().kind() == StatementKind.ATTEST) {
       newestAttestations.put(vote.bank(), vote.statement());
     }
-    Certificate certificate =
-        isNew(vote.statement())
-            ? votes.addVote(vote, context.getCommittee().getCheckpointRule())
-            : null;
-    if (certificate == null) {
-      return;
-    }
-    if (certificate.statement().kind() == StatementKind.ATTEST) {
-      signer.signConfirmation(certificate, this::publishVote);
-    } else {
-      highestCertificate = certificate;
-      matchCandidate();
-    }
-  }
-
-  /** Takes an unverified CONFIRM certificate of a known epoch. */
-  public void onCertificate(Certificate certificate) {
-    if (isNew(certificate.statement())) {
-      Committee committee = context.getHistory().getCommittee(certificate.statement().epoch());
-      context.getVerifier().verifyCertificate(certificate, committee.getCheckpointRule());
-      highestCertificate = certificate;
-      matchCandidate();
-    }
-  }
-
-  private boolean isNew(Statement statement) {
-    return highestCertificate == null
-        || highestCertificate.getRank().height() < statement.getHeight();
+    rounds.onVote(vote);
   }
 
   /**
-   * One root is computed at a time; checkpoints that are committed meanwhile are skipped but for
-   * the last.
+   * Takes an unverified ATTEST or CONFIRM certificate of a known epoch.
+   *
+   * @param senderBank the current seat that names it as its highest, or -1
    */
-  private void hashNextSnapshot() {
-    ExecutedBlock block = nextBlock;
-    if (isHashing || block == null) {
-      return;
+  public void onCertificate(Certificate certificate, int senderBank) {
+    Statement statement = certificate.statement();
+    if (statement.epoch() == context.getEpoch()) {
+      rounds.onCertificate(certificate);
+    } else if (statement.kind() == StatementKind.CONFIRM) {
+      if (senderBank >= 0) {
+        namedCheckpoints.put(senderBank, statement);
+      }
+      if (isAboveHighest(statement) && (isComputedHere(statement) || isNamedByQuorum(statement))) {
+        onConfirmed(context.verifyCertificate(certificate));
+      }
     }
-    nextBlock = null;
-    isHashing = true;
-    hashSlice(block, 0);
   }
 
-  /** Every replica reaches a checkpoint at once, so one slice for each tick avoids a burst. */
-  private void hashSlice(ExecutedBlock block, int firstPage) {
+  private AttestationRounds createRounds() {
+    boolean isCurrent =
+        highestCertificate != null && highestCertificate.statement().epoch() == context.getEpoch();
+    long height = isCurrent ? Objects.requireNonNull(highestCertificate).getRank().height() : 0;
+    return new AttestationRounds(context, signer, height, this::onConfirmed);
+  }
+
+  /** A candidate is on the surviving chain only once the replica has reconciled. */
+  private boolean isComputedHere(Statement confirmation) {
+    Candidate candidate = candidates.get(confirmation.getHeight());
+    return committer.isReconciled()
+        && candidate != null
+        && candidate.attestation.withKind(StatementKind.CONFIRM).equals(confirmation);
+  }
+
+  private boolean isNamedByQuorum(Statement confirmation) {
+    Committee committee = context.getCommittee();
+    return committee.isSufficient(
+        committee.getBanks().filter(bank -> confirmation.equals(namedCheckpoints.get(bank))));
+  }
+
+  private boolean isAboveHighest(Statement statement) {
+    if (highestCertificate == null) {
+      return true;
+    }
+    Statement highest = highestCertificate.statement();
+    return highest.epoch() == statement.epoch()
+        ? highest.getHeight() < statement.getHeight()
+        : highest.epoch() < statement.epoch();
+  }
+
+  private void raiseCertificate(Certificate certificate) {
+    if (isAboveHighest(certificate.statement())) {
+      highestCertificate = certificate;
+    }
+  }
+
+  private void onConfirmed(VerifiedCertificate confirmed) {
+    raiseCertificate(confirmed.certificate());
+    matchCandidate();
+  }
+
+  private void addCandidate(ExecutedBlock block) {
+    if (!Branch.isCommitted(context.getStore(), block.id())) {
+      return;
+    }
     LedgerSnapshot snapshot = Objects.requireNonNull(block.snapshot());
-    context
-        .getEnvironment()
-        .<Optional<Digest>>runInBackground(
-            () ->
-                snapshot.hashPages(firstPage, PAGES_PER_TICK)
-                    ? Optional.empty()
-                    : Optional.of(snapshot.getStateRoot()),
-            stateRoot -> {
-              if (stateRoot.isEmpty()) {
-                nextSlice = () -> hashSlice(block, firstPage + PAGES_PER_TICK);
-                return;
-              }
-              isHashing = false;
-              int epoch = block.block().getHeader().epoch();
-              addCandidate(
-                  new Candidate(
-                      Statement.forAttestation(epoch, block.id(), stateRoot.get()), snapshot));
-              hashNextSnapshot();
-            });
-  }
-
-  private void addCandidate(Candidate candidate) {
-    Statement attestation = candidate.attestation;
-    if (!Branch.isCommitted(context.getStore(), attestation.getBlockId())) {
-      return;
-    }
-    candidates.put(attestation.getHeight(), candidate);
-    Certificate attested = signer.getState().attested();
+    Candidate candidate =
+        new Candidate(
+            Statement.forAttestation(
+                block.block().getHeader().epoch(), block.id(), snapshot.getStateRoot()),
+            snapshot);
+    candidates.put(block.id().height(), candidate);
+    Certificate attested = rounds.getUnconfirmedCertificate();
     candidates.descendingKeySet().stream()
         .skip(CANDIDATE_COUNT)
         .filter(height -> attested == null || attested.getRank().height() != height)
         .toList()
         .forEach(candidates::remove);
-    if (isNew(attestation)) {
-      signer.signAttestation(attestation, this::publishVote);
-    }
+    unattestedCandidate = candidate.attestation.epoch() == context.getEpoch() ? candidate : null;
+    attestCandidate();
     matchCandidate();
+  }
+
+  /** During a catch-up, a block is committed before its certificate is reached. */
+  private void attestCandidate() {
+    Candidate candidate = unattestedCandidate;
+    VerifiedCertificate committed = committer.getVerifiedCertificate();
+    if (candidate != null
+        && committed != null
+        && rounds.attestBlock(
+            candidate.attestation.getBlockId(),
+            candidate.attestation.dataDigest(),
+            committed,
+            committedChain)) {
+      unattestedCandidate = null;
+    }
   }
 
   private void matchCandidate() {
     Certificate certificate = highestCertificate;
     Candidate candidate =
         certificate == null ? null : candidates.get(certificate.getRank().height());
-    if (certificate == null
-        || candidate == null
-        || !candidate.attestation.getBlockId().equals(certificate.getBlockId())) {
-      return;
-    }
-    if (candidate.attestation.dataDigest().equals(certificate.statement().dataDigest())) {
-      publishCheckpoint(new CertifiedSnapshot(certificate, candidate.snapshot));
-    } else {
-      executor.recordDivergence(
-          "the local state root differs from the certified checkpoint at height "
-              + certificate.getRank().height());
+    if (certificate != null
+        && candidate != null
+        && candidate.attestation.getBlockId().equals(certificate.getBlockId())) {
+      CertifiedSnapshot state = new CertifiedSnapshot(certificate, candidate.snapshot);
+      if (checkStateRoot(state)) {
+        publishCheckpoint(state);
+      }
     }
   }
 
-  private void publishVote(Vote vote) {
-    if (vote.statement().epoch() == context.getEpoch()) {
-      context.getPeers().broadcast(new OrderingMessage.VoteMessage(vote));
-      onVote(vote);
+  /** Returns whether the state has the certified root, and stops signing if not. */
+  private boolean checkStateRoot(CertifiedSnapshot state) {
+    boolean isValid = state.hasCertifiedRoot();
+    if (!isValid) {
+      executor.recordDivergence(
+          "the local state root differs from the certified checkpoint at height "
+              + state.snapshot().getHeight());
     }
+    return isValid;
   }
 }

@@ -12,6 +12,7 @@ import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.chain.Payload;
+import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.hash.Digest;
@@ -136,8 +137,8 @@ final class DecisionChain implements InstanceChain {
   }
 
   @Override
-  public void commitBlock(Certificate committed) {
-    commitCertificate = committed;
+  public void commitBlock(VerifiedCertificate committed) {
+    commitCertificate = committed.certificate();
   }
 
   private MerkleFrontier computeHistory(BlockId tip) {

@@ -10,6 +10,7 @@ import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.BranchDownload;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
@@ -54,6 +55,12 @@ public final class DisplacedCommits {
     }
   }
 
+  /** Adds a verified certificate, and returns whether the host has been told of its blocks. */
+  public boolean pollCertificate(Certificate certificate) {
+    addCertificate(certificate);
+    return finished.contains(certificate.statement());
+  }
+
   /** Returns the stored certificates of closed epochs in turn, or null if there is none. */
   public @Nullable Certificate selectCertificate() {
     List<Certificate> stored =
@@ -79,12 +86,12 @@ public final class DisplacedCommits {
   }
 
   private boolean pollBlocks(Certificate certificate) {
-    Branch branch = fetcher.getDownload(certificate).pollBlocks();
-    if (branch == null) {
+    BranchDownload download = fetcher.getDownload(certificate);
+    if (download.pollBlocks() == null && !download.isRefuted()) {
       return false;
     }
     finished.add(certificate.statement());
-    if (!Branch.isCommitted(fetcher, certificate.getBlockId())) {
+    if (!download.isRefuted() && !Branch.isCommitted(fetcher, certificate.getBlockId())) {
       context.getListener().onDisplacedCommit(certificate);
     }
     return true;

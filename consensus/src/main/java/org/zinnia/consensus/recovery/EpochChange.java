@@ -16,6 +16,7 @@ import org.zinnia.consensus.evidence.VoteMonitor;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.consensus.rejoin.FrozenSeats;
+import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.SnapshotFetcher;
@@ -39,6 +40,7 @@ public final class EpochChange {
   private final Signer signer;
   private final FrozenSeats frozenSeats;
   private final Committer committer;
+  private final Ancestry committedChain;
   private final ProofPool proofs;
   private final Governance governance;
   private final ReportPool reports;
@@ -67,6 +69,7 @@ public final class EpochChange {
     signer = parts.signer;
     frozenSeats = parts.frozenSeats;
     committer = parts.committer;
+    committedChain = Ancestry.ofCommittedChain(parts.fetcher);
     proofs = parts.proofs;
     governance = parts.governance;
     rule = governance.createClosingRule(proofs.getProvenSeats());
@@ -167,21 +170,22 @@ public final class EpochChange {
 
   private void signReport() {
     int epoch = rule.committee().getEpoch();
-    Certificate committed = committer.getCertificate();
-    Certificate committedTip =
-        committed != null && committed.statement().epoch() == epoch ? committed : null;
+
     isReportSigned =
-        signer.signReport(
-            epoch,
-            proofs.getProvenSeats(),
-            governance.getHighestChange(),
-            committedTip,
-            report -> {
-              if (epoch == context.getEpoch()) {
-                ownReport = report;
-                context.getPeers().broadcast(new GossipMessage.ReportMessage(report));
-                onReport(report);
-              }
-            });
+        signer
+            .signReport(
+                epoch,
+                proofs.getProvenSeats(),
+                governance.getHighestChange(),
+                committer.getVerifiedCertificate(),
+                committedChain,
+                report -> {
+                  if (epoch == context.getEpoch()) {
+                    ownReport = report;
+                    context.getPeers().broadcast(new GossipMessage.ReportMessage(report));
+                    onReport(report);
+                  }
+                })
+            .isSigned();
   }
 }

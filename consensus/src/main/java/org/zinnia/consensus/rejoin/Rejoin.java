@@ -1,6 +1,7 @@
 package org.zinnia.consensus.rejoin;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
@@ -148,7 +149,7 @@ public final class Rejoin {
     if (prepared != null
         && prepared.getRank().view() > provenView + 1
         && reportedEpoch < context.getEpoch()) {
-      signer.adoptLock(prepared);
+      signer.adoptLock(context.verifyCertificate(prepared));
     }
   }
 
@@ -168,6 +169,7 @@ public final class Rejoin {
             && !isBeforeAdoption;
     if (!(isLostReport || (isUnknown && !isCloneDetected))
         || ownKeys.stream()
+            .filter(this::isUnretired)
             .noneMatch(key -> context.getVerifier().isSignedBy(statement, key, vote.signature()))) {
       return;
     }
@@ -179,6 +181,12 @@ public final class Rejoin {
     } else if (isUnknown) {
       signer.discardState();
     }
+  }
+
+  /** Whoever holds a key that has lost its seat must not be able to stop this replica. */
+  private boolean isUnretired(PublicKey key) {
+    return context.getHistory().findBank(key) == null
+        || !context.getCommittee().findBanks(Set.of(key)).isEmpty();
   }
 
   private List<Peer> listSilentPeers() {

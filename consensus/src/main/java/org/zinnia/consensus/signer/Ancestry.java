@@ -1,5 +1,7 @@
 package org.zinnia.consensus.signer;
 
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.protocol.chain.BlockId;
 
 /** The chain relation between blocks, as far as the replica holds them. */
@@ -10,4 +12,17 @@ public interface Ancestry {
    * ancestors.
    */
   boolean isAncestor(BlockId ancestor, BlockId descendant);
+
+  /** Returns true only if one of the blocks is known to be, or to be an ancestor of, the other. */
+  default boolean isOneChain(BlockId first, BlockId second) {
+    return isAncestor(first, second) || isAncestor(second, first);
+  }
+
+  /** Returns the relation between the blocks that {@code source} has committed. */
+  static Ancestry ofCommittedChain(BlockSource source) {
+    return (ancestor, descendant) ->
+        ancestor.height() <= descendant.height()
+            && Branch.isCommitted(source, ancestor)
+            && Branch.isCommitted(source, descendant);
+  }
 }

@@ -14,6 +14,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.SigningKey;
@@ -31,9 +32,11 @@ import org.zinnia.protocol.hash.Digest;
  *   <li>Sign only blocks whose justify rank is at least the lock of all earlier views.
  * </ol>
  *
+ * <p>For finality it also attests only one chain in an epoch, and only under a commit certificate
+ * that its state keeps, so that a loss of the data directory changes neither.
+ *
  * <p>A signature is handed to its {@code release} callback only after the state that records it,
- * and every earlier store write, is durable. Each signing method returns false if a rule forbids
- * it.
+ * and every earlier store write, is durable.
  */
 public final class Signer {
   private final Digest chainId;
@@ -41,11 +44,12 @@ public final class Signer {
   private final Map<Instance, SigningKey> activeKeys = new EnumMap<>(Instance.class);
   private SignerState state;
   private int bank = -1;
+  private boolean isOfOtherSuccessor;
 
   /** {@code state} is null if it is lost. The signer has no key until {@link #setKey}. */
   public Signer(Digest chainId, @Nullable SignerState state, Environment environment) {
     this.chainId = chainId;
-    this.state = state == null ? SignerState.createEmpty(0, true) : state;
+    this.state = state == null ? SignerState.createEmpty(0, Digest.ZERO, true) : state;
     durableQueue = new DurableQueue(environment);
   }
 
@@ -60,32 +64,55 @@ public final class Signer {
   }
 
   public boolean canSign(int epoch, Instance instance) {
-    return epoch == state.epoch()
-        && !state.isRejoining()
-        && activeKeys.containsKey(instance)
-        && (instance == Instance.EPOCH_CHANGE || state.report() == null);
+    return findViolation(epoch, instance) == null;
   }
 
-  /** Forgets earlier epochs, in which nothing is signed from now on. */
-  public void beginEpoch(int epoch) {
+  /**
+   * Forgets earlier epochs, in which nothing is signed from now on. The state never goes back: two
+   * successors of an epoch share a number, so signing in both would be evidence.
+   *
+   * @param decisionHash the hash of the decision block that started {@code epoch}, or zero for
+   *     epoch 0
+   */
+  public void beginEpoch(int epoch, Digest decisionHash) {
     if (epoch > state.epoch()) {
-      state = SignerState.createEmpty(epoch, state.isRejoining());
+      state = SignerState.createEmpty(epoch, decisionHash, state.isRejoining());
+    } else if (epoch == state.epoch() && state.decisionHash().equals(Digest.ZERO)) {
+      state = state.withDecisionHash(decisionHash);
     }
+    isOfOtherSuccessor = epoch == state.epoch() && !decisionHash.equals(state.decisionHash());
   }
 
-  public void enterView(Certificate entry) {
+  /** Returns whether the state is of another epoch with the same number as the replica's. */
+  public boolean isOfOtherSuccessor() {
+    return isOfOtherSuccessor;
+  }
+
+  /**
+   * Returns whether the state is that of the replica's epoch, which has the number {@code epoch}.
+   */
+  public boolean isInEpoch(int epoch) {
+    return epoch == state.epoch() && !isOfOtherSuccessor;
+  }
+
+  public void enterView(VerifiedCertificate entry) {
+    recordViewEntry(entry.certificate());
+  }
+
+  private void recordViewEntry(Certificate entry) {
     Statement statement = entry.statement();
     VotingState voting = state.getVoting(statement.instance());
-    if (statement.epoch() == state.epoch() && statement.getProvenView() > voting.view()) {
+    if (isInEpoch(statement.epoch()) && statement.getProvenView() > voting.view()) {
       state = state.withVoting(statement.instance(), voting.enterView(entry));
     }
   }
 
   /** Signs a PREPARE vote, which for a leader is also its proposal. */
-  public boolean signPrepare(BlockHeader header, Ancestry ancestry, Consumer<Vote> release) {
+  public SignResult signPrepare(BlockHeader header, Ancestry ancestry, Consumer<Vote> release) {
     Statement statement = Statement.forBlock(StatementKind.PREPARE, header);
-    if (!isPermitted(statement, ancestry)) {
-      return false;
+    SigningRule violated = findViolation(statement, ancestry);
+    if (violated != null) {
+      return new SignResult.Refused(violated);
     }
     state =
         state.withVoting(
@@ -94,12 +121,17 @@ public final class Signer {
   }
 
   /** Signs a COMMIT vote for the block of {@code prepared} and locks on it. */
-  public boolean signCommit(Certificate prepared, Ancestry ancestry, Consumer<Vote> release) {
+  public SignResult signCommit(
+      VerifiedCertificate prepared, Ancestry ancestry, Consumer<Vote> release) {
     Statement statement =
         requireKind(prepared, StatementKind.PREPARE).withKind(StatementKind.COMMIT);
     VotingState voting = state.getVoting(statement.instance());
-    if (!isPermitted(statement, ancestry) || !voting.getLockRank().isBelow(statement.rank())) {
-      return false;
+    SigningRule violated = findViolation(statement, ancestry);
+    if (violated != null) {
+      return new SignResult.Refused(violated);
+    }
+    if (!voting.getLockRank().isBelow(statement.rank())) {
+      return new SignResult.Refused(SigningRule.LOCK_RISES);
     }
     Certificate previousLock = voting.lock();
     if (statement.instance() == Instance.MAIN
@@ -107,51 +139,100 @@ public final class Signer {
         && !ancestry.isAncestor(previousLock.getBlockId(), statement.getBlockId())) {
       abandonBlock(previousLock);
     }
-    state = state.withVoting(statement.instance(), voting.recordCommit(prepared));
+    state = state.withVoting(statement.instance(), voting.recordCommit(prepared.certificate()));
     return signStatement(statement, release);
   }
 
   /** A timeout changes no state: it never unlocks, and voting continues after it. */
-  public boolean signTimeout(int epoch, Instance instance, long view, Consumer<Vote> release) {
-    return canSign(epoch, instance)
-        && signStatement(Statement.forTimeout(epoch, instance, view), release);
+  public SignResult signTimeout(int epoch, Instance instance, long view, Consumer<Vote> release) {
+    SigningRule violated = findViolation(epoch, instance);
+    return violated != null
+        ? new SignResult.Refused(violated)
+        : signStatement(Statement.forTimeout(epoch, instance, view), release);
   }
 
-  /** The caller has committed the attested block. */
-  public boolean signAttestation(Statement attestation, Consumer<Vote> release) {
-    return attestation.kind() == StatementKind.ATTEST
-        && canSign(attestation.epoch(), Instance.MAIN)
-        && signStatement(attestation, release);
-  }
-
-  /** Stores {@code attested} for a later report, and confirms it. */
-  public boolean signConfirmation(Certificate attested, Consumer<Vote> release) {
-    Statement statement = requireKind(attested, StatementKind.ATTEST);
-    Certificate previous = state.attested();
-    if (!canSign(statement.epoch(), Instance.MAIN)
-        || (previous != null && !previous.getRank().isBelow(statement.rank()))) {
-      return false;
+  /**
+   * Attests {@code block}, which {@code committed} must cover, and stores that certificate.
+   *
+   * @param stateRoot the state after the block, or zero to attest the block alone
+   */
+  public SignResult signAttestation(
+      BlockId block,
+      Digest stateRoot,
+      VerifiedCertificate committed,
+      Ancestry ancestry,
+      Consumer<Vote> release) {
+    Statement commit = requireKind(committed, StatementKind.COMMIT);
+    SigningRule violated = findViolation(commit.epoch(), Instance.MAIN);
+    if (violated != null) {
+      return new SignResult.Refused(violated);
     }
-    state = state.withAttested(attested);
+    if (commit.instance() != Instance.MAIN || !ancestry.isAncestor(block, commit.getBlockId())) {
+      return new SignResult.Refused(SigningRule.ATTESTED_BLOCK_IS_COMMITTED);
+    }
+    Certificate stored = state.committed();
+    if (stored != null && !ancestry.isOneChain(stored.getBlockId(), commit.getBlockId())) {
+      return new SignResult.Refused(SigningRule.ONE_CHAIN_OF_ATTESTATIONS);
+    }
+    if (stored == null || stored.getRank().height() < commit.getHeight()) {
+      state = state.withCommitted(committed.certificate());
+    }
+    return signStatement(Statement.forAttestation(commit.epoch(), block, stateRoot), release);
+  }
+
+  /**
+   * Confirms {@code attested}, and stores it for the report unless a higher one is stored. Lower
+   * ones are confirmed too, or faulty seats could make each height miss one confirmation.
+   */
+  public SignResult signConfirmation(VerifiedCertificate attested, Consumer<Vote> release) {
+    Statement statement = requireKind(attested, StatementKind.ATTEST);
+    SigningRule violated = findViolation(statement.epoch(), Instance.MAIN);
+    if (violated != null) {
+      return new SignResult.Refused(violated);
+    }
+    Certificate stored = state.attested();
+    if (stored == null || stored.getRank().isBelow(statement.rank())) {
+      state = state.withAttested(attested.certificate());
+    }
     return signStatement(statement.withKind(StatementKind.CONFIRM), release);
   }
 
-  /** Signs the epoch's one report, or releases the stored one again. */
-  public boolean signReport(
+  /**
+   * Signs the epoch's one report, or releases the stored one again. The report cites {@code
+   * committedTip} only if that extends the commit certificate of the attestations, and else that
+   * one.
+   */
+  public SignResult signReport(
       int epoch,
       BankSet culprits,
       @Nullable CommitteeChange change,
-      @Nullable Certificate committedTip,
+      @Nullable VerifiedCertificate committedTip,
+      Ancestry ancestry,
       Consumer<Report> release) {
-    if (!canSign(epoch, Instance.EPOCH_CHANGE)) {
-      return false;
+    SigningRule violated = findViolation(epoch, Instance.EPOCH_CHANGE);
+    if (violated != null) {
+      return new SignResult.Refused(violated);
     }
     Report storedReport = state.report();
     Report report =
-        storedReport != null ? storedReport : createReport(culprits, change, committedTip);
+        storedReport != null
+            ? storedReport
+            : createReport(culprits, change, selectCommittedTip(committedTip, ancestry));
     state = state.withReport(report);
     durableQueue.enqueue(() -> release.accept(report));
-    return true;
+    return new SignResult.Signed();
+  }
+
+  /**
+   * Stores a state that was read in format 1 in the current format. Format 1 did not record what
+   * was attested, so the replica's commit certificate takes that role.
+   */
+  public void convertState(@Nullable VerifiedCertificate committed) {
+    if (committed != null
+        && requireKind(committed, StatementKind.COMMIT).epoch() == state.epoch()) {
+      state = state.withCommitted(committed.certificate());
+    }
+    durableQueue.enqueue(() -> {});
   }
 
   /** Stops reporting an abandoned block whose entries are all in the log with the same outcomes. */
@@ -164,9 +245,11 @@ public final class Signer {
   /** Durably stops signing because the state is older than a signature of this key. */
   public void discardState() {
     VotingState main = state.main();
-    state = SignerState.createEmpty(state.epoch(), true);
+    state =
+        SignerState.createEmpty(state.epoch(), state.decisionHash(), true)
+            .withCommitted(state.committed());
     if (main.viewEntry() != null) {
-      enterView(main.viewEntry());
+      recordViewEntry(main.viewEntry());
     }
     durableQueue.enqueue(() -> {});
   }
@@ -174,11 +257,11 @@ public final class Signer {
   /**
    * Ends a rejoin. The view of {@code prepared} must be above any that the lost state had entered.
    */
-  public void adoptLock(Certificate prepared) {
+  public void adoptLock(VerifiedCertificate prepared) {
     if (state.isRejoining()
         && requireKind(prepared, StatementKind.PREPARE).epoch() == state.epoch()) {
       enterView(prepared);
-      state = state.withAdoptedLock(prepared);
+      state = state.withAdoptedLock(prepared.certificate());
     }
   }
 
@@ -193,7 +276,7 @@ public final class Signer {
   }
 
   /** A certificate of another kind in the state would make the report invalid. */
-  private static Statement requireKind(Certificate certificate, StatementKind expected) {
+  private static Statement requireKind(VerifiedCertificate certificate, StatementKind expected) {
     Statement statement = certificate.statement();
     if (statement.kind() != expected) {
       throw new IllegalArgumentException(
@@ -202,15 +285,48 @@ public final class Signer {
     return statement;
   }
 
-  private boolean isPermitted(Statement vote, Ancestry ancestry) {
+  private @Nullable SigningRule findViolation(int epoch, Instance instance) {
+    if (epoch != state.epoch()) {
+      return SigningRule.CURRENT_EPOCH;
+    }
+    if (isOfOtherSuccessor) {
+      return SigningRule.ONE_SUCCESSOR;
+    }
+    if (state.isRejoining()) {
+      return SigningRule.STATE_IS_KNOWN;
+    }
+    if (!activeKeys.containsKey(instance)) {
+      return SigningRule.KEY_IS_SET;
+    }
+    return instance == Instance.MAIN && state.report() != null ? SigningRule.BEFORE_REPORT : null;
+  }
+
+  private @Nullable SigningRule findViolation(Statement vote, Ancestry ancestry) {
+    SigningRule violated = findViolation(vote.epoch(), vote.instance());
+    if (violated != null) {
+      return violated;
+    }
     VotingState voting = state.getVoting(vote.instance());
+    if (vote.getView() != voting.view()) {
+      return SigningRule.CURRENT_VIEW;
+    }
     BlockId tip = voting.viewTip();
-    BlockId block = vote.getBlockId();
-    boolean isCurrentView = vote.getView() == voting.view();
-    boolean isOneChain =
-        tip == null || ancestry.isAncestor(tip, block) || ancestry.isAncestor(block, tip);
-    boolean isAboveLock = !vote.justifyRank().isBelow(voting.entryLock());
-    return canSign(vote.epoch(), vote.instance()) && isCurrentView && isOneChain && isAboveLock;
+    if (tip != null && !ancestry.isOneChain(tip, vote.getBlockId())) {
+      return SigningRule.ONE_CHAIN_IN_VIEW;
+    }
+    return vote.justifyRank().isBelow(voting.entryLock())
+        ? SigningRule.JUSTIFY_AT_LEAST_LOCK
+        : null;
+  }
+
+  private @Nullable Certificate selectCommittedTip(
+      @Nullable VerifiedCertificate tip, Ancestry ancestry) {
+    Certificate stored = state.committed();
+    return tip != null
+            && requireKind(tip, StatementKind.COMMIT).epoch() == state.epoch()
+            && (stored == null || ancestry.isAncestor(stored.getBlockId(), tip.getBlockId()))
+        ? tip.certificate()
+        : stored;
   }
 
   private void abandonBlock(Certificate prepared) {
@@ -236,10 +352,10 @@ public final class Signer {
         body, bank, createVote(body.createStatement(), Instance.EPOCH_CHANGE).signature());
   }
 
-  private boolean signStatement(Statement statement, Consumer<Vote> release) {
+  private SignResult signStatement(Statement statement, Consumer<Vote> release) {
     Vote vote = createVote(statement, statement.instance());
     durableQueue.enqueue(() -> release.accept(vote));
-    return true;
+    return new SignResult.Signed();
   }
 
   private Vote createVote(Statement statement, Instance keyInstance) {

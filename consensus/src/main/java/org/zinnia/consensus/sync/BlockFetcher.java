@@ -45,6 +45,8 @@ public final class BlockFetcher implements BlockSource {
   /** About 400 MB. A replica that is further behind takes a checkpoint's state instead. */
   static final int MAXIMUM_HEADER_COUNT = 1 << 20;
 
+  private record DownloadKey(BlockId tip, int maximumEpoch) {}
+
   private final ReplicaContext context;
   private final ChainStore store;
   private final SourceSelector selector;
@@ -52,9 +54,13 @@ public final class BlockFetcher implements BlockSource {
   private final RequestTable<BlockId, BlockId> headerRequests;
   private final RequestTable<BlockId, List<BlockId>> blockRequests;
   private final Map<BlockId, BlockHeader> headers = new BoundedMap<>(MAXIMUM_HEADER_COUNT);
-  private final Set<BlockId> neededHeaders = BoundedMap.createSet(256);
+
+  /** For each requested header, the highest epoch that it may have. */
+  private final Map<BlockId, Integer> neededHeaders = new BoundedMap<>(256);
+
   private final Set<BlockId> requestedBlocks = new HashSet<>();
-  private final Map<BlockId, BranchDownload> downloads = new LinkedHashMap<>();
+  private final Map<DownloadKey, BranchDownload> downloads = new LinkedHashMap<>();
+  private LateFetchBudget lateBudget = new LateFetchBudget();
   private long fetchedBytes;
   private long changeCount;
   private int unverifiedResponseCount;
@@ -91,11 +97,25 @@ public final class BlockFetcher implements BlockSource {
    * @param holders the seats to ask first
    */
   public BranchDownload getDownload(BlockId tip, BankSet holders) {
-    return downloads.computeIfAbsent(tip, _ -> new BranchDownload(context, this, tip, holders));
+    return getDownload(tip, context.getEpoch(), holders);
   }
 
+  /** The download never completes if one of its blocks is of a later epoch than the certificate. */
   public BranchDownload getDownload(Certificate certificate) {
-    return getDownload(certificate.getBlockId(), certificate.signers());
+    return getDownload(
+        certificate.getBlockId(), certificate.statement().epoch(), certificate.signers());
+  }
+
+  /** Like {@link #getCommittedId}, but asks the peers for a height that is not backfilled yet. */
+  public @Nullable BlockId pollCommittedId(long height) {
+    if (!ancestors.isKnown(height)) {
+      ancestors.requestId(height);
+    }
+    return getCommittedId(height);
+  }
+
+  public void beginEpoch() {
+    lateBudget = new LateFetchBudget();
   }
 
   /** Forgets all branches, after the committed chain was cut or replaced. */
@@ -162,7 +182,8 @@ public final class BlockFetcher implements BlockSource {
       selector.recordMiss(peer);
     }
     // An answer after the timeout is still used: on a slow link every answer may be late.
-    if (!neededHeaders.contains(response.tip())) {
+    Integer maximumEpoch = neededHeaders.get(response.tip());
+    if (maximumEpoch == null) {
       return;
     }
     BlockId id = response.tip();
@@ -176,7 +197,14 @@ public final class BlockFetcher implements BlockSource {
             "header at height " + id.height() + " does not match its hash");
       }
       neededHeaders.remove(id);
+      if (header.epoch() > maximumEpoch) {
+        // The certificate is at fault, not the peer.
+        return;
+      }
       if (!store.hasBlock(id)) {
+        if (maximumEpoch < context.getEpoch()) {
+          lateBudget.chargeHeader(id);
+        }
         headers.put(id, header);
       }
       id = header.getParentId();
@@ -236,8 +264,19 @@ public final class BlockFetcher implements BlockSource {
     return requestedBlocks.contains(id);
   }
 
+  /** Returns whether a closed epoch's certificate may cause a request. Half are kept for others. */
+  boolean admitsLateRequest() {
+    return !lateBudget.isExhausted()
+        && headerRequests.getSize() < MAXIMUM_HEADER_REQUESTS / 2
+        && blockRequests.getSize() < MAXIMUM_BLOCK_REQUESTS / 2;
+  }
+
   void requestHeaders(BlockId tip, int count, BankSet holders) {
-    neededHeaders.add(tip);
+    requestHeaders(tip, count, context.getEpoch(), holders);
+  }
+
+  void requestHeaders(BlockId tip, int count, int maximumEpoch, BankSet holders) {
+    neededHeaders.merge(tip, maximumEpoch, Math::max);
     headerRequests.send(tip, tip, holders, new SyncMessage.HeaderRequest(tip, count));
   }
 
@@ -248,6 +287,12 @@ public final class BlockFetcher implements BlockSource {
 
   void addFetchedBytes(long byteCount) {
     fetchedBytes += byteCount;
+  }
+
+  private BranchDownload getDownload(BlockId tip, int maximumEpoch, BankSet holders) {
+    return downloads.computeIfAbsent(
+        new DownloadKey(tip, maximumEpoch),
+        _ -> new BranchDownload(context, this, tip, maximumEpoch, holders));
   }
 
   private static Optional<InvalidDataException> findDefect(
@@ -274,7 +319,9 @@ public final class BlockFetcher implements BlockSource {
         (id, block) -> {
           store.putBlock(id, block);
           headers.remove(id);
-          fetchedBytes += estimateLength(block);
+          long byteCount = estimateLength(block);
+          fetchedBytes += byteCount;
+          lateBudget.chargeBlock(id, byteCount);
         });
   }
 

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 
@@ -20,6 +22,7 @@ public final class BranchDownload {
 
   private final ReplicaContext context;
   private final BlockFetcher fetcher;
+  private final int maximumEpoch;
   private final BankSet holders;
   private final long firstRequestMillis;
   private final List<BlockId> descending = new ArrayList<>();
@@ -28,8 +31,17 @@ public final class BranchDownload {
   private int storedCount;
   private long lastPollMillis;
   private long requestedChangeCount = -1;
+  private final IntervalTimer lateRequestTimer;
+  private boolean isRefuted;
 
-  BranchDownload(ReplicaContext context, BlockFetcher fetcher, BlockId tip, BankSet holders) {
+  BranchDownload(
+      ReplicaContext context,
+      BlockFetcher fetcher,
+      BlockId tip,
+      int maximumEpoch,
+      BankSet holders) {
+    this.maximumEpoch = maximumEpoch;
+    lateRequestTimer = new IntervalTimer(context.getConfig().gossipIntervalMillis());
     this.context = context;
     this.fetcher = fetcher;
     this.holders = holders;
@@ -47,7 +59,7 @@ public final class BranchDownload {
   /** Returns the branch once its headers meet the committed chain, and requests them until then. */
   public @Nullable Branch pollHeaders() {
     lastPollMillis = context.getTimeMillis();
-    if (branch != null) {
+    if (branch != null || isRefuted) {
       return branch;
     }
     walkAncestors();
@@ -56,7 +68,8 @@ public final class BranchDownload {
       while (!descending.isEmpty() && Branch.isCommitted(fetcher, descending.getLast())) {
         lowestId = descending.removeLast();
       }
-      branch = new Branch(fetcher, lowestId.height(), descending.reversed());
+      isRefuted = isLate() && !isOfClosedEpoch();
+      branch = isRefuted ? null : new Branch(fetcher, lowestId.height(), descending.reversed());
     } else if (!fetcher.ancestors.isKnown(lowestId.height())) {
       if (isRequestDue()) {
         fetcher.ancestors.requestId(lowestId.height());
@@ -71,7 +84,7 @@ public final class BranchDownload {
               ? Message.MAXIMUM_HEADER_COUNT
               : Math.max(distance, 0) + MINIMUM_HEADER_COUNT;
       fetcher.requestHeaders(
-          lowestId, (int) Math.min(count, Message.MAXIMUM_HEADER_COUNT), holders);
+          lowestId, (int) Math.min(count, Message.MAXIMUM_HEADER_COUNT), maximumEpoch, holders);
     }
     return branch;
   }
@@ -98,6 +111,13 @@ public final class BranchDownload {
           holders);
     }
     return null;
+  }
+
+  /**
+   * Returns whether the headers show that a closed epoch has certified a block of another epoch.
+   */
+  public boolean isRefuted() {
+    return isRefuted;
   }
 
   public long getRemainingCount() {
@@ -142,8 +162,30 @@ public final class BranchDownload {
     }
   }
 
+  private boolean isLate() {
+    return maximumEpoch < context.getEpoch();
+  }
+
+  /**
+   * No header of a later epoch is fetched, but one can be held already. Every such block descends
+   * from the closed epoch's winner, so the lowest block of the branch shows it.
+   */
+  private boolean isOfClosedEpoch() {
+    if (descending.isEmpty()) {
+      return true;
+    }
+    BlockHeader tip = fetcher.getHeader(descending.getFirst());
+    BlockHeader lowest = fetcher.getHeader(descending.getLast());
+    return (tip == null || tip.epoch() == maximumEpoch)
+        && (lowest == null || lowest.epoch() <= maximumEpoch)
+        && lowestId.height() <= context.getHistory().getStartHeader(maximumEpoch + 1).height();
+  }
+
   private boolean isRequestDue() {
-    if (lastPollMillis < firstRequestMillis || requestedChangeCount == fetcher.getChangeCount()) {
+    if (lastPollMillis < firstRequestMillis
+        || requestedChangeCount == fetcher.getChangeCount()
+        || (isLate()
+            && !(fetcher.admitsLateRequest() && lateRequestTimer.tryRestart(lastPollMillis)))) {
       return false;
     }
     requestedChangeCount = fetcher.getChangeCount();

@@ -8,10 +8,15 @@ import java.util.stream.Stream;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.SignerRule;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.hash.Digest;
 
 /** Headers with known ancestry. Its certificates have no signatures; the signer checks none. */
@@ -23,6 +28,31 @@ final class BlockTree implements Ancestry {
 
   static Certificate createCertificate(Statement statement) {
     return new Certificate(statement, BankSet.EMPTY, List.of());
+  }
+
+  static VerifiedCertificate verifyStatement(Statement statement) {
+    SignerRule anySigners =
+        new SignerRule() {
+          @Override
+          public List<PublicKey> getKeys(int bank) {
+            return List.of();
+          }
+
+          @Override
+          public boolean isSufficient(BankSet signers) {
+            return true;
+          }
+        };
+    return new CertificateVerifier(CHAIN_ID, LibraryVerifier.INSTANCE)
+        .verifyCertificate(createCertificate(statement), anySigners);
+  }
+
+  static VerifiedCertificate verifyPrepared(BlockHeader header) {
+    return verifyStatement(Statement.forBlock(StatementKind.PREPARE, header));
+  }
+
+  static VerifiedCertificate verifyCommitted(BlockHeader header) {
+    return verifyStatement(Statement.forBlock(StatementKind.COMMIT, header));
   }
 
   static Certificate createPrepared(BlockHeader header) {

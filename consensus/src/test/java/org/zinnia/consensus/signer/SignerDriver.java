@@ -51,40 +51,45 @@ final class SignerDriver {
   }
 
   void enterView(Instance instance, long view) {
-    signer.enterView(BlockTree.createCertificate(Statement.forTimeout(0, instance, view - 1)));
+    signer.enterView(BlockTree.verifyStatement(Statement.forTimeout(0, instance, view - 1)));
   }
 
   void enterView(long view) {
     enterView(Instance.MAIN, view);
   }
 
-  boolean signPrepare(BlockHeader header) {
+  SignResult signPrepare(BlockHeader header) {
     return signer.signPrepare(header, tree, votes::add);
   }
 
-  boolean signCommit(BlockHeader header) {
-    return signer.signCommit(BlockTree.createPrepared(header), tree, votes::add);
+  SignResult signCommit(BlockHeader header) {
+    return signer.signCommit(BlockTree.verifyPrepared(header), tree, votes::add);
   }
 
-  boolean signTimeout(long view) {
+  SignResult signTimeout(long view) {
     return signer.signTimeout(0, Instance.MAIN, view, votes::add);
   }
 
-  boolean signAttestation(BlockHeader header) {
-    return signer.signAttestation(createAttestation(header), votes::add);
+  SignResult signAttestation(BlockHeader header) {
+    return signAttestation(header, header);
   }
 
-  boolean signConfirmation(BlockHeader header) {
+  SignResult signAttestation(BlockHeader header, BlockHeader committed) {
+    return signer.signAttestation(
+        header.computeId(), Digest.ZERO, BlockTree.verifyCommitted(committed), tree, votes::add);
+  }
+
+  SignResult signConfirmation(BlockHeader header) {
     return signer.signConfirmation(
-        BlockTree.createCertificate(createAttestation(header)), votes::add);
+        BlockTree.verifyStatement(createAttestation(header)), votes::add);
   }
 
-  boolean signReport(BankSet culprits) {
-    return signer.signReport(0, culprits, null, null, reports::add);
+  SignResult signReport(BankSet culprits) {
+    return signer.signReport(0, culprits, null, null, tree, reports::add);
   }
 
   Report.Body releaseReport() {
-    assertThat(signReport(BankSet.EMPTY)).isTrue();
+    assertThat(signReport(BankSet.EMPTY)).isEqualTo(new SignResult.Signed());
     sync();
     return reports.getLast().body();
   }

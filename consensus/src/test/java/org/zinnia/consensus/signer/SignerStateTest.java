@@ -3,6 +3,7 @@ package org.zinnia.consensus.signer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.HexFormat;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,13 +18,31 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.hash.Digest;
 
 class SignerStateTest {
-  @Test
-  void encodesTheInitialStateInTheReleasedFormat() {
-    String votingState = "0000000000000001" + "00".repeat(35);
+  private static final String VOTING_STATE = "0000000000000001" + "00".repeat(35);
 
+  @Test
+  void encodesTheInitialStateInFormat2() {
     assertThat(SignerState.createInitial().encode())
         .asHexString()
-        .isEqualTo("01" + "00".repeat(13) + votingState + votingState + "00".repeat(6));
+        .isEqualTo("02" + "00".repeat(45) + VOTING_STATE + VOTING_STATE + "00".repeat(7));
+  }
+
+  @Test
+  void convertsFormat1AndStartsFromTheCommitCertificate() {
+    byte[] encoded =
+        HexFormat.of()
+            .parseHex("01" + "00".repeat(13) + VOTING_STATE + VOTING_STATE + "00".repeat(6));
+    SignerState state = ByteReader.decode(encoded, SignerState::read);
+    assertThat(SignerState.isFirstFormat(encoded)).isTrue();
+    assertThat(state).isEqualTo(SignerState.createInitial());
+    SignerDriver driver = new SignerDriver();
+    driver.start(state);
+    var committed = BlockTree.verifyCommitted(driver.tree.addBlock(BlockTree.ROOT, 1));
+
+    driver.signer.convertState(committed);
+    driver.sync();
+
+    assertThat(driver.storage.loadState().committed()).isEqualTo(committed.certificate());
   }
 
   @Test
@@ -61,7 +80,12 @@ class SignerStateTest {
   void decodesOnlyCanonicalInput(byte[] input) {
     byte[] bytes = input == null ? new byte[0] : input;
     try {
-      assertThat(ByteReader.decode(bytes, SignerState::read).encode()).isEqualTo(bytes);
+      SignerState state = ByteReader.decode(bytes, SignerState::read);
+      if (SignerState.isFirstFormat(bytes)) {
+        assertThat(ByteReader.decode(state.encode(), SignerState::read)).isEqualTo(state);
+      } else {
+        assertThat(state.encode()).isEqualTo(bytes);
+      }
     } catch (InvalidDataException exception) {
       assertThat(exception.getMessage()).isNotBlank();
     }
@@ -75,7 +99,8 @@ class SignerStateTest {
     SignerDriver driver = new SignerDriver();
     BlockHeader adopted = driver.tree.addBlock(BlockTree.ROOT, 3);
     driver.start(null);
-    driver.signer.adoptLock(BlockTree.createPrepared(adopted));
+    driver.signer.adoptLock(BlockTree.verifyPrepared(adopted));
+    driver.signAttestation(adopted);
     driver.signConfirmation(adopted);
     driver.enterView(5);
     driver.signCommit(driver.tree.addBlock(driver.tree.addBlock(BlockTree.ROOT, 4), 5));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.zinnia.consensus.signer.BlockTree.ROOT;
 import static org.zinnia.consensus.signer.BlockTree.createPrepared;
+import static org.zinnia.consensus.signer.BlockTree.verifyCommitted;
+import static org.zinnia.consensus.signer.BlockTree.verifyPrepared;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,8 +24,11 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.hash.Digest;
 
 class SignerTest {
+  private static final Digest DECISION_HASH = Digest.compute(new byte[] {2});
+
   private final SignerDriver driver = new SignerDriver();
   private final BlockTree tree = driver.tree;
   private final BlockHeader first = tree.addBlock(ROOT, 1);
@@ -31,11 +36,11 @@ class SignerTest {
 
   @Test
   void releasesValidVotesOfEachKindInOrder() {
-    assertThat(driver.signPrepare(first)).isTrue();
-    assertThat(driver.signCommit(first)).isTrue();
-    assertThat(driver.signTimeout(1)).isTrue();
-    assertThat(driver.signAttestation(first)).isTrue();
-    assertThat(driver.signConfirmation(first)).isTrue();
+    assertSigned(driver.signPrepare(first));
+    assertSigned(driver.signCommit(first));
+    assertSigned(driver.signTimeout(1));
+    assertSigned(driver.signAttestation(first));
+    assertSigned(driver.signConfirmation(first));
     driver.sync();
 
     Statement attestation = SignerDriver.createAttestation(first);
@@ -65,8 +70,7 @@ class SignerTest {
 
   @Test
   void refusesToLockOnACertificateOfAnotherKind() {
-    var committed =
-        new Certificate(Statement.forBlock(StatementKind.COMMIT, first), BankSet.EMPTY, List.of());
+    var committed = verifyCommitted(first);
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> driver.signer.signCommit(committed, (_, _) -> true, _ -> {}))
@@ -79,33 +83,33 @@ class SignerTest {
     driver.enterView(2);
 
     for (long view : new long[] {2, 4}) {
-      assertThat(driver.signPrepare(tree.addBlock(ROOT, view))).isFalse();
-      assertThat(driver.signCommit(tree.addBlock(ROOT, view))).isFalse();
+      assertRefused(driver.signPrepare(tree.addBlock(ROOT, view)), SigningRule.CURRENT_VIEW);
+      assertRefused(driver.signCommit(tree.addBlock(ROOT, view)), SigningRule.CURRENT_VIEW);
     }
-    assertThat(driver.signPrepare(tree.addBlock(ROOT, 3))).isTrue();
+    assertSigned(driver.signPrepare(tree.addBlock(ROOT, 3)));
   }
 
   @Test
   void theCertificateOfALastBlockEndsItsView() {
     BlockHeader last = tree.addBlock(first, 1, first, BlockHeader.LAST_IN_VIEW);
-    driver.signer.enterView(createPrepared(last));
+    driver.signer.enterView(verifyPrepared(last));
 
-    assertThat(driver.signPrepare(first)).isFalse();
-    assertThat(driver.signPrepare(tree.addBlock(last, 2))).isTrue();
+    assertRefused(driver.signPrepare(first), SigningRule.CURRENT_VIEW);
+    assertSigned(driver.signPrepare(tree.addBlock(last, 2)));
   }
 
   @Test
   void signsOneChainInAView() {
-    assertThat(driver.signPrepare(second)).isTrue();
-    assertThat(driver.signCommit(first)).isTrue();
-    assertThat(driver.signPrepare(first)).isTrue();
+    assertSigned(driver.signPrepare(second));
+    assertSigned(driver.signCommit(first));
+    assertSigned(driver.signPrepare(first));
 
     BlockHeader sibling = tree.addBlock(first, 1);
-    assertThat(driver.signPrepare(sibling)).isFalse();
-    assertThat(driver.signCommit(sibling)).isFalse();
-    assertThat(driver.signPrepare(tree.addBlock(sibling, 1))).isFalse();
-    assertThat(driver.signPrepare(tree.addBlock(ROOT, 1))).isFalse();
-    assertThat(driver.signPrepare(tree.addBlock(second, 1))).isTrue();
+    assertRefused(driver.signPrepare(sibling), SigningRule.ONE_CHAIN_IN_VIEW);
+    assertRefused(driver.signCommit(sibling), SigningRule.ONE_CHAIN_IN_VIEW);
+    assertRefused(driver.signPrepare(tree.addBlock(sibling, 1)), SigningRule.ONE_CHAIN_IN_VIEW);
+    assertRefused(driver.signPrepare(tree.addBlock(ROOT, 1)), SigningRule.ONE_CHAIN_IN_VIEW);
+    assertSigned(driver.signPrepare(tree.addBlock(second, 1)));
   }
 
   @Test
@@ -113,7 +117,7 @@ class SignerTest {
     driver.signPrepare(first);
     driver.signCommit(second);
 
-    assertThat(driver.signPrepare(tree.addBlock(first, 1))).isFalse();
+    assertRefused(driver.signPrepare(tree.addBlock(first, 1)), SigningRule.ONE_CHAIN_IN_VIEW);
   }
 
   @Test
@@ -122,7 +126,7 @@ class SignerTest {
     driver.signPrepare(tree.addBlock(ROOT, 2));
     driver.enterView(2);
 
-    assertThat(driver.signPrepare(tree.addBlock(ROOT, 2))).isFalse();
+    assertRefused(driver.signPrepare(tree.addBlock(ROOT, 2)), SigningRule.ONE_CHAIN_IN_VIEW);
   }
 
   @Test
@@ -133,9 +137,9 @@ class SignerTest {
     driver.enterView(3);
 
     BlockHeader belowLock = tree.addBlock(first, 3);
-    assertThat(driver.signPrepare(belowLock)).isFalse();
-    assertThat(driver.signCommit(belowLock)).isFalse();
-    assertThat(driver.signPrepare(tree.addBlock(second, 3))).isTrue();
+    assertRefused(driver.signPrepare(belowLock), SigningRule.JUSTIFY_AT_LEAST_LOCK);
+    assertRefused(driver.signCommit(belowLock), SigningRule.JUSTIFY_AT_LEAST_LOCK);
+    assertSigned(driver.signPrepare(tree.addBlock(second, 3)));
   }
 
   @Test
@@ -143,9 +147,9 @@ class SignerTest {
     driver.signCommit(first);
     driver.signTimeout(1);
 
-    assertThat(driver.signPrepare(tree.addBlock(second, 1, ROOT, 0))).isTrue();
+    assertSigned(driver.signPrepare(tree.addBlock(second, 1, ROOT, 0)));
     driver.enterView(2);
-    assertThat(driver.signPrepare(tree.addBlock(first, 2))).isTrue();
+    assertSigned(driver.signPrepare(tree.addBlock(first, 2)));
   }
 
   @Test
@@ -153,17 +157,62 @@ class SignerTest {
     driver.signCommit(second);
     driver.signConfirmation(second);
 
-    assertThat(driver.signCommit(first)).isFalse();
-    assertThat(driver.signConfirmation(first)).isFalse();
+    assertRefused(driver.signCommit(first), SigningRule.LOCK_RISES);
+    assertSigned(driver.signConfirmation(first));
     assertThat(driver.signer.getState().main().lock()).isEqualTo(createPrepared(second));
-    assertThat(driver.signConfirmation(tree.addBlock(second, 1))).isTrue();
+    assertThat(driver.signer.getState().attested().getBlockId()).isEqualTo(second.computeId());
   }
 
   @Test
-  void doesNotSignABlockVoteAsAnAttestation() {
-    Statement vote = Statement.forBlock(StatementKind.COMMIT, first);
+  void attestsOnlyWhatItsCommitCertificateCovers() {
+    assertRefused(driver.signAttestation(second, first), SigningRule.ATTESTED_BLOCK_IS_COMMITTED);
+    assertRefused(
+        driver.signAttestation(tree.addBlock(ROOT, 1), second),
+        SigningRule.ATTESTED_BLOCK_IS_COMMITTED);
+    assertSigned(driver.signAttestation(first, second));
+  }
 
-    assertThat(driver.signer.signAttestation(vote, driver.votes::add)).isFalse();
+  @Test
+  void attestsOneChainAlsoAfterARestart() {
+    driver.signAttestation(first, second);
+    driver.sync();
+    driver.restart();
+
+    BlockHeader sibling = tree.addBlock(first, 2);
+    assertRefused(driver.signAttestation(first, sibling), SigningRule.ONE_CHAIN_OF_ATTESTATIONS);
+    assertSigned(driver.signAttestation(first));
+    assertRefused(
+        driver.signAttestation(tree.addBlock(sibling, 2)), SigningRule.ONE_CHAIN_OF_ATTESTATIONS);
+    assertSigned(driver.signAttestation(tree.addBlock(second, 1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsTheCertificateOfItsAttestationsUnlessTheTipExtendsIt(boolean isExtended) {
+    driver.signAttestation(second);
+    BlockHeader tip = tree.addBlock(isExtended ? second : tree.addBlock(first, 2), 2);
+
+    driver.signer.signReport(
+        0, BankSet.EMPTY, null, verifyCommitted(tip), tree, driver.reports::add);
+    driver.sync();
+
+    assertThat(driver.reports.getFirst().body().committedTip())
+        .isEqualTo(verifyCommitted(isExtended ? tip : second).certificate());
+  }
+
+  @Test
+  void signsInOneSuccessorOfAnEpochOnly() {
+    BlockHeader block =
+        tree.addBlock(BlockHeader.createRoot(BlockTree.CHAIN_ID, 1, Instance.MAIN), 1);
+    driver.signer.beginEpoch(1, DECISION_HASH);
+    driver.signPrepare(block);
+    driver.sync();
+    driver.restart();
+
+    driver.signer.beginEpoch(1, Digest.compute(new byte[] {3}));
+    assertRefused(driver.signPrepare(block), SigningRule.ONE_SUCCESSOR);
+    driver.signer.beginEpoch(2, DECISION_HASH);
+    assertThat(driver.signer.canSign(2, Instance.MAIN)).isTrue();
   }
 
   @Test
@@ -172,40 +221,41 @@ class SignerTest {
     driver.enterView(2);
     BlockHeader changeRoot = BlockHeader.createRoot(BlockTree.CHAIN_ID, 0, Instance.EPOCH_CHANGE);
 
-    assertThat(driver.signCommit(tree.addBlock(changeRoot, 1))).isTrue();
+    assertSigned(driver.signCommit(tree.addBlock(changeRoot, 1)));
     driver.enterView(Instance.EPOCH_CHANGE, 2);
-    assertThat(driver.signPrepare(tree.addBlock(changeRoot, 2))).isFalse();
-    assertThat(driver.signPrepare(tree.addBlock(second, 2))).isTrue();
+    assertRefused(
+        driver.signPrepare(tree.addBlock(changeRoot, 2)), SigningRule.JUSTIFY_AT_LEAST_LOCK);
+    assertSigned(driver.signPrepare(tree.addBlock(second, 2)));
   }
 
   @Test
   void signsOnlyInItsNewestEpoch() {
     BlockHeader nextEpochBlock =
         tree.addBlock(BlockHeader.createRoot(BlockTree.CHAIN_ID, 1, Instance.MAIN), 1);
-    assertThat(driver.signPrepare(nextEpochBlock)).isFalse();
+    assertRefused(driver.signPrepare(nextEpochBlock), SigningRule.CURRENT_EPOCH);
 
-    driver.signer.beginEpoch(1);
-    driver.signer.beginEpoch(0);
+    driver.signer.beginEpoch(1, DECISION_HASH);
+    driver.signer.beginEpoch(0, Digest.ZERO);
     driver.enterView(9);
 
-    assertSignsNothingOnMainChain();
-    assertThat(driver.signReport(BankSet.EMPTY)).isFalse();
-    assertThat(driver.signPrepare(nextEpochBlock)).isTrue();
+    assertSignsNothingOnMainChain(SigningRule.CURRENT_EPOCH);
+    assertRefused(driver.signReport(BankSet.EMPTY), SigningRule.CURRENT_EPOCH);
+    assertSigned(driver.signPrepare(nextEpochBlock));
   }
 
   @Test
   void beginningTheCurrentEpochAgainKeepsTheState() {
     driver.signPrepare(first);
-    driver.signer.beginEpoch(0);
+    driver.signer.beginEpoch(0, Digest.ZERO);
 
-    assertThat(driver.signPrepare(tree.addBlock(ROOT, 1))).isFalse();
+    assertRefused(driver.signPrepare(tree.addBlock(ROOT, 1)), SigningRule.ONE_CHAIN_IN_VIEW);
   }
 
   @Test
   void signsNothingWithoutAKey() {
     driver.signer.setKey(Instance.MAIN, SignerDriver.BANK, null);
 
-    assertSignsNothingOnMainChain();
+    assertSignsNothingOnMainChain(SigningRule.KEY_IS_SET);
   }
 
   @Test
@@ -235,7 +285,7 @@ class SignerTest {
     driver.signer.flush();
     assertThat(driver.storage.isSyncing()).isFalse();
 
-    driver.signAttestation(first);
+    driver.signTimeout(1);
     driver.signer.flush();
     assertThat(driver.storage.isSyncing()).isTrue();
     assertThat(driver.storage.isWritingState()).isFalse();
@@ -248,8 +298,8 @@ class SignerTest {
     driver.sync();
     driver.restart();
 
-    assertThat(driver.signPrepare(tree.addBlock(ROOT, 1))).isFalse();
-    assertThat(driver.signPrepare(first)).isTrue();
+    assertRefused(driver.signPrepare(tree.addBlock(ROOT, 1)), SigningRule.ONE_CHAIN_IN_VIEW);
+    assertSigned(driver.signPrepare(first));
     driver.sync();
     assertThat(driver.votes).containsExactly(driver.votes.getFirst(), driver.votes.getFirst());
   }
@@ -265,7 +315,7 @@ class SignerTest {
     assertThat(driver.reports)
         .containsExactly(driver.reports.getFirst(), driver.reports.getFirst());
     assertThat(driver.reports.getFirst().body().culprits()).isEqualTo(BankSet.of(1));
-    assertSignsNothingOnMainChain();
+    assertSignsNothingOnMainChain(SigningRule.BEFORE_REPORT);
     assertThat(driver.signer.canSign(0, Instance.EPOCH_CHANGE)).isTrue();
   }
 
@@ -310,7 +360,7 @@ class SignerTest {
     driver.signCommit(tree.addBlock(changeRoot, 1));
     driver.enterView(Instance.EPOCH_CHANGE, 3);
 
-    assertThat(driver.signCommit(tree.addBlock(tree.addBlock(changeRoot, 2), 3))).isTrue();
+    assertSigned(driver.signCommit(tree.addBlock(tree.addBlock(changeRoot, 2), 3)));
     assertThat(driver.releaseReport().commitVoted()).isEmpty();
   }
 
@@ -330,10 +380,10 @@ class SignerTest {
   void signsNothingWithoutStateAlsoInALaterEpoch() {
     driver.start(null);
 
-    assertSignsNothingOnMainChain();
-    assertThat(driver.signReport(BankSet.EMPTY)).isFalse();
-    driver.signer.beginEpoch(1);
-    driver.signer.adoptLock(createPrepared(first));
+    assertSignsNothingOnMainChain(SigningRule.STATE_IS_KNOWN);
+    assertRefused(driver.signReport(BankSet.EMPTY), SigningRule.STATE_IS_KNOWN);
+    driver.signer.beginEpoch(1, DECISION_HASH);
+    driver.signer.adoptLock(verifyPrepared(first));
     assertThat(driver.signer.canSign(1, Instance.MAIN)).isFalse();
   }
 
@@ -341,14 +391,16 @@ class SignerTest {
   void anAdoptedLockBindsInItsOwnViewAndIsReported() {
     BlockHeader adopted = tree.addBlock(first, 5);
     driver.start(null);
-    driver.signer.adoptLock(createPrepared(adopted));
+    driver.signer.adoptLock(verifyPrepared(adopted));
 
-    assertThat(driver.signPrepare(tree.addBlock(adopted, 5, first, 0))).isFalse();
-    assertThat(driver.signPrepare(tree.addBlock(tree.addBlock(tree.addBlock(first, 5), 5), 5)))
-        .isFalse();
-    assertThat(driver.signPrepare(tree.addBlock(adopted, 5))).isTrue();
+    assertRefused(
+        driver.signPrepare(tree.addBlock(adopted, 5, first, 0)), SigningRule.JUSTIFY_AT_LEAST_LOCK);
+    assertRefused(
+        driver.signPrepare(tree.addBlock(tree.addBlock(tree.addBlock(first, 5), 5), 5)),
+        SigningRule.ONE_CHAIN_IN_VIEW);
+    assertSigned(driver.signPrepare(tree.addBlock(adopted, 5)));
     driver.enterView(7);
-    assertThat(driver.signPrepare(tree.addBlock(first, 7))).isFalse();
+    assertRefused(driver.signPrepare(tree.addBlock(first, 7)), SigningRule.JUSTIFY_AT_LEAST_LOCK);
     assertThat(driver.releaseReport().commitVoted()).containsExactly(createPrepared(adopted));
   }
 
@@ -356,16 +408,16 @@ class SignerTest {
   void aLockAdoptedFromAnEarlierViewDoesNotFixTheChain() {
     driver.start(null);
     driver.enterView(7);
-    driver.signer.adoptLock(createPrepared(tree.addBlock(first, 5)));
+    driver.signer.adoptLock(verifyPrepared(tree.addBlock(first, 5)));
 
-    assertThat(driver.signPrepare(tree.addBlock(tree.addBlock(first, 6), 7))).isTrue();
+    assertSigned(driver.signPrepare(tree.addBlock(tree.addBlock(first, 6), 7)));
   }
 
   @Test
   void adoptsNoLockWhileItHasState() {
     driver.signCommit(second);
     SignerState state = driver.signer.getState();
-    driver.signer.adoptLock(createPrepared(first));
+    driver.signer.adoptLock(verifyPrepared(first));
 
     assertThat(driver.signer.getState()).isEqualTo(state);
   }
@@ -388,16 +440,24 @@ class SignerTest {
   private BlockHeader commitConflictingBlock(long view) {
     BlockHeader block = tree.addBlock(tree.addBlock(ROOT, view - 1), view);
     driver.enterView(view);
-    assertThat(driver.signCommit(block)).isTrue();
+    assertSigned(driver.signCommit(block));
     return block;
   }
 
-  private void assertSignsNothingOnMainChain() {
-    assertThat(driver.signPrepare(first)).isFalse();
-    assertThat(driver.signCommit(first)).isFalse();
-    assertThat(driver.signTimeout(1)).isFalse();
-    assertThat(driver.signAttestation(first)).isFalse();
-    assertThat(driver.signConfirmation(first)).isFalse();
+  private static void assertSigned(SignResult result) {
+    assertThat(result).isEqualTo(new SignResult.Signed());
+  }
+
+  private static void assertRefused(SignResult result, SigningRule rule) {
+    assertThat(result).isEqualTo(new SignResult.Refused(rule));
+  }
+
+  private void assertSignsNothingOnMainChain(SigningRule rule) {
+    assertRefused(driver.signPrepare(first), rule);
+    assertRefused(driver.signCommit(first), rule);
+    assertRefused(driver.signTimeout(1), rule);
+    assertRefused(driver.signAttestation(first), rule);
+    assertRefused(driver.signConfirmation(first), rule);
     driver.sync();
     assertThat(driver.votes).isEmpty();
   }

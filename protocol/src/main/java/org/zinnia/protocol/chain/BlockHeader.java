@@ -46,6 +46,12 @@ public record BlockHeader(
   /** The block applies an admin key rotation. */
   public static final int ROTATES_ADMIN_KEY = 4;
 
+  /**
+   * The block was built under version 2 of the consensus and replay rules. Every new block has this
+   * flag; a block without it verifies under version 1.
+   */
+  public static final int RULES_V2 = 8;
+
   /** Returns the block at height 0: of the main chain for epoch 0, or of any epoch's change. */
   public static BlockHeader createRoot(Digest chainId, int epoch, Instance instance) {
     return new BlockHeader(

@@ -12,7 +12,7 @@ import org.zinnia.protocol.hash.Digest;
 /** Checks replica signatures of one chain. Thread-safe. */
 public record CertificateVerifier(Digest chainId, SignatureVerifier signatureVerifier) {
   /** Throws unless every signature is valid and the signers are sufficient under {@code rule}. */
-  public void verifyCertificate(Certificate certificate, SignerRule rule) {
+  public VerifiedCertificate verifyCertificate(Certificate certificate, SignerRule rule) {
     InvalidDataException.require(
         rule.isSufficient(certificate.signers()),
         "%s certificate has only %d signers",
@@ -24,6 +24,7 @@ public record CertificateVerifier(Digest chainId, SignatureVerifier signatureVer
         "%s certificate has an invalid signature for banks %s",
         certificate.statement().kind(),
         invalidSigners);
+    return new VerifiedCertificate(certificate);
   }
 
   /** Returns the signers whose signature verifies under a key that {@code rule} gives them. */

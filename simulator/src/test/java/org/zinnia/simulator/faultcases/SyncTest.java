@@ -235,7 +235,7 @@ class SyncTest {
     script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 0);
     script.dropMessages(
         (_, _, message) -> ScriptedCluster.hasVote(message, vote -> vote.kind().isCheckpoint()));
-    script.cluster.getHosts(diverged).forEach(host -> restartWithWrongBalance(script, host));
+    script.cluster.getHosts(diverged).forEach(host -> restartWithWrongBalance(script, host, true));
     script.simulation.runUntilCommitted(3);
     long checkpointHeight = script.getStatus(6).checkpointHeight();
     script.removeFilters();
@@ -248,6 +248,19 @@ class SyncTest {
     }
     script.assertProvenBanks(BankSet.EMPTY);
     assertThat(script.getStatus(6).epoch()).isZero();
+  }
+
+  @Test
+  void ignoresASavedSnapshotThatLacksItsCertifiedRoot() {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 0);
+
+    restartWithWrongBalance(script, script.getHost(0), false);
+    long height = script.getHeight(1);
+
+    // With four seats, a checkpoint needs the same state root from all.
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > height);
+    script.assertNothingIsDisplaced();
   }
 
   private static ScriptedCluster startCluster(Trace.Level traceLevel) {
@@ -299,7 +312,9 @@ class SyncTest {
     script.assertProvenBanks(BankSet.EMPTY);
   }
 
-  private static void restartWithWrongBalance(ScriptedCluster script, Host host) {
+  /** With {@code isRootAltered} the stored certificate names the wrong state, which then loads. */
+  private static void restartWithWrongBalance(
+      ScriptedCluster script, Host host, boolean isRootAltered) {
     CertifiedSnapshot state = Objects.requireNonNull(host.getReplica().getHead().checkpoint());
     List<byte[]> chunks =
         IntStream.range(0, state.snapshot().getChunkCount())
@@ -308,7 +323,16 @@ class SyncTest {
             .toList();
     // The last chunk ends with an account's balance.
     chunks.getLast()[chunks.getLast().length - 1] ^= 1;
-    var altered = new CertifiedSnapshot(state.checkpoint(), LedgerSnapshot.fromChunks(chunks));
+    LedgerSnapshot snapshot = LedgerSnapshot.fromChunks(chunks);
+    Statement statement =
+        Records.replaceComponent(
+            state.checkpoint().statement(), "dataDigest", snapshot.getStateRoot());
+    var altered =
+        new CertifiedSnapshot(
+            isRootAltered
+                ? Records.replaceComponent(state.checkpoint(), "statement", statement)
+                : state.checkpoint(),
+            snapshot);
     script.runUntil(
         () -> {
           host.getDisk().offerSnapshot(altered.checkpoint(), altered.snapshot());

@@ -133,7 +133,16 @@ public final class HistoryGenerator {
     VotingState voting =
         new VotingState(tip.view() + 1, lock, null, lock.getRank(), lock, lock.getRank());
     return new SignerState(
-            0, false, 0, voting, SignerState.createInitial().change(), List.of(), null, null)
+            0,
+            Digest.ZERO,
+            false,
+            0,
+            voting,
+            SignerState.createInitial().change(),
+            List.of(),
+            null,
+            null,
+            null)
         .encode();
   }
 
