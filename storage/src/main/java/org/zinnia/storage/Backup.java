@@ -18,7 +18,6 @@ import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FaultInjector;
 import org.zinnia.storage.index.IndexTable;
 import org.zinnia.storage.index.TableFiles;
-import org.zinnia.storage.log.LogRecord;
 import org.zinnia.storage.log.SegmentFiles;
 import org.zinnia.storage.log.SegmentScanner;
 
@@ -29,6 +28,7 @@ import org.zinnia.storage.log.SegmentScanner;
 public final class Backup {
 
   private static final int MAXIMUM_ATTEMPT_COUNT = 10;
+  private static final Disk DISK = new Disk(FaultInjector.NONE);
 
   /** The number and total length of a backup's files. */
   public record Summary(int fileCount, long byteCount) {}
@@ -40,12 +40,15 @@ public final class Backup {
       Path dataDirectory, @Nullable Path archiveDirectory, Path backupDirectory)
       throws IOException {
     copyDirectory(
-        new DataDirectory(dataDirectory), archiveDirectory, new DataDirectory(backupDirectory));
+        new DataDirectory(dataDirectory),
+        archiveDirectory,
+        new DataDirectory(backupDirectory),
+        null,
+        0);
     List<String> manifest = createManifest(new DataDirectory(backupDirectory));
     byte[] content = (String.join("\n", manifest) + "\n").getBytes(StandardCharsets.UTF_8);
-    new Disk(FaultInjector.NONE)
-        .replaceFile(
-            new DataDirectory(backupDirectory).getManifestFile(), output -> output.write(content));
+    DISK.replaceFile(
+        new DataDirectory(backupDirectory).getManifestFile(), output -> output.write(content));
     return summarizeFiles(new DataDirectory(backupDirectory));
   }
 
@@ -53,16 +56,16 @@ public final class Backup {
   public static Summary verify(Path backupDirectory) throws IOException {
     DataDirectory backup = new DataDirectory(backupDirectory);
     verifyManifest(backup);
-    verifySegments(backup);
+
     for (Path path : TableFiles.listTables(backup.getIndexDirectory())) {
-      try (IndexTable table = new IndexTable(new Disk(FaultInjector.NONE), path)) {
+      try (IndexTable table = new IndexTable(DISK, path)) {
         table.verifyPages();
       }
     }
+    SegmentVerifier.verifySegments(backup, DISK);
     for (Path path : SnapshotFiles.listSnapshots(backup.getSnapshotDirectory())) {
       try {
-        new SnapshotFiles(backup.getSnapshotDirectory(), new Disk(FaultInjector.NONE))
-            .readSnapshot(path);
+        new SnapshotFiles(backup.getSnapshotDirectory(), DISK).readSnapshot(path);
       } catch (InvalidDataException exception) {
         throw new IOException(
             "snapshot " + path + " is corrupt: " + exception.getMessage(), exception);
@@ -76,32 +79,60 @@ public final class Backup {
    * {@link FileChainStore#sealSegment} on the source first to share the whole log.
    */
   public static void cloneDirectory(Path source, Path target) throws IOException {
-    copyDirectory(new DataDirectory(source), null, new DataDirectory(target));
+    copyDirectory(new DataDirectory(source), null, new DataDirectory(target), null, 0);
+  }
+
+  /**
+   * Like {@link #cloneDirectory}, but puts all except the newest {@code retainedSegmentCount}
+   * segments in {@code archiveDirectory}, which must be absent or empty.
+   */
+  public static void restore(
+      Path backupDirectory,
+      Path dataDirectory,
+      @Nullable Path archiveDirectory,
+      int retainedSegmentCount)
+      throws IOException {
+    if (archiveDirectory != null) {
+      requireEmptyDirectory(archiveDirectory);
+    }
+    copyDirectory(
+        new DataDirectory(backupDirectory),
+        null,
+        new DataDirectory(dataDirectory),
+        archiveDirectory,
+        retainedSegmentCount);
   }
 
   private static void copyDirectory(
-      DataDirectory source, @Nullable Path archiveDirectory, DataDirectory target)
+      DataDirectory source,
+      @Nullable Path archiveDirectory,
+      DataDirectory target,
+      @Nullable Path targetArchive,
+      int retainedSegmentCount)
       throws IOException {
     Digest chainId = source.readChainId();
     requireEmptyDirectory(target.root());
-    Disk disk = new Disk(FaultInjector.NONE);
-    for (Path directory : target.listSubdirectories()) {
-      disk.createDirectory(directory);
+    List<Path> directories =
+        Stream.concat(target.listSubdirectories().stream(), Stream.ofNullable(targetArchive))
+            .toList();
+    for (Path directory : directories) {
+      DISK.createDirectory(directory);
     }
     // Snapshots and tables come first: each exists only after the log that it depends on is
     // durable.
-    linkDerivedFiles(source, target, disk);
-    SegmentFiles sourceFiles =
-        new SegmentFiles(new Disk(FaultInjector.NONE), source.getLogDirectory(), archiveDirectory);
-    SegmentFiles targetFiles =
-        new SegmentFiles(new Disk(FaultInjector.NONE), target.getLogDirectory(), null);
+    linkDerivedFiles(source, target);
+    SegmentFiles sourceFiles = new SegmentFiles(DISK, source.getLogDirectory(), archiveDirectory);
+    SegmentFiles targetFiles = new SegmentFiles(DISK, target.getLogDirectory(), null);
     NavigableSet<Integer> segments = sourceFiles.listSegments();
     int openSegment = segments.isEmpty() ? 0 : segments.last();
     for (int segment = 0; segment < openSegment; segment++) {
+      Path link =
+          targetArchive != null && segment <= openSegment - retainedSegmentCount
+              ? targetArchive.resolve(SegmentFiles.createName(segment))
+              : targetFiles.getLocalPath(segment);
       // The archive comes second, because the running replica may move the segment there.
-      Path link = targetFiles.getLocalPath(segment);
-      if (!linkFile(sourceFiles.getLocalPath(segment), link, disk)
-          && !linkFile(sourceFiles.findPath(segment), link, disk)) {
+      if (!linkFile(sourceFiles.getLocalPath(segment), link)
+          && !linkFile(sourceFiles.findPath(segment), link)) {
         throw new IOException(
             "segment "
                 + sourceFiles.getLocalPath(segment)
@@ -115,22 +146,22 @@ public final class Backup {
       throw new IOException(
           "log in " + source.root() + " is corrupt in " + scanner.describePosition());
     }
-    disk.replaceFile(targetFiles.getLocalPath(openSegment), scanner::writeValidPrefix);
-    for (Path directory : target.listSubdirectories()) {
-      disk.syncPath(directory);
+    DISK.replaceFile(targetFiles.getLocalPath(openSegment), scanner::writeValidPrefix);
+    for (Path directory : directories) {
+      DISK.syncPath(directory);
     }
     // Last, because a store refuses a log without this file.
-    target.writeFormatFile(disk, chainId);
+    target.writeFormatFile(DISK, chainId);
   }
 
   /** Starts again if the running replica replaces a file between the listing and the link. */
-  private static void linkDerivedFiles(DataDirectory source, DataDirectory target, Disk disk)
+  private static void linkDerivedFiles(DataDirectory source, DataDirectory target)
       throws IOException {
     for (int attemptCount = 0; attemptCount < MAXIMUM_ATTEMPT_COUNT; attemptCount++) {
       boolean isComplete = true;
       for (Path path : listDerivedFiles(source)) {
         Path link = target.root().resolve(source.root().relativize(path));
-        isComplete &= Files.exists(link) || linkFile(path, link, disk);
+        isComplete &= Files.exists(link) || linkFile(path, link);
       }
       if (isComplete) {
         return;
@@ -145,13 +176,13 @@ public final class Backup {
   }
 
   /** Returns false if {@code source} does not exist. */
-  private static boolean linkFile(Path source, Path link, Disk disk) throws IOException {
+  private static boolean linkFile(Path source, Path link) throws IOException {
     try {
       try {
         Files.createLink(link, source);
       } catch (FileSystemException | UnsupportedOperationException _) {
         // A link cannot cross file systems. Any other cause recurs in the copy.
-        disk.copyFile(source, link);
+        DISK.copyFile(source, link);
       }
       return true;
     } catch (NoSuchFileException _) {
@@ -173,25 +204,6 @@ public final class Backup {
         throw new IOException(
             "%s lists \"%s\" in line %d, but the backup has \"%s\""
                 .formatted(path, expected, index + 1, actual));
-      }
-    }
-  }
-
-  private static void verifySegments(DataDirectory backup) throws IOException {
-    SegmentFiles files =
-        new SegmentFiles(new Disk(FaultInjector.NONE), backup.getLogDirectory(), null);
-    NavigableSet<Integer> segments = files.listSegments();
-    for (int segment : segments) {
-      SegmentScanner scanner = new SegmentScanner(files, segment, false);
-      scanner.skipRecords();
-      boolean isIntact =
-          segment == segments.last()
-              ? LogRecord.getOffset(scanner.getEndPosition())
-                  == Files.size(files.getLocalPath(segment))
-              : scanner.isAtEndMarker();
-      if (!isIntact) {
-        throw new IOException(
-            "backup " + backup.root() + " is corrupt in " + scanner.describePosition());
       }
     }
   }
@@ -222,8 +234,7 @@ public final class Backup {
   }
 
   private static List<Path> listDataFiles(DataDirectory directory) throws IOException {
-    SegmentFiles files =
-        new SegmentFiles(new Disk(FaultInjector.NONE), directory.getLogDirectory(), null);
+    SegmentFiles files = new SegmentFiles(DISK, directory.getLogDirectory(), null);
     return Stream.concat(
             files.listSegments().stream().map(files::getLocalPath),
             listDerivedFiles(directory).stream())

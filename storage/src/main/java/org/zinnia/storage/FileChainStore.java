@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,8 +40,8 @@ import org.zinnia.storage.log.SegmentFiles;
 import org.zinnia.storage.log.SegmentScanner;
 
 /**
- * A {@link ChainStore} in a directory. After a failed write or sync, or a corrupt index page, every
- * write and sync throws {@link UncheckedIOException} until the store is closed and opened again.
+ * A {@link ChainStore} in a directory. After a failed write or sync, every write and sync throws
+ * {@link UncheckedIOException} until the store is closed and opened again.
  */
 public final class FileChainStore implements ChainStore, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileChainStore.class);
@@ -63,6 +64,9 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   /** Closed in reverse order. */
   private final List<Closeable> resources;
+
+  /** Null while the store is being opened, and if it is read-only. */
+  private volatile @Nullable IndexMaintenance maintenance;
 
   private volatile boolean isClosed;
 
@@ -134,7 +138,7 @@ public final class FileChainStore implements ChainStore, Closeable {
     }
     TableFiles tableFiles = new TableFiles(directory.getIndexDirectory(), disk);
     List<IndexTable> tables = tableFiles.openTables(segments);
-    tree = new MergeTree(tableFiles, tables, failures);
+    tree = new MergeTree(tableFiles, tables, this::scheduleTableRebuild);
     resources.add(tree);
     if (isWritable) {
       resources.add(tree::deleteCorruptTables);
@@ -146,14 +150,27 @@ public final class FileChainStore implements ChainStore, Closeable {
     LogRecovery recovery = new LogRecovery(segments, disk, tree, chain, blocks);
     SegmentScanner scanner =
         recovery.replayLog(TableFiles.countIndexedSegments(tables), chainId, isWritable);
+    blocks.checkUnindexedBlocks();
     recoveryReport = recovery.createReport(scanner);
     recoveredPosition = scanner.getEndPosition();
     if (isWritable) {
       snapshots.deleteSnapshotsAfter(recoveredPosition);
       recovery.repairLog(scanner, recoveryReport);
+      IndexMaintenance newMaintenance =
+          new IndexMaintenance(directory, chainId, segments, tree, failures);
+      resources.add(newMaintenance);
+      maintenance = newMaintenance;
       writer =
           new StoreWriter(
-              chainId, options, segments, recoveredPosition, failures, tree, chain, snapshots);
+              chainId,
+              options,
+              segments,
+              recoveredPosition,
+              failures,
+              tree,
+              chain,
+              snapshots,
+              newMaintenance::scheduleRun);
       resources.add(writer);
       if (scanner.getSkippedBlockCount() > 0) {
         // In an open segment, the next recovery would take the corrupt block for the torn tail.
@@ -168,10 +185,14 @@ public final class FileChainStore implements ChainStore, Closeable {
   public void putBlock(BlockId id, FullBlock block) {
     StoreWriter output = getWriter();
     if (blocks.findBlock(id) == null) {
+      int damagedSegment = blocks.findDamagedSegment(id);
       LogRecord record =
           output.appendRecord(LogRecord.Type.BLOCK, payload -> payload.write(id).write(block));
       blocks.addBlock(id, block, record);
-      chain.restoreEntries(id, block);
+      updateIndex(() -> chain.restoreEntries(id, block));
+      if (damagedSegment >= 0) {
+        RepairedSegments.addSegment(this, damagedSegment);
+      }
       getMetrics()
           .evidenceBytes
           .add(
@@ -245,7 +266,7 @@ public final class FileChainStore implements ChainStore, Closeable {
   public void commitBlock(BlockId id, FullBlock block) {
     requireHeight("commitBlock", id.height(), chain.getState().getTipHeight() + 1);
     appendBlockMarker(LogRecord.Type.COMMIT, id, block, id);
-    chain.commitBlock(id, block);
+    updateIndex(() -> chain.commitBlock(id, block));
   }
 
   @Override
@@ -261,7 +282,7 @@ public final class FileChainStore implements ChainStore, Closeable {
               + state.getTipHeight());
     }
     getWriter().appendRecord(LogRecord.Type.ROLLBACK, payload -> payload.writeLong(height));
-    chain.rollBack(height);
+    updateIndex(() -> chain.rollBack(height));
   }
 
   @Override
@@ -270,14 +291,14 @@ public final class FileChainStore implements ChainStore, Closeable {
     LogRecord record =
         appendBlockMarker(
             LogRecord.Type.RESET, id, block, payload -> payload.write(id).write(history));
-    chain.resetChain(id, block, history, record.position());
+    updateIndex(() -> chain.resetChain(id, block, history, record.position()));
   }
 
   @Override
   public void backfillBlock(BlockId id, FullBlock block) {
     requireHeight("backfillBlock", id.height(), getLowestHeight() - 1);
     appendBlockMarker(LogRecord.Type.BACKFILL, id, block, id);
-    chain.backfillBlock(id, block);
+    updateIndex(() -> chain.backfillBlock(id, block));
   }
 
   @Override
@@ -384,6 +405,15 @@ public final class FileChainStore implements ChainStore, Closeable {
     }
   }
 
+  /** Returns whether the archive directory shows none of the segments that were moved there. */
+  public boolean isArchiveMissing() throws IOException {
+    return segments.isArchiveMissing();
+  }
+
+  boolean hasIndexedEveryBlock() {
+    return chain.listUnindexedBlocks().isEmpty();
+  }
+
   public Digest getChainId() {
     return chainId;
   }
@@ -450,6 +480,24 @@ public final class FileChainStore implements ChainStore, Closeable {
     }
     failures.requireNoFailure();
     return writer;
+  }
+
+  /**
+   * The record is already in the log, so after a failed read the index no longer matches the log.
+   */
+  private void updateIndex(Runnable update) {
+    try {
+      update.run();
+    } catch (UncheckedIOException exception) {
+      throw failures.recordFailure(Objects.requireNonNull(exception.getCause()));
+    }
+  }
+
+  private void scheduleTableRebuild() {
+    IndexMaintenance current = maintenance;
+    if (current != null) {
+      current.scheduleRun();
+    }
   }
 
   private @Nullable LogRecord findQueuedRecord(long position) {

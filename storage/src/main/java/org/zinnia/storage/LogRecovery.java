@@ -62,17 +62,7 @@ final class LogRecovery {
               + " have no index; start the replica once to rebuild it");
     }
     for (int segment = firstSegment; ; segment++) {
-      SegmentScanner scanner = new SegmentScanner(files, segment, segment < lastSegment);
-      for (LogRecord record = scanner.readRecord(); record != null; record = scanner.readRecord()) {
-        applyRecord(record, chainId);
-      }
-      if (scanner.getSkippedBlockCount() > 0) {
-        disk.getMetrics().corruptionCount.add(scanner.getSkippedBlockCount());
-        LOGGER.error(
-            "{} has {} corrupt blocks; they are fetched again",
-            files.findPath(segment),
-            scanner.getSkippedBlockCount());
-      }
+      SegmentScanner scanner = replaySegment(segment, segment < lastSegment, chainId);
       if (segment == lastSegment || !scanner.isAtEndMarker()) {
         return scanner;
       }
@@ -82,6 +72,22 @@ final class LogRecovery {
         tree.mergeTables();
       }
     }
+  }
+
+  /** Applies the valid prefix of one segment, and returns the scanner that stopped after it. */
+  SegmentScanner replaySegment(int segment, boolean isSealed, Digest chainId) throws IOException {
+    SegmentScanner scanner = new SegmentScanner(files, segment, isSealed);
+    for (LogRecord record = scanner.readRecord(); record != null; record = scanner.readRecord()) {
+      applyRecord(record, chainId);
+    }
+    if (scanner.getSkippedBlockCount() > 0) {
+      disk.getMetrics().corruptionCount.add(scanner.getSkippedBlockCount());
+      LOGGER.error(
+          "{} has {} corrupt blocks; they are fetched again",
+          files.findPath(segment),
+          scanner.getSkippedBlockCount());
+    }
+    return scanner;
   }
 
   RecoveryReport createReport(SegmentScanner scanner) throws IOException {

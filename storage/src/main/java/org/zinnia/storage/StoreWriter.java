@@ -41,10 +41,11 @@ final class StoreWriter implements Closeable {
   private final MergeTree tree;
   private final ChainIndex chain;
   private final SnapshotFiles snapshots;
+  private final Runnable onTableSaved;
   private final LogWriter log;
   private final ExecutorService logExecutor = createExecutor("storage-log");
   private final ExecutorService tableExecutor = createExecutor("storage-table");
-  private final ExecutorService mergeExecutor = createExecutor("storage-merge");
+
   private final ExecutorService snapshotExecutor = createExecutor("storage-snapshot");
   private final Semaphore unsavedTablePermits = new Semaphore(MAXIMUM_UNSAVED_TABLE_COUNT);
   private final AtomicReference<@Nullable SnapshotOffer> pendingOffer = new AtomicReference<>();
@@ -63,8 +64,10 @@ final class StoreWriter implements Closeable {
       FailureLatch failures,
       MergeTree tree,
       ChainIndex chain,
-      SnapshotFiles snapshots)
+      SnapshotFiles snapshots,
+      Runnable onTableSaved)
       throws IOException {
+    this.onTableSaved = onTableSaved;
     this.chainId = chainId;
     this.options = options;
     this.failures = failures;
@@ -104,7 +107,7 @@ final class StoreWriter implements Closeable {
                 tree.saveOldestSegment();
               });
           unsavedTablePermits.release();
-          mergeExecutor.execute(() -> failures.runBackgroundTask(tree::mergeTables));
+          onTableSaved.run();
         });
   }
 
@@ -153,8 +156,7 @@ final class StoreWriter implements Closeable {
   public void close() throws IOException {
     boolean hadFailed = failures.getFailure() != null;
     try (log) {
-      List.of(logExecutor, tableExecutor, mergeExecutor, snapshotExecutor)
-          .forEach(ExecutorService::close);
+      List.of(logExecutor, tableExecutor, snapshotExecutor).forEach(ExecutorService::close);
       if (!hadFailed) {
         log.syncLog();
       }
@@ -169,7 +171,7 @@ final class StoreWriter implements Closeable {
         writer -> writer.writeByte(DataDirectory.FORMAT_VERSION).write(chainId));
   }
 
-  private static ExecutorService createExecutor(String threadName) {
+  static ExecutorService createExecutor(String threadName) {
     return Executors.newSingleThreadExecutor(
         Thread.ofPlatform().name(threadName).priority(Thread.MIN_PRIORITY).daemon().factory());
   }

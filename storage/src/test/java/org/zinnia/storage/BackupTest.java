@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.storage.TestData.CHAIN_ID;
 import static org.zinnia.storage.TestData.assertChain;
 import static org.zinnia.storage.TestData.commitBlocks;
+import static org.zinnia.storage.TestData.createBlock;
 import static org.zinnia.storage.TestData.createCertificate;
 import static org.zinnia.storage.TestData.createSnapshot;
 import static org.zinnia.storage.TestData.deleteDirectory;
@@ -16,9 +17,12 @@ import static org.zinnia.storage.TestData.listFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.StoreOptions;
 import org.zinnia.storage.signer.FileSignerStore;
@@ -79,6 +83,50 @@ class BackupTest {
     assertThatThrownBy(() -> Backup.verify(data)).hasMessageContaining("not a complete backup");
     assertThatThrownBy(() -> FileChainStore.open(backup, CHAIN_ID))
         .hasMessageContaining("is a backup");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresTheBackupOfAStoreThatHasRepairedASegment(boolean isTruncated) throws IOException {
+    Path data = createHistory();
+    Path segment = getSegmentPath(data, 0);
+    if (isTruncated) {
+      Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 100));
+    } else {
+      flipBit(segment, 200);
+    }
+    Backup.create(data, null, directory.resolve("unrepaired"));
+    assertThatThrownBy(() -> Backup.verify(directory.resolve("unrepaired")))
+        .hasMessageContaining("0000000000.log");
+
+    try (var store = FileChainStore.open(data, CHAIN_ID, SMALL_SEGMENTS)) {
+      for (long height = 0; store.getCommittedBlock(height) == null; height++) {
+        store.putBlock(store.getCommittedId(height), createBlock(height));
+      }
+    }
+    Backup.create(data, null, directory.resolve("backup"));
+    restoreBackup(directory.resolve("backup"), directory.resolve("restored"));
+
+    try (var store = FileChainStore.open(directory.resolve("restored"), CHAIN_ID)) {
+      assertChain(store, 21);
+    }
+  }
+
+  @Test
+  void restoresOldSegmentsToTheArchive() throws IOException {
+    Path backup = directory.resolve("backup");
+    Path restored = directory.resolve("restored");
+    Path archive = directory.resolve("archive");
+    Backup.create(createHistory(), null, backup);
+
+    Backup.restore(backup, restored, archive, 2);
+
+    assertThat(listFiles(restored.resolve("log"))).hasSize(2);
+    assertThat(listFiles(archive)).hasSize(listFiles(backup.resolve("log")).size() - 2);
+    try (var store =
+        FileChainStore.open(restored, CHAIN_ID, SMALL_SEGMENTS.withArchiveDirectory(archive))) {
+      assertChain(store, 21);
+    }
   }
 
   @Test

@@ -21,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,6 +33,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.storage.disk.FaultInjector;
 import org.zinnia.storage.disk.StoreOptions;
 
 /**
@@ -221,6 +224,49 @@ class UnavailableDataTest {
       assertThat(store.getMetrics().getCorruptionCount()).isPositive();
       assertChain(store, BLOCK_COUNT - 1);
     }
+  }
+
+  @Test
+  void rebuildsATableWhileItAcceptsWrites() throws Exception {
+    Path table = listFiles(data.resolve("index")).getFirst();
+    byte[] expected = Files.readAllBytes(table);
+    var isFailing = new AtomicBoolean();
+    var sector = BadSector.create(table, 0, directory.resolve("link"));
+    var rebuildStart = new CompletableFuture<Boolean>();
+    var injector =
+        new FaultInjector() {
+          @Override
+          public void checkOperation(FileOperation operation, Path path) {
+            if (path.startsWith(data.resolve("rebuild"))) {
+              rebuildStart.join();
+            }
+          }
+
+          @Override
+          public void checkRead(Path path, long offset, int length) throws IOException {
+            if (isFailing.get()) {
+              sector.checkRead(path, offset, length);
+            }
+          }
+        };
+    try (var store = openStore(SMALL_SEGMENTS.withFaultInjector(injector))) {
+      try {
+        isFailing.set(true);
+        assertUnavailable(store.readBlock(FIRST_ID), StoreRead.Cause.DAMAGED);
+        store.putDocument("name", new byte[1]);
+        store.sync();
+      } finally {
+        rebuildStart.complete(true);
+      }
+      while (!(store.readBlock(FIRST_ID) instanceof StoreRead.Present)) {
+        assertThat(store.getFailure()).isNull();
+        Thread.sleep(10);
+      }
+      commitBlocks(store, 1);
+      assertChain(store, BLOCK_COUNT);
+      assertThat(table).hasBinaryContent(expected);
+    }
+    assertThat(data.resolve("rebuild")).doesNotExist();
   }
 
   private static void assertUnavailable(StoreRead<?> read, StoreRead.Cause expected) {

@@ -29,6 +29,18 @@ public record DataDirectory(Path root) {
     return root.resolve("snapshots");
   }
 
+  /** Holds the intermediate tables while one index table is rebuilt. */
+  public Path getRebuildDirectory() {
+    return root.resolve("rebuild");
+  }
+
+  public void deleteRebuildDirectory() throws IOException {
+    for (Path path : Disk.listFiles(getRebuildDirectory(), ".*")) {
+      Files.delete(path);
+    }
+    Files.deleteIfExists(getRebuildDirectory());
+  }
+
   /** Exists only in a backup. */
   public Path getManifestFile() {
     return root.resolve("MANIFEST");
@@ -60,6 +72,7 @@ public record DataDirectory(Path root) {
               .formatted(root, storedChainId.toHex(), chainId.toHex()));
     }
     Files.deleteIfExists(root.resolve("reserve.tmp"));
+    deleteRebuildDirectory();
     for (Path directory : listSubdirectories()) {
       disk.createDirectory(directory);
       Disk.deleteTemporaryFiles(directory);

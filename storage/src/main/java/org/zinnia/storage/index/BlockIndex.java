@@ -3,6 +3,8 @@ package org.zinnia.storage.index;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -88,8 +90,35 @@ public final class BlockIndex implements Closeable {
     return findHeader(id) != null && damagedBlocks.findDamage(id) == null;
   }
 
+  /**
+   * Indexes the entries that a rebuild had to skip, or lists their blocks as damaged. Call this at
+   * the start.
+   */
+  public void checkUnindexedBlocks() {
+    for (BlockId id : chain.listUnindexedBlocks()) {
+      FullBlock block = findBlock(id);
+      if (block != null) {
+        chain.restoreEntries(id, block);
+      }
+    }
+  }
+
+  /** Returns the blocks whose records {@code table} locates in {@code segment}. */
+  public static List<BlockId> listBlocks(IndexTable table, int segment) throws IOException {
+    List<BlockId> ids = new ArrayList<>();
+    IndexTable.Cursor cursor = table.new Cursor();
+    for (byte[] key = cursor.getKey(); key != null; key = cursor.getKey()) {
+      byte[] value = cursor.removeValue();
+      if (IndexKeys.isBlockKey(key)
+          && LogRecord.getSegment(ByteBuffer.wrap(value).getLong()) == segment) {
+        ids.add(IndexKeys.parseBlockKey(key));
+      }
+    }
+    return ids;
+  }
+
   public List<BlockId> listDamagedBlocks(int limit) {
-    chain.listUnindexedBlocks().forEach(this::recordUnindexedBlock);
+
     return damagedBlocks.listBlocks(limit);
   }
 

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 
 /** The keys of the index. The first byte is the kind; keys sort as unsigned bytes. */
@@ -41,6 +42,14 @@ public final class IndexKeys {
 
   static byte[] createBlockKey(BlockId id) {
     return new ByteWriter(41).writeByte(BLOCK).write(id).toBytes();
+  }
+
+  static boolean isBlockKey(byte[] key) {
+    return key[0] == BLOCK;
+  }
+
+  static BlockId parseBlockKey(byte[] key) {
+    return ByteReader.decode(ByteBuffer.wrap(key, 1, key.length - 1), BlockId::read);
   }
 
   static byte[] createCommitKey(long height) {

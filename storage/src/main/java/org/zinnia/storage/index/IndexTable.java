@@ -25,7 +25,7 @@ public final class IndexTable implements Closeable {
   private static final int MAXIMUM_FOOTER_BYTES = 1 << 16;
 
   /** The segments, inclusive, whose records a table indexes. They form its file name. */
-  record SegmentRange(int first, int last) {
+  public record SegmentRange(int first, int last) {
     static final String NAME_PATTERN = "0\\d{9}-0\\d{9}\\.index";
 
     static SegmentRange parseName(Path path) {
@@ -123,11 +123,11 @@ public final class IndexTable implements Closeable {
     }
   }
 
-  Path getPath() {
+  public Path getPath() {
     return path;
   }
 
-  SegmentRange getSegmentRange() {
+  public SegmentRange getSegmentRange() {
     return SegmentRange.parseName(path);
   }
 

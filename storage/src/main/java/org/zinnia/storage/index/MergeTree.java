@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.storage.disk.FailureLatch;
 
 /**
  * A log-structured merge tree. Each segment's index starts in memory and becomes an immutable table
@@ -39,15 +38,26 @@ public final class MergeTree implements Closeable {
   private record Version(List<IndexTable> tables, List<MemoryTable> memoryTables) {}
 
   private final TableFiles files;
-  private final FailureLatch failures;
+
+  /** The leading tables that belong to another tree, and that this one only reads. */
+  private final int borrowedTableCount;
+
+  private final Runnable onCorruptTable;
   private final AtomicReference<Version> version;
 
   /** Readers of tables hold the read lock, so that a merge does not close a table in use. */
   private final ReadWriteLock tableLock = new ReentrantReadWriteLock();
 
-  public MergeTree(TableFiles files, List<IndexTable> tables, FailureLatch failures) {
+  /** {@code onCorruptTable} runs on the thread of the read that first finds a table corrupt. */
+  public MergeTree(TableFiles files, List<IndexTable> tables, Runnable onCorruptTable) {
+    this(files, tables, 0, onCorruptTable);
+  }
+
+  private MergeTree(
+      TableFiles files, List<IndexTable> tables, int borrowedTableCount, Runnable onCorruptTable) {
     this.files = files;
-    this.failures = failures;
+    this.borrowedTableCount = borrowedTableCount;
+    this.onCorruptTable = onCorruptTable;
     MemoryTable memoryTable = new MemoryTable(TableFiles.countIndexedSegments(tables));
     version = new AtomicReference<>(new Version(List.copyOf(tables), List.of(memoryTable)));
   }
@@ -152,6 +162,29 @@ public final class MergeTree implements Closeable {
     }
   }
 
+  /** Returns the oldest table in which corruption was detected, or null. */
+  public @Nullable IndexTable findCorruptTable() {
+    return getVersion().tables().stream().filter(IndexTable::isCorrupt).findFirst().orElse(null);
+  }
+
+  /**
+   * Returns the tree as it was before the segments of {@code table}, with {@code scratchFiles} for
+   * its own tables. Only the merging thread may use it.
+   */
+  public MergeTree createTreeBefore(IndexTable table, TableFiles scratchFiles) {
+    List<IndexTable> tables = getVersion().tables();
+    int index = tables.indexOf(table);
+    return new MergeTree(scratchFiles, tables.subList(0, index), index, () -> {});
+  }
+
+  /**
+   * Replaces {@code table} by the own tables of {@code scratchTree}, which cover the same segments.
+   */
+  public void replaceTable(IndexTable table, MergeTree scratchTree) throws IOException {
+    IndexTable rebuilt = files.mergeTables(scratchTree.listOwnTables());
+    swapTables(List.of(table), rebuilt);
+  }
+
   /** Deletes the tables in which corruption was detected, so that the next open rebuilds them. */
   public void deleteCorruptTables() throws IOException {
     for (IndexTable table : getVersion().tables()) {
@@ -163,21 +196,28 @@ public final class MergeTree implements Closeable {
 
   @Override
   public void close() throws IOException {
-    TableFiles.closeTables(getVersion().tables());
+    TableFiles.closeTables(listOwnTables());
   }
 
   private Version getVersion() {
     return Objects.requireNonNull(version.get());
   }
 
+  private List<IndexTable> listOwnTables() {
+    List<IndexTable> tables = getVersion().tables();
+    return tables.subList(borrowedTableCount, tables.size());
+  }
+
   private byte @Nullable [] readValue(IndexTable table, byte[] key) {
+    boolean wasCorrupt = table.isCorrupt();
     try {
       return table.findValue(key);
-    } catch (IndexTable.CorruptTableException exception) {
-      files.disk().getMetrics().corruptionCount.increment();
-      throw failures.recordFailure(exception);
     } catch (IOException exception) {
-      throw new UncheckedIOException("cannot read " + table.getPath(), exception);
+      if (table.isCorrupt() && !wasCorrupt) {
+        files.disk().getMetrics().corruptionCount.increment();
+        onCorruptTable.run();
+      }
+      throw new UncheckedIOException(exception.getMessage(), exception);
     }
   }
 
@@ -185,7 +225,7 @@ public final class MergeTree implements Closeable {
    * Returns adjacent tables that each cover the same number of segments, below {@code spanLimit}.
    */
   private List<IndexTable> findMergeInputs(int spanLimit) {
-    List<IndexTable> tables = getVersion().tables();
+    List<IndexTable> tables = listOwnTables();
     for (int start = 0; start + MERGE_INPUT_COUNT <= tables.size(); start++) {
       List<IndexTable> inputs = tables.subList(start, start + MERGE_INPUT_COUNT);
       int span = inputs.getFirst().getSegmentRange().countSegments();
@@ -198,6 +238,13 @@ public final class MergeTree implements Closeable {
   }
 
   private void replaceTables(List<IndexTable> inputs, IndexTable merged) throws IOException {
+    swapTables(inputs, merged);
+    for (IndexTable input : inputs) {
+      Files.deleteIfExists(input.getPath());
+    }
+  }
+
+  private void swapTables(List<IndexTable> inputs, IndexTable merged) throws IOException {
     tableLock.writeLock().lock();
     try {
       version.updateAndGet(
@@ -211,9 +258,6 @@ public final class MergeTree implements Closeable {
       tableLock.writeLock().unlock();
     }
     TableFiles.closeTables(inputs);
-    for (IndexTable input : inputs) {
-      Files.deleteIfExists(input.getPath());
-    }
   }
 
   private static <T> List<T> appendElement(List<T> list, T element) {

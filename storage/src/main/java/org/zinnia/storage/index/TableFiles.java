@@ -46,7 +46,7 @@ public record TableFiles(Path directory, Disk disk) {
     return tables.isEmpty() ? 0 : tables.getLast().getSegmentRange().last() + 1;
   }
 
-  static void closeTables(List<IndexTable> tables) throws IOException {
+  public static void closeTables(List<IndexTable> tables) throws IOException {
     for (IndexTable table : tables) {
       table.close();
     }

@@ -1,0 +1,84 @@
+package org.zinnia.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.storage.disk.DataDirectory;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.index.BlockIndex;
+import org.zinnia.storage.index.IndexTable;
+import org.zinnia.storage.index.TableFiles;
+import org.zinnia.storage.log.LogRecord;
+import org.zinnia.storage.log.SegmentFiles;
+import org.zinnia.storage.log.SegmentScanner;
+
+/** Reads every record of a backup's log. It accepts damage only where the store has repaired it. */
+final class SegmentVerifier {
+  private SegmentVerifier() {}
+
+  static void verifySegments(DataDirectory backup, Disk disk) throws IOException {
+    SegmentFiles files = new SegmentFiles(disk, backup.getLogDirectory(), null);
+    NavigableSet<Integer> segments = files.listSegments();
+    Map<Integer, Boolean> hasOnlyDamagedBlocks = new TreeMap<>();
+    for (int segment : segments) {
+      boolean isSealed = segment != segments.last();
+      SegmentScanner scanner = new SegmentScanner(files, segment, isSealed);
+      scanner.skipRecords();
+      if (!isSealed
+          && LogRecord.getOffset(scanner.getEndPosition())
+              != Files.size(files.getLocalPath(segment))) {
+        throw new IOException(
+            "backup " + backup.root() + " is corrupt in " + scanner.describePosition());
+      }
+      if (isSealed && (!scanner.isAtEndMarker() || scanner.getSkippedBlockCount() > 0)) {
+        hasOnlyDamagedBlocks.put(segment, scanner.isAtEndMarker());
+      }
+    }
+    if (!hasOnlyDamagedBlocks.isEmpty()) {
+      List<IndexTable> tables = new TableFiles(backup.getIndexDirectory(), disk).openTables(files);
+      try (FileChainStore store = FileChainStore.openReadOnly(backup.root())) {
+        for (Map.Entry<Integer, Boolean> damage : hasOnlyDamagedBlocks.entrySet()) {
+          if (!isRepaired(store, tables, damage.getKey(), damage.getValue())) {
+            throw new IOException(
+                "backup "
+                    + backup.root()
+                    + " is corrupt in segment "
+                    + SegmentFiles.createName(damage.getKey()));
+          }
+        }
+      } finally {
+        TableFiles.closeTables(tables);
+      }
+    }
+  }
+
+  /**
+   * A store never scans a segment that has a table, and reads only the blocks that the index
+   * locates there.
+   */
+  private static boolean isRepaired(
+      FileChainStore store, List<IndexTable> tables, int segment, boolean hasOnlyDamagedBlocks)
+      throws IOException {
+    boolean wasRepaired = RepairedSegments.loadSegments(store).get(segment);
+    IndexTable table =
+        tables.stream()
+            .filter(candidate -> candidate.getSegmentRange().last() >= segment)
+            .findFirst()
+            .orElse(null);
+    if (table == null || !(wasRepaired || hasOnlyDamagedBlocks)) {
+      return false;
+    }
+    for (BlockId id : BlockIndex.listBlocks(table, segment)) {
+      // No peer may hold a block that was never certified.
+      boolean isRequired = !wasRepaired || id.equals(store.getCommittedId(id.height()));
+      if (isRequired && store.getBlock(id) == null) {
+        return false;
+      }
+    }
+    return store.hasIndexedEveryBlock();
+  }
+}
