@@ -1,13 +1,13 @@
 import { computeDigest, type Hex } from "./bytes.js";
+import type { Value } from "./codec.js";
 import { SignatureVerifier } from "./ed25519.js";
 import { checkDistinct, checkRule } from "./errors.js";
 import { prependTag, Tag } from "./hashes.js";
-import { parseJson } from "./json.js";
 import {
   type AdminSignature,
   type BlockHeader,
   GENESIS,
-  GENESIS_DOCUMENT,
+  type GENESIS_DOCUMENT,
   type Genesis,
   type ReplicaIdentity,
 } from "./structures.js";
@@ -27,6 +27,10 @@ export interface Chain {
   readonly committees: readonly Committee[];
   /** The winner of each closed epoch, indexed by epoch. */
   readonly winners: readonly BlockHeader[];
+  /** The hash of the decision block of each closed epoch, indexed by epoch. */
+  readonly decisionHashes: readonly Hex[];
+  /** The newest epoch of the trusted file. */
+  readonly anchorEpoch: number;
   readonly signatureVerifier: SignatureVerifier;
 }
 
@@ -54,6 +58,31 @@ export function findKeyOwner(chain: Chain, replicaKey: Hex): number | undefined 
   return chain.committees
     .flatMap((committee) => [...committee.seats])
     .find(([, identity]) => identity.replica_key === replicaKey)?.[0];
+}
+
+/**
+ * Returns whether the trusted file ties `replicaKey` to `bank`: the key has a seat there, or got it
+ * by a committee change that the bank signed with the admin key that it has there.
+ */
+export function isConfirmedKey(chain: Chain, bank: number, replicaKey: Hex): boolean {
+  const firstEpoch = chain.committees.findIndex(
+    ({ seats }) => seats.get(bank)?.replica_key === replicaKey,
+  );
+  const getAdminKey = (epoch: number) => getCommittee(chain, epoch).adminKeys[bank];
+  return (
+    firstEpoch <= chain.anchorEpoch ||
+    getAdminKey(firstEpoch - 1) === getAdminKey(chain.anchorEpoch)
+  );
+}
+
+/** Returns `chain` as it was while `epoch` was the newest. */
+export function truncateChain(chain: Chain, epoch: number): Chain {
+  return {
+    ...chain,
+    committees: chain.committees.slice(0, epoch + 1),
+    winners: chain.winners.slice(0, epoch),
+    decisionHashes: chain.decisionHashes.slice(0, epoch),
+  };
 }
 
 /** Checks a signature over `tag`, the chain id and `data`. */
@@ -87,9 +116,12 @@ export async function verifyAdminSignatures(
   }
 }
 
-/** Verifies a genesis document. The caller decides whether to trust its chain id. */
-export async function verifyGenesis(bytes: Uint8Array): Promise<Chain> {
-  const { chain_id, genesis, approvals } = GENESIS_DOCUMENT.parse(parseJson(bytes), "$");
+/** Verifies the fields that a genesis document and a trust anchor share. */
+export async function createChain({
+  chain_id,
+  genesis,
+  approvals,
+}: Omit<Value<typeof GENESIS_DOCUMENT>, "type">): Promise<Chain> {
   const id = await computeDigest(prependTag(Tag.CHAIN_ID, GENESIS.encode(genesis)));
   checkRule(id === chain_id, `chain_id is ${chain_id}, but the hash of the genesis is ${id}`);
   checkRule(genesis.members.length > 0, "the genesis has no members");
@@ -104,6 +136,8 @@ export async function verifyGenesis(bytes: Uint8Array): Promise<Chain> {
     approvalCount: approvals.length,
     committees: [committee],
     winners: [],
+    decisionHashes: [],
+    anchorEpoch: 0,
     signatureVerifier: new SignatureVerifier(),
   };
   await verifyAdminSignatures(chain, committee, Tag.GENESIS_APPROVAL, "", approvals);

@@ -1,19 +1,23 @@
 #!/usr/bin/env node
+import { openAsBlob } from "node:fs";
 import { readFile, stat } from "node:fs/promises";
 import { parseArgs } from "node:util";
-import { checkDocumentSize } from "./json.js";
+import { readDocument } from "./documents.js";
 import { createInvalidVerdict, createVerdict } from "./verdict.js";
 
 const USAGE = `Usage: zinnia-verify FILE --genesis FILE [--json]
 
-Verifies a receipt, evidence or a reversal proof offline, trusting only the genesis file.
-Exit code: 0 valid, 1 invalid, 2 usage error or unreadable file.
+Verifies a receipt, evidence or a reversal proof offline, trusting only the genesis file or trust anchor.
+Exit code: 0 valid, 1 invalid, 2 usage error, unreadable file or another type of document.
 
 Example: zinnia-verify receipt.json --genesis genesis.json`;
 
-async function readDocument(file: string): Promise<Uint8Array> {
-  checkDocumentSize((await stat(file)).size);
-  return readFile(file);
+const EXIT_CODES = { valid: 0, invalid: 1, unsupported: 2 };
+
+async function readPath(path: string): Promise<Uint8Array> {
+  // A pipe has no size, which `openAsBlob` needs.
+  const isFile = (await stat(path)).isFile();
+  return readDocument(isFile ? await openAsBlob(path) : new Blob([await readFile(path)]));
 }
 
 async function runCommand(): Promise<number> {
@@ -33,14 +37,14 @@ async function runCommand(): Promise<number> {
   if (file === undefined || extraFiles.length > 0 || values.genesis === undefined) {
     throw new Error(`expected one FILE and --genesis\n${USAGE}`);
   }
-  const verdict = await Promise.all([readDocument(values.genesis), readDocument(file)]).then(
+  const verdict = await Promise.all([readPath(values.genesis), readPath(file)]).then(
     (files) => createVerdict(...files),
     createInvalidVerdict,
   );
   console.log(
     values.json ? JSON.stringify(verdict) : [verdict.headline, ...verdict.details].join("\n"),
   );
-  return verdict.verdict === "valid" ? 0 : 1;
+  return EXIT_CODES[verdict.verdict];
 }
 
 process.exitCode = await runCommand().catch((error: Error) => {

@@ -1,32 +1,55 @@
-import type { Chain } from "./chain.js";
+import { type Chain, isConfirmedKey, truncateChain } from "./chain.js";
 import { decodeToJson, defineEnumeration, parseObject } from "./codec.js";
-import { appendEpochRecords } from "./epochs.js";
-import { checkRule } from "./errors.js";
-import { parseJson } from "./json.js";
+import { mergeEpochRecords } from "./epochs.js";
+import { checkRule, UnsupportedDocumentError } from "./errors.js";
+import { checkDocumentSize, parseJson } from "./json.js";
 import { listCulprits, type VerifiedProof, verifyProofs } from "./proofs.js";
 import { type VerifiedReceipt, verifyReceipt } from "./receipts.js";
 import { type VerifiedReversal, verifyReversal } from "./reversals.js";
 import { type Culprit, DOCUMENTS, EPOCH_RECORD, RECEIPT } from "./structures.js";
 
-export type VerifiedDocument =
+export interface Attribution {
+  readonly culprits: readonly Culprit[];
+  /** Proven keys that only the document's own epoch records tie to their bank. */
+  readonly unconfirmedCulprits: readonly Culprit[];
+}
+
+export type VerifiedDocument = { readonly newestEpoch: number } & (
   | ({ type: "receipt" } & VerifiedReceipt)
-  | { type: "evidence"; culprits: Culprit[]; proofs: readonly VerifiedProof[] }
-  | ({ type: "reversal"; culprits: Culprit[] } & VerifiedReversal);
+  | ({ type: "evidence"; proofs: readonly VerifiedProof[] } & Attribution)
+  | ({ type: "reversal" } & VerifiedReversal & Attribution)
+);
 
 const DOCUMENT_TYPE = defineEnumeration(["receipt", "evidence", "reversal"]);
+const UNSUPPORTED_TYPES: unknown[] = ["genesis", "trust_anchor", "member", "seat", "proposal"];
+const BUNDLE_HEADER = "zinnia-incident-bundle ";
 
-function checkCulprits(
-  chain: Chain,
-  listed: Culprit[],
-  proofs: readonly VerifiedProof[],
-): Culprit[] {
+function checkCulprits(chain: Chain, listed: Culprit[], proofs: readonly VerifiedProof[]): void {
   const expected = listCulprits(chain, proofs);
   checkRule(expected.length > 0, "no proven key belongs to a bank of this chain");
   checkRule(
     JSON.stringify(listed) === JSON.stringify(expected),
     `culprits does not list exactly the proven keys, which belong to banks ${expected.map(({ bank }) => bank).join(", ")}`,
   );
-  return expected;
+}
+
+function attributeCulprits(chain: Chain, proven: readonly Culprit[]): Attribution {
+  const culprits = proven.filter(({ bank, key }) => isConfirmedKey(chain, bank, key));
+  return { culprits, unconfirmedCulprits: proven.filter((culprit) => !culprits.includes(culprit)) };
+}
+
+/** Throws `UnsupportedDocumentError` if `bytes` is the start of an incident bundle. */
+function rejectBundle(bytes: Uint8Array): void {
+  if (new TextDecoder().decode(bytes.subarray(0, BUNDLE_HEADER.length)) === BUNDLE_HEADER) {
+    throw new UnsupportedDocumentError("an incident bundle");
+  }
+}
+
+/** Reads a file, unless its start or its size already decides the verdict. */
+export async function readDocument(file: Blob): Promise<Uint8Array> {
+  rejectBundle(new Uint8Array(await file.slice(0, BUNDLE_HEADER.length).arrayBuffer()));
+  checkDocumentSize(file.size);
+  return new Uint8Array(await file.arrayBuffer());
 }
 
 /** Converts the binary fields of a gateway API response to a document. Verifies nothing. */
@@ -53,30 +76,40 @@ export async function verifyDocument(
   genesisChain: Chain,
   bytes: Uint8Array,
 ): Promise<VerifiedDocument> {
+  rejectBundle(bytes);
   const json = parseObject(parseJson(bytes), "$");
+  if (UNSUPPORTED_TYPES.includes(json.type)) {
+    throw new UnsupportedDocumentError(`a ${json.type} file`);
+  }
   const document = DOCUMENTS[DOCUMENT_TYPE.parse(json.type, "$.type")].parse(json, "$");
   checkRule(
     document.chain_id === genesisChain.id,
     `the document is for chain ${document.chain_id}, but the genesis is chain ${genesisChain.id}`,
   );
-  const chain = await appendEpochRecords(genesisChain, document.epoch_records);
+  const chain = await mergeEpochRecords(genesisChain, document.epoch_records);
+  const ownChain = truncateChain(chain, document.epoch_records.length);
+  const newestEpoch = chain.winners.length;
   switch (document.type) {
     case "receipt":
-      return { type: "receipt", ...(await verifyReceipt(chain, document.receipt)) };
+      return { type: "receipt", newestEpoch, ...(await verifyReceipt(chain, document.receipt)) };
     case "evidence": {
       const proofs = await verifyProofs(chain, document.proofs);
+      checkCulprits(ownChain, document.culprits, proofs);
       return {
         type: "evidence",
+        newestEpoch,
         proofs,
-        culprits: checkCulprits(chain, document.culprits, proofs),
+        ...attributeCulprits(chain, listCulprits(chain, proofs)),
       };
     }
     case "reversal": {
       const reversal = await verifyReversal(chain, document.reversal);
+      checkCulprits(ownChain, document.culprits, reversal.proofs);
       return {
         type: "reversal",
+        newestEpoch,
         ...reversal,
-        culprits: checkCulprits(chain, document.culprits, reversal.proofs),
+        ...attributeCulprits(chain, reversal.seatedCulprits),
       };
     }
   }

@@ -7,11 +7,12 @@ import {
   findKeyOwner,
   getCommittee,
   isSignedBy,
+  truncateChain,
   verifyAdminSignatures,
 } from "./chain.js";
 import { BANK, BANKS, EPOCH, U8 } from "./codec.js";
 import { checkDistinct, checkRule, verifyInContext } from "./errors.js";
-import { prependTag, Tag } from "./hashes.js";
+import { computeBlockId, prependTag, Tag } from "./hashes.js";
 import { collectProvenKeys, verifyProofs } from "./proofs.js";
 import { verifyBlockProof, verifyCertificateSignatures } from "./receipts.js";
 import {
@@ -129,6 +130,7 @@ async function verifyDecisionBlock(
     certificate: { statement },
   } = block_proof;
   await verifyBlockProof(block_proof);
+  checkRule(block_proof.winner_path === undefined, "its block proof has a winner_path");
   checkRule(
     statement.kind === "COMMIT" &&
       statement.epoch === epoch &&
@@ -200,19 +202,29 @@ async function appendEpochRecord(chain: Chain, record: EpochRecord): Promise<Cha
     ...chain,
     committees: [...chain.committees, nextCommittee],
     winners: [...chain.winners, decision.winner],
+    decisionHashes: [
+      ...chain.decisionHashes,
+      (await computeBlockId(record.block_proof.header)).hash,
+    ],
   };
 }
 
-/** Verifies `records`, the first of which closes the newest epoch of `chain`. */
-export async function appendEpochRecords(
-  chain: Chain,
+/**
+ * Verifies `records` from epoch 0. Returns the longer of `trustedChain` and the chain that they give,
+ * which must not contradict each other.
+ */
+export async function mergeEpochRecords(
+  trustedChain: Chain,
   records: readonly EpochRecord[],
 ): Promise<Chain> {
-  let extendedChain = chain;
-  for (const record of records) {
-    extendedChain = await verifyInContext(`epoch record ${extendedChain.winners.length}`, () =>
-      appendEpochRecord(extendedChain, record),
+  let chain = truncateChain(trustedChain, 0);
+  for (const [epoch, record] of records.entries()) {
+    chain = await verifyInContext(`epoch record ${epoch}`, () => appendEpochRecord(chain, record));
+    const trustedHash = trustedChain.decisionHashes[epoch];
+    checkRule(
+      trustedHash === undefined || trustedHash === chain.decisionHashes[epoch],
+      `epoch ${epoch} has two successors: the epoch record contradicts the trusted one`,
     );
   }
-  return extendedChain;
+  return records.length >= trustedChain.winners.length ? chain : trustedChain;
 }

@@ -1,6 +1,9 @@
 /** The input is malformed or violates a verification rule. Any other exception is a defect. */
 export class InvalidDocumentError extends Error {}
 
+/** The input may be valid, but only `zinnia verify` reads it. The message names its type. */
+export class UnsupportedDocumentError extends Error {}
+
 export function checkRule(condition: boolean, message: string): asserts condition {
   if (!condition) {
     throw new InvalidDocumentError(message);

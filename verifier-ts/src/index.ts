@@ -1,7 +1,8 @@
-export { type Chain, verifyGenesis } from "./chain.js";
+export { verifyGenesis } from "./anchors.js";
+export type { Chain } from "./chain.js";
 export { EPOCH, GATEWAY, I64 } from "./codec.js";
 export { formatReceiptDocument, type VerifiedDocument, verifyDocument } from "./documents.js";
-export { InvalidDocumentError } from "./errors.js";
+export { InvalidDocumentError, UnsupportedDocumentError } from "./errors.js";
 export { prependTag, Tag } from "./hashes.js";
 export { ENTRY_CONTENT, type ReplicaIdentity } from "./structures.js";
 export { createVerdict, type Verdict } from "./verdict.js";

@@ -2,8 +2,8 @@ import { checkRule, InvalidDocumentError } from "./errors.js";
 
 export const MAX_DOCUMENT_BYTES = 128 * 1024 * 1024;
 
-/** In valid JSON: a string with the colon that makes it a key, a brace, or a number. */
-const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]|(-?\d[\d.eE+-]*)/g;
+/** In valid JSON without escapes: a string with the colon that makes it a key, a brace, or a number. */
+const TOKEN_PATTERN = /("[^"]*")(\s*:)?|[{}]|(-?\d[\d.eE+-]*)/g;
 
 export function checkDocumentSize(byteCount: number): void {
   checkRule(
@@ -27,17 +27,27 @@ export function parseJson(bytes: Uint8Array): unknown {
   return json;
 }
 
+/**
+ * Overwrites the escaped quotes and backslashes, and keeps every index. A pattern that repeats a group
+ * for each escape would exhaust the stack on a long string.
+ */
+function maskEscapes(text: string): string {
+  return text.replace(/\\["\\]/g, "__");
+}
+
 /** Checks what `JSON.parse` discards: earlier values of a key, and the spelling of numbers. */
 function checkTokens(text: string): void {
   const keyStack: Set<string>[] = [];
-  for (const [token, stringLiteral, colon, numberLiteral] of text.matchAll(TOKEN_PATTERN)) {
+  for (const match of maskEscapes(text).matchAll(TOKEN_PATTERN)) {
+    const [token, maskedLiteral, colon, numberLiteral] = match;
     if (token === "{") {
       checkRule(keyStack.push(new Set()) <= 64, "objects are nested more than 64 levels deep");
     } else if (token === "}") {
       keyStack.pop();
     } else if (numberLiteral !== undefined) {
       checkRule(!/[.eE]/.test(numberLiteral), `the number ${token} has a fraction or an exponent`);
-    } else if (stringLiteral !== undefined && colon !== undefined) {
+    } else if (maskedLiteral !== undefined && colon !== undefined) {
+      const stringLiteral = text.slice(match.index, match.index + maskedLiteral.length);
       const key: string = JSON.parse(stringLiteral);
       const keys = keyStack.at(-1);
       checkRule(keys?.has(key) === false, `the key ${stringLiteral} occurs twice in one object`);

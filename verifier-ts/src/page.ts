@@ -1,9 +1,10 @@
-import { checkDocumentSize } from "./json.js";
+import { readDocument } from "./documents.js";
 import { createInvalidVerdict, createVerdict } from "./verdict.js";
 
-const genesisInput = document.getElementById("genesis") as HTMLInputElement;
-const documentInput = document.getElementById("document") as HTMLInputElement;
 const output = document.getElementById("verdict") as HTMLElement;
+
+/** The content of each chosen file as it was when it was chosen, by the id of its input. */
+const contents = new Map<string, Promise<Uint8Array>>();
 
 /** Identifies the newest selection, so that a slow verdict cannot appear beside other files. */
 let selectionCount = 0;
@@ -22,15 +23,27 @@ function showMessage(state: string, headline: string, details: readonly string[]
   );
 }
 
-async function readDocument(file: File): Promise<Uint8Array> {
-  checkDocumentSize(file.size);
-  return new Uint8Array(await file.arrayBuffer());
+function selectFile(input: HTMLInputElement): void {
+  const file = input.files?.[0];
+  const caption = document.getElementById(`${input.id}-name`) as HTMLElement;
+  caption.textContent = file ? `${file.name}, as it was at ${new Date().toLocaleTimeString()}` : "";
+  if (file === undefined) {
+    contents.delete(input.id);
+  } else {
+    const content = readDocument(file);
+    // `verifySelection` reports the failure once both files are chosen.
+    content.catch(() => undefined);
+    contents.set(input.id, content);
+  }
+  // A browser sends no change event if the input already holds the chosen path.
+  input.value = "";
+  void verifySelection();
 }
 
 async function verifySelection(): Promise<void> {
   const selection = ++selectionCount;
-  const genesisFile = genesisInput.files?.[0];
-  const documentFile = documentInput.files?.[0];
+  const genesisFile = contents.get("genesis");
+  const documentFile = contents.get("document");
   if (!isSecureContext) {
     showMessage("failed", "This page cannot verify at this address", [
       "The browser provides SHA-256 only over HTTPS, on localhost, or to a page opened from disk.",
@@ -42,10 +55,7 @@ async function verifySelection(): Promise<void> {
     return;
   }
   showMessage("waiting", "Verifying…");
-  const { verdict, headline, details } = await Promise.all([
-    readDocument(genesisFile),
-    readDocument(documentFile),
-  ])
+  const { verdict, headline, details } = await Promise.all([genesisFile, documentFile])
     .then((files) => createVerdict(...files), createInvalidVerdict)
     .catch((error) => ({ verdict: "failed", headline: "No verdict", details: [String(error)] }));
   if (selection === selectionCount) {
@@ -53,7 +63,7 @@ async function verifySelection(): Promise<void> {
   }
 }
 
-for (const input of [genesisInput, documentInput]) {
-  input.addEventListener("change", () => void verifySelection());
+for (const input of Array.from(document.querySelectorAll("input"))) {
+  input.addEventListener("change", () => selectFile(input));
+  selectFile(input);
 }
-void verifySelection();

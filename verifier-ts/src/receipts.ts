@@ -5,6 +5,7 @@ import {
   computeQuorum,
   computeSupermajority,
   getCommittee,
+  isConfirmedKey,
   isSignedBy,
 } from "./chain.js";
 import { checkRule } from "./errors.js";
@@ -22,7 +23,9 @@ export interface VerifiedReceipt {
   readonly receipt: Receipt;
   readonly epoch: number;
   readonly seatCount: number;
-  readonly finality: "SAVED" | "FINAL";
+  readonly finality: "SAVED" | "FINAL" | "CERTIFIED_IN_CLOSED_EPOCH";
+  /** The signers whose keys the trusted file does not tie to them. */
+  readonly unconfirmedSigners: readonly number[];
 }
 
 /** Checks the hashes only. The caller checks the certificate's signatures. */
@@ -31,9 +34,19 @@ export async function verifyBlockProof({
   descendant,
   certificate,
 }: BlockProof): Promise<void> {
+  const { statement } = certificate;
+  const certifiedHeader = descendant?.header ?? header;
   checkRule(
-    await isNamedBy(descendant?.header ?? header, certificate.statement),
+    await isNamedBy(certifiedHeader, statement),
     "the certificate names another block than the certified header",
+  );
+  checkRule(
+    certifiedHeader.epoch === statement.epoch && header.epoch <= statement.epoch,
+    `a certificate of epoch ${statement.epoch} cannot commit a block of another epoch`,
+  );
+  checkRule(
+    certifiedHeader.instance === statement.instance && header.instance === statement.instance,
+    `the certified block is not of instance ${statement.instance}`,
   );
   checkRule(
     descendant === null ||
@@ -60,6 +73,30 @@ export async function verifyCertificateSignatures(
     }
     checkRule(isValid, `the certificate's signature of bank ${bank} is invalid`);
   }
+}
+
+async function determineFinality(
+  chain: Chain,
+  { header, certificate: { statement }, winner_path }: BlockProof,
+): Promise<VerifiedReceipt["finality"]> {
+  const winner = chain.winners[statement.epoch];
+  if (winner === undefined) {
+    checkRule(
+      winner_path === undefined,
+      `there is a winner_path, but no epoch record closes epoch ${statement.epoch}`,
+    );
+    return statement.kind === "COMMIT" ? "SAVED" : "FINAL";
+  }
+  const id = await computeBlockId(header);
+  if (winner_path !== undefined) {
+    checkRule(
+      await hasAncestor(winner, id, winner_path),
+      "winner_path does not show that the block is an ancestor of the winner",
+    );
+    return "FINAL";
+  }
+  const { hash } = await computeBlockId(winner);
+  return hash === id.hash || hash === statement.block_hash ? "FINAL" : "CERTIFIED_IN_CLOSED_EPOCH";
 }
 
 export function encodeResult(receipt: Receipt): Hex {
@@ -91,5 +128,17 @@ export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<Ver
     `the certificate has ${certificate.signers.length} signers; a ${kind} needs ${requiredCount}`,
   );
   await verifyCertificateSignatures(chain, committee, certificate);
-  return { receipt, epoch, seatCount, finality: kind === "COMMIT" ? "SAVED" : "FINAL" };
+  const unconfirmedSigners = [...committee.seats]
+    .filter(
+      ([bank, seat]) =>
+        certificate.signers.includes(bank) && !isConfirmedKey(chain, bank, seat.replica_key),
+    )
+    .map(([bank]) => bank);
+  return {
+    receipt,
+    epoch,
+    seatCount,
+    finality: await determineFinality(chain, receipt.block_proof),
+    unconfirmedSigners,
+  };
 }

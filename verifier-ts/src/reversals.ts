@@ -1,14 +1,18 @@
-import { type Chain, computeFaultBound } from "./chain.js";
+import { type Chain, computeFaultBound, getCommittee } from "./chain.js";
 import { checkRule, verifyInContext } from "./errors.js";
 import { computeBlockId, hasAncestor } from "./hashes.js";
 import { listCulprits, type VerifiedProof, verifyProofs } from "./proofs.js";
 import { encodeResult, type VerifiedReceipt, verifyReceipt } from "./receipts.js";
-import type { BlockHeader, ReversalProof } from "./structures.js";
+import type { BlockHeader, Culprit, ReversalProof } from "./structures.js";
 
 export interface VerifiedReversal {
   readonly displaced: VerifiedReceipt;
   readonly proofs: readonly VerifiedProof[];
+  /** The proofs that can explain the fork of the displaced receipt's epoch, and their seats. */
+  readonly causes: readonly VerifiedProof[];
+  readonly seatedCulprits: readonly Culprit[];
   readonly current: VerifiedReceipt | null;
+  /** Null unless `current` is saved or final. */
   readonly disposition: "KEPT" | "REPLAYED" | "REVERTED" | null;
 }
 
@@ -44,9 +48,14 @@ function determineDisposition(
     "current has another gateway_id or sequence than displaced_receipt",
   );
   checkRule(
-    current.finality === "FINAL" || current.epoch > displaced.epoch,
+    current.finality === "FINAL" ||
+      current.receipt.block_proof.certificate.statement.kind === "CONFIRM" ||
+      current.epoch > displaced.epoch,
     `current is neither final nor certified after epoch ${displaced.epoch}`,
   );
+  if (current.finality === "CERTIFIED_IN_CLOSED_EPOCH") {
+    return null;
+  }
   if (encodeResult(current.receipt) !== encodeResult(displaced.receipt)) {
     return "REVERTED";
   }
@@ -64,11 +73,18 @@ export async function verifyReversal(
   checkRule(winner !== undefined, `no epoch record closes epoch ${displaced.epoch}`);
   await verifyDisplacement(reversal, winner);
   const proofs = await verifyProofs(chain, reversal.proofs);
-  const bankCount = new Set(listCulprits(chain, proofs).map(({ bank }) => bank)).size;
+  const { seats } = getCommittee(chain, displaced.epoch);
+  const seatedKeys = new Set([...seats.values()].map((seat) => seat.replica_key));
+  const causes = proofs.filter(
+    ({ proof }) =>
+      proof.first.epoch <= displaced.epoch && proof.culprits.some(({ key }) => seatedKeys.has(key)),
+  );
+  const seatedCulprits = listCulprits(chain, causes).filter(({ key }) => seatedKeys.has(key));
+  const bankCount = seatedCulprits.length;
   const requiredCount = computeFaultBound(displaced.seatCount) + 1;
   checkRule(
     bankCount >= requiredCount,
-    `the proven keys belong to ${bankCount} banks; a reversal needs ${requiredCount}`,
+    `the proofs up to epoch ${displaced.epoch} name ${bankCount} of its seats; a reversal needs ${requiredCount}`,
   );
   const currentReceipt = reversal.current;
   const current =
@@ -77,6 +93,8 @@ export async function verifyReversal(
   return {
     displaced,
     proofs,
+    causes,
+    seatedCulprits,
     current,
     disposition: current && determineDisposition(displaced, current),
   };

@@ -1,11 +1,13 @@
 // The "Structures" and "JSON documents" sections of docs/formats.md. Field order is significant.
 
+import type { Hex } from "./bytes.js";
 import {
   ACCOUNT,
   BANK,
   BANKS,
   BOOL,
   COUNTER,
+  type Codec,
   CURRENCY,
   DIGEST,
   defineArray,
@@ -19,6 +21,7 @@ import {
   I32,
   I64,
   KEY,
+  parseObject,
   readBanks,
   refineCodec,
   SIGNATURE,
@@ -143,11 +146,39 @@ const CERTIFICATE = refineCodec(
   },
 );
 
-const BLOCK_PROOF = defineStructure({
+const DESCENDANT = defineStructure({ header: BLOCK_HEADER, history_path: MERKLE_PATH });
+const PLAIN_BLOCK_PROOF = defineStructure({
   header: BLOCK_HEADER,
-  descendant: defineOptional(defineStructure({ header: BLOCK_HEADER, history_path: MERKLE_PATH })),
+  descendant: defineOptional(DESCENDANT),
   certificate: CERTIFICATE,
 });
+const HAS_DESCENDANT = 1;
+const HAS_WINNER_PATH = 2;
+const BLOCK_PROOF: Codec<Value<typeof PLAIN_BLOCK_PROOF> & { winner_path?: Hex[] }> = {
+  parse(json, path) {
+    const { winner_path, ...fields } = parseObject(json, path);
+    const proof = PLAIN_BLOCK_PROOF.parse(fields, path);
+    return winner_path === undefined
+      ? proof
+      : { ...proof, winner_path: MERKLE_PATH.parse(winner_path, `${path}.winner_path`) };
+  },
+  encode: ({ header, descendant, certificate, winner_path }) =>
+    BLOCK_HEADER.encode(header) +
+    U8.encode((descendant ? HAS_DESCENDANT : 0) | (winner_path ? HAS_WINNER_PATH : 0)) +
+    (descendant ? DESCENDANT.encode(descendant) : "") +
+    CERTIFICATE.encode(certificate) +
+    (winner_path ? MERKLE_PATH.encode(winner_path) : ""),
+  read(reader) {
+    const header = BLOCK_HEADER.read(reader);
+    const parts = U8.read(reader) as number;
+    return {
+      header,
+      descendant: parts & HAS_DESCENDANT ? DESCENDANT.read(reader) : null,
+      certificate: CERTIFICATE.read(reader),
+      ...(parts & HAS_WINNER_PATH ? { winner_path: MERKLE_PATH.read(reader) } : {}),
+    };
+  },
+};
 export const RECEIPT = defineStructure({
   content: ENTRY_CONTENT,
   outcome: OUTCOME,
@@ -244,6 +275,19 @@ export const GENESIS_DOCUMENT = defineStructure({
   ...defineEnvelope("genesis"),
   genesis: GENESIS,
   approvals: defineArray(ADMIN_SIGNATURE),
+});
+export const TRUST_ANCHOR_DOCUMENT = defineStructure({
+  ...defineEnvelope("trust_anchor"),
+  addresses: defineArray(
+    defineStructure({
+      bank: BANK,
+      peer_address: defineString(300),
+      gateway_address: defineString(300),
+    }),
+  ),
+  genesis: GENESIS,
+  approvals: defineArray(ADMIN_SIGNATURE),
+  epoch_records: defineArray(EPOCH_RECORD),
 });
 export const DOCUMENTS = {
   receipt: defineStructure({

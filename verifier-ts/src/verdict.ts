@@ -1,15 +1,16 @@
 // The verdict that the command and the page show.
 
-import { type Chain, verifyGenesis } from "./chain.js";
-import { type VerifiedDocument, verifyDocument } from "./documents.js";
-import { InvalidDocumentError, verifyInContext } from "./errors.js";
+import { verifyGenesis } from "./anchors.js";
+import type { Chain } from "./chain.js";
+import { type Attribution, type VerifiedDocument, verifyDocument } from "./documents.js";
+import { InvalidDocumentError, UnsupportedDocumentError, verifyInContext } from "./errors.js";
 import type { Operation } from "./operation.js";
 import type { VerifiedProof } from "./proofs.js";
 import type { VerifiedReceipt } from "./receipts.js";
-import type { Culprit, Statement } from "./structures.js";
+import type { Statement } from "./structures.js";
 
 export interface Verdict {
-  readonly verdict: "valid" | "invalid";
+  readonly verdict: "valid" | "invalid" | "unsupported";
   readonly headline: string;
   /** One paragraph each, without control characters. */
   readonly details: readonly string[];
@@ -20,6 +21,8 @@ export interface Verdict {
 const FINALITY_DESCRIPTIONS = {
   SAVED: "It is saved, not final: a recovery from a fork can displace it, or may have done so.",
   FINAL: "It is final: no recovery can change it.",
+  CERTIFIED_IN_CLOSED_EPOCH:
+    "That epoch is closed, and its keys can still sign anything. The file does not show that the block is in the history; 'zinnia receipt finalize' adds that proof if there is one.",
 };
 const DISPOSITION_DESCRIPTIONS = {
   KEPT: "KEPT: the surviving history has the same entry with the same outcome.",
@@ -50,13 +53,21 @@ function describeOperation(operation: Operation): string {
   );
 }
 
-function describeReceipt({ receipt, epoch, seatCount }: VerifiedReceipt): string {
+function describeReceipt({
+  receipt,
+  epoch,
+  seatCount,
+  unconfirmedSigners,
+}: VerifiedReceipt): string {
   const { content, outcome, block_proof } = receipt;
   const { signers } = block_proof.certificate;
   return (
     `Sequence number ${content.sequence} of gateway ${content.gateway_id} is ${describeOperation(content.operation)}. ` +
     `Its outcome is ${outcome}, in block ${block_proof.header.height}. ` +
-    `The keys of ${signers.length} of the ${seatCount} seats of epoch ${epoch} certified it: banks ${signers.join(", ")}.`
+    `The keys of ${signers.length} of the ${seatCount} seats of epoch ${epoch} certified it: banks ${signers.join(", ")}.` +
+    (unconfirmedSigners.length > 0
+      ? ` Unconfirmed: the trusted file does not tie the keys of banks ${unconfirmedSigners.join(", ")} to them.`
+      : "")
   );
 }
 
@@ -67,13 +78,16 @@ function describeStatement({ kind, rank, block_hash, justify_rank }: Statement):
     : `a ${kind} vote in view ${rank.view} for block ${block_hash.slice(0, 16)} at height ${rank.height} (justified by ${justification})`;
 }
 
-function describeProofs(proofs: readonly VerifiedProof[], culprits: readonly Culprit[]): string[] {
+function describeProofs(
+  proofs: readonly VerifiedProof[],
+  { culprits, unconfirmedCulprits }: Attribution,
+): string[] {
   const proofDescriptions = proofs.map(({ proof, offense }, index) => {
     const banks = culprits
       .filter((culprit) => proof.culprits.some(({ key }) => key === culprit.key))
       .map(({ bank }) => bank);
     const signers =
-      banks.length > 0 ? `the keys of banks ${banks.join(", ")}` : "keys without a seat";
+      banks.length > 0 ? `the keys of banks ${banks.join(", ")}` : "keys of no confirmed bank";
     return (
       `Proof ${index}: in epoch ${proof.first.epoch}, ${signers} signed both ${describeStatement(proof.first)} ` +
       `and ${describeStatement(proof.second)}. ${OFFENSE_DESCRIPTIONS[offense]}`
@@ -84,6 +98,10 @@ function describeProofs(proofs: readonly VerifiedProof[], culprits: readonly Cul
       ({ bank, name, key }) =>
         `The key of bank ${bank} (${name}) signed both statements of a proof: ${key}`,
     ),
+    ...unconfirmedCulprits.map(
+      ({ bank, key }) =>
+        `Unconfirmed: key ${key} signed both statements of a proof. The file gives it to bank ${bank} under an admin key that the trusted file lacks; verify with a newer trust anchor.`,
+    ),
     ...proofDescriptions,
     "A proof identifies a key. It does not show who controlled that key.",
   ];
@@ -93,14 +111,17 @@ function describeDocument(document: VerifiedDocument): Omit<Verdict, "verdict"> 
   switch (document.type) {
     case "receipt":
       return {
-        headline: `Valid receipt: ${document.receipt.outcome}, ${document.finality}`,
+        headline:
+          document.finality === "CERTIFIED_IN_CLOSED_EPOCH"
+            ? `Valid receipt, only certified in epoch ${document.epoch}`
+            : `Valid receipt: ${document.receipt.outcome}, ${document.finality}`,
         details: [describeReceipt(document), FINALITY_DESCRIPTIONS[document.finality]],
         result: { outcome: document.receipt.outcome, finality: document.finality },
       };
     case "evidence":
       return {
         headline: "Valid evidence of contradictory signatures",
-        details: describeProofs(document.proofs, document.culprits),
+        details: describeProofs(document.proofs, document),
         result: {
           offenses: document.proofs.map(({ offense }) => offense),
           culprits: document.culprits.map(({ bank }) => bank),
@@ -114,18 +135,31 @@ function describeDocument(document: VerifiedDocument): Omit<Verdict, "verdict"> 
               `Current receipt: ${describeReceipt(current)} ${FINALITY_DESCRIPTIONS[current.finality]}`,
               DISPOSITION_DESCRIPTIONS[disposition],
             ]
-          : ["The document does not show what became of the entry."];
+          : [
+              current
+                ? `The document does not show what became of the entry: its current receipt is only certified in epoch ${current.epoch}, which is closed.`
+                : "The document does not show what became of the entry.",
+            ];
       return {
         headline: `Valid reversal proof: ${disposition ?? "displaced"}`,
         details: [
           `A recovery from a fork displaced this receipt: ${describeReceipt(displaced)}`,
           ...currentDetails,
-          ...describeProofs(document.proofs, document.culprits),
+          ...describeProofs(document.causes, document),
         ],
         result: { disposition },
       };
     }
   }
+}
+
+function describeTrust({ anchorEpoch }: Chain, { newestEpoch }: VerifiedDocument): string {
+  return (
+    `This verdict takes epoch ${newestEpoch} as the newest; if it has closed, verify again with a newer trust anchor.` +
+    (newestEpoch > anchorEpoch
+      ? ` The trusted file ends at epoch ${anchorEpoch}, so the later epochs rest on the replica keys of every committee since.`
+      : "")
+  );
 }
 
 function describeChain({ genesis, id, approvalCount }: Chain): string {
@@ -141,16 +175,30 @@ export async function createVerdict(
 ): Promise<Verdict> {
   try {
     const chain = await verifyInContext("the genesis file", () => verifyGenesis(genesisBytes));
-    const description = describeDocument(await verifyDocument(chain, documentBytes));
-    const details = [...description.details, describeChain(chain)].map(escapeControlCharacters);
+    const document = await verifyDocument(chain, documentBytes);
+    const description = describeDocument(document);
+    const details = [
+      ...description.details,
+      describeTrust(chain, document),
+      describeChain(chain),
+    ].map(escapeControlCharacters);
     return { verdict: "valid", ...description, details };
   } catch (error) {
     return createInvalidVerdict(error);
   }
 }
 
-/** Rethrows any error but `InvalidDocumentError`, which must not be mistaken for a verdict. */
+/** Rethrows an error that the input did not cause, which must not be mistaken for a verdict. */
 export function createInvalidVerdict(error: unknown): Verdict {
+  if (error instanceof UnsupportedDocumentError) {
+    return {
+      verdict: "unsupported",
+      headline: `No verdict: this is ${error.message}`,
+      details: [
+        "This verifier reads receipts, evidence and reversal proofs. Check this file with 'zinnia verify'.",
+      ],
+    };
+  }
   if (!(error instanceof InvalidDocumentError)) {
     throw error;
   }

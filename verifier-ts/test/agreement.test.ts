@@ -1,28 +1,19 @@
 // The Java verifier and this one must give the same verdict for every input.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+
 import { readdirSync, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { type TestContext, test } from "node:test";
 import { verifyDocument, verifyGenesis } from "../src/index.js";
 import { createInvalidVerdict } from "../src/verdict.js";
-import { resolveRepositoryPath, resolveVectorPath, VECTORS } from "./fixtures.js";
+import { resolveRepositoryPath, resolveVectorPath, startJava, VECTORS } from "./fixtures.js";
 import { listMutations } from "./mutations.js";
 
 /** Returns a function that gives the verdict of both verifiers, as [Java, TypeScript]. */
 async function startVerifiers(context: TestContext, genesisFile: string) {
   const chain = await verifyGenesis(readFileSync(genesisFile));
-  const java = spawn(
-    "bash",
-    [
-      "-c",
-      'source bin/launcher.sh && exec_java verifier-ts/test/PrintVerdicts.java "$0"',
-      genesisFile,
-    ],
-    { cwd: resolveRepositoryPath(""), stdio: ["pipe", "pipe", "inherit"] },
-  );
-  context.after(() => java.stdin.end());
+  const java = startJava(context, "verifier-ts/test/PrintVerdicts.java", genesisFile);
   const javaVerdicts = createInterface(java.stdout)[Symbol.asyncIterator]();
   return async (bytes: Uint8Array): Promise<[string, string]> => {
     java.stdin.write(`${Buffer.from(bytes).toString("base64")}\n`);

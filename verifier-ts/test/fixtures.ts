@@ -1,4 +1,6 @@
+import { spawn } from "node:child_process";
 import { readFileSync } from "node:fs";
+import type { TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 
 export interface Vector {
@@ -17,6 +19,17 @@ export function resolveVectorPath(file: string): string {
 
 export function readVector(file: string): Buffer {
   return readFileSync(resolveVectorPath(file));
+}
+
+/** Runs a Java source file with the product's libraries, until the end of the test at most. */
+export function startJava(context: TestContext, sourceFile: string, argument: string) {
+  const java = spawn(
+    "bash",
+    ["-c", 'source bin/launcher.sh && exec_java "$0" "$1"', sourceFile, argument],
+    { cwd: resolveRepositoryPath(""), stdio: ["pipe", "pipe", "inherit"] },
+  );
+  context.after(() => java.kill());
+  return java;
 }
 
 export const VECTORS: Vector[] = JSON.parse(readVector("index.json").toString());

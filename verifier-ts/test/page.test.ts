@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
-import { existsSync } from "node:fs";
+import { existsSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import { chromium } from "playwright-core";
-import { resolveRepositoryPath, resolveVectorPath, VECTORS } from "./fixtures.js";
+import { readVector, resolveRepositoryPath, resolveVectorPath, VECTORS } from "./fixtures.js";
 
 const PAGE_URL = pathToFileURL(resolveRepositoryPath("verifier-ts/page/")).href;
 
@@ -16,13 +17,20 @@ const executablePath =
     )
     .find((file) => existsSync(file));
 
-test("the page gives the verdict of every vector without an outside request", {
-  skip: !executablePath && "Chromium is not in PATH or CHROMIUM",
-}, async (context) => {
+const skip = !executablePath && "Chromium is not in PATH or CHROMIUM";
+
+async function openPage(context: TestContext) {
   const browser = await chromium.launch({ executablePath: executablePath as string });
   context.after(() => browser.close());
   const page = await browser.newPage();
   page.setDefaultTimeout(120_000);
+  return page;
+}
+
+test("the page gives the verdict of every vector without an outside request", {
+  skip,
+}, async (context) => {
+  const page = await openPage(context);
   const problems: string[] = [];
   page.on("console", (message) => problems.push(message.text()));
   page.on("pageerror", (error) => problems.push(error.message));
@@ -49,4 +57,26 @@ test("the page gives the verdict of every vector without an outside request", {
   );
   assert.match(await page.innerText("#verdict"), /"<img src=x>\\u\{202e\}" occurs twice/);
   assert.deepEqual(problems, []);
+});
+
+test("the page judges a file that is chosen again as it is now", { skip }, async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "zinnia-page-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const page = await openPage(context);
+  await page.goto(`${PAGE_URL}index.html`);
+  await page.setInputFiles("#genesis", resolveVectorPath("genesis.json"));
+  const file = join(directory, "document.json");
+  const receipt = readVector("valid/receipt-final.json").toString();
+
+  for (const [content, verdict] of [
+    [receipt, "valid"],
+    [receipt.replace('"amount": "1', '"amount": "2'), "invalid"],
+    ["zinnia-incident-bundle 1\n", "unsupported"],
+    [receipt, "valid"],
+  ] as const) {
+    writeFileSync(file, content);
+    await page.setInputFiles("#document", file);
+    await page.locator(`#verdict.${verdict}`).waitFor();
+  }
+  assert.match(await page.innerText("#document-name"), /^document.json, as it was at /);
 });

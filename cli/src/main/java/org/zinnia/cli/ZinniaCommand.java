@@ -3,6 +3,8 @@ package org.zinnia.cli;
 import org.zinnia.cli.audit.EvidenceCommand;
 import org.zinnia.cli.audit.IncidentCommand;
 import org.zinnia.cli.audit.LogCommand;
+import org.zinnia.cli.audit.ReceiptCommand;
+import org.zinnia.cli.audit.TrustCommand;
 import org.zinnia.cli.audit.VerifyCommand;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandRunner;
@@ -35,6 +37,8 @@ import picocli.CommandLine.Option;
       AccountCommand.class,
       TransferCommand.class,
       VerifyCommand.class,
+      ReceiptCommand.class,
+      TrustCommand.class,
       EvidenceCommand.class,
       IncidentCommand.class,
       LogCommand.class,

@@ -4,18 +4,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.FileTrees;
 import org.zinnia.cli.base.ThrottledProgress;
 import org.zinnia.history.audit.BundleVerifier;
-import org.zinnia.protocol.committee.Genesis;
-import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The options that apply to an incident bundle, and its verification. */
 final class BundleOptions {
@@ -35,35 +31,27 @@ final class BundleOptions {
     return reversalDirectory != null;
   }
 
-  /** The CSV files appear only if the bundle is valid. */
-  BundleVerifier.Result verifyBundle(Path file, Genesis genesis, Consumer<String> progress)
+  /** The CSV files appear only if the bundle is valid and its figures are confirmed. */
+  BundleVerifier.Result verifyBundle(
+      Path file, EpochHistory anchor, EpochHistory known, Consumer<String> progress)
       throws IOException {
     Path scratchDirectory = Files.createTempDirectory(scratchRoot, "zinnia-verify-");
     try (InputStream input = Files.newInputStream(file);
-        ReversalFiles reversals = new ReversalFiles(reversalDirectory, genesis)) {
+        ReversalFiles reversals = new ReversalFiles(reversalDirectory, anchor.getGenesis())) {
       BundleVerifier.Result result =
           BundleVerifier.verifyBundle(
-              input, genesis, scratchDirectory, new ThrottledProgress(progress), reversals);
-      reversals.publishFiles();
+              input, anchor, known, scratchDirectory, new ThrottledProgress(progress), reversals);
+      if (result.isConfirmed()) {
+        reversals.publishFiles();
+      } else if (reversalDirectory != null) {
+        throw new InvalidDataException(
+            "the bundle's figures rest on a closed epoch's keys, so no file is written to "
+                + reversalDirectory
+                + "; export the bundle again");
+      }
       return result;
     } finally {
       FileTrees.deleteTree(scratchDirectory);
     }
-  }
-
-  /** Adds the verified figures to {@code json} and returns them as text. */
-  static List<String> describeResult(
-      BundleVerifier.Result result, Genesis genesis, ObjectNode json) {
-    ArrayNode culprits = json.put("incident", result.manifest().incident()).putArray("culprits");
-    result.culprits().forEach(culprit -> culprits.add(RecordMapper.toJson(culprit)));
-    json.set("summary", RecordMapper.toJson(result.manifest().summary()))
-        .put("checksum", result.checksum().toHex());
-    result.findings().forEach(json.putArray("findings")::add);
-    List<String> lines = new ArrayList<>(result.findings());
-    lines.addAll(
-        IncidentText.formatNetChanges(
-            result.manifest().summary(), bank -> genesis.members().get(bank).name()));
-    lines.add("Checksum: " + result.checksum().toHex());
-    return lines;
   }
 }

@@ -10,6 +10,7 @@ import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.OperatorOptions;
 import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.LinkShaper;
 import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Culprit;
@@ -55,7 +56,9 @@ public final class EvidenceCommand extends BaseCommand {
       if (genesisFile != null && operator.isSpecified()) {
         throw new CommandException(ExitCodes.USAGE, "--genesis excludes --operator and --config");
       }
-      return genesisFile == null ? null : new ClientRuntime(Documents.readGenesis(genesisFile));
+      return genesisFile == null
+          ? null
+          : new ClientRuntime(Documents.readAnchor(genesisFile), 1, LinkShaper.NONE);
     }
 
     final EvidenceDocument fetchEvidence() throws IOException, InterruptedException {
@@ -144,7 +147,7 @@ public final class EvidenceCommand extends BaseCommand {
     }
 
     private static void submitToMembers(ClientRuntime runtime, Document document) {
-      Documents.verify(document, runtime.getHistory().getGenesis());
+      Documents.verify(document, runtime.getHistory());
       QueryClient client = new QueryClient(runtime, null);
       if (document instanceof ReceiptDocument receipt) {
         client.submitReceipt(receipt.receipt());

@@ -95,6 +95,9 @@ public final class IncidentCommand extends BaseCommand {
       },
       footer = "  zinnia incident export 0 incident-0.bundle --config bank0/node.toml")
   static final class Export extends BaseCommand {
+    private static final String EXCLUDED_ADVICE =
+        "ask any other bank for the bundle, which 'zinnia verify' checks without trusting it, or export it from the clean machine that you prepare for the readmission";
+
     @Parameters(index = "0", paramLabel = "ID", description = ID_DESCRIPTION)
     private int id;
 
@@ -107,9 +110,7 @@ public final class IncidentCommand extends BaseCommand {
     public Integer call() throws IOException {
       try (StoredChain chain = log.openChain();
           PendingFile output = new PendingFile(file)) {
-        BundleExporter.Result result =
-            new BundleExporter(chain, id)
-                .writeBundle(output.getOutput(), new ThrottledProgress(this::printProgress));
+        BundleExporter.Result result = writeBundle(chain, output);
         output.publishFile();
         printResult(
             createObject()
@@ -124,11 +125,33 @@ public final class IncidentCommand extends BaseCommand {
                 + file
                 + " --genesis genesis.json --reversals-dir reversals");
         return ExitCodes.SUCCESS;
+      }
+    }
+
+    private BundleExporter.Result writeBundle(StoredChain chain, PendingFile output)
+        throws IOException {
+      try {
+        return new BundleExporter(chain, id)
+            .writeBundle(output.getOutput(), new ThrottledProgress(this::printProgress));
+      } catch (InvalidDataException exception) {
+        requireFollower(chain, exception);
+        throw exception;
       } catch (IllegalStateException exception) {
+        requireFollower(chain, exception);
         throw new CommandException(
             ExitCodes.UNAVAILABLE,
-            "cannot export incident %d: %s. Retry later, or use another replica"
-                .formatted(id, exception.getMessage()));
+            "cannot export incident %d: %s. Retry later. If this log is of an excluded replica, it has ended: %s"
+                .formatted(id, exception.getMessage(), EXCLUDED_ADVICE));
+      }
+    }
+
+    /** Throws if the export failed because the node is excluded, which no retry changes. */
+    private void requireFollower(StoredChain chain, RuntimeException failure) throws IOException {
+      if (id >= 0 && log.listReplicaKeys().stream().anyMatch(chain::isProvenFaulty)) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "cannot export incident %d: %s. This node's replica key is proven faulty, so it is excluded and has stopped following the log: %s"
+                .formatted(id, failure.getMessage(), EXCLUDED_ADVICE));
       }
     }
   }

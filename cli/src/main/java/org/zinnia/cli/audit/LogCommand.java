@@ -15,6 +15,7 @@ import org.zinnia.cli.base.ThrottledProgress;
 import org.zinnia.cli.csv.CsvFile;
 import org.zinnia.cli.option.LogOptions;
 import org.zinnia.history.audit.LogComparison;
+import org.zinnia.history.audit.LogFinality;
 import org.zinnia.history.audit.LogVerifier;
 import org.zinnia.history.audit.StoredChain;
 import org.zinnia.node.config.NodeConfig;
@@ -24,6 +25,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.storage.FileChainStore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,8 +46,11 @@ public final class LogCommand extends BaseCommand {
           "  zinnia log export entries.csv --config bank0/node.toml --from-height 1000 --bank 3")
   static final class Export extends BaseCommand {
     private static final List<String> COLUMNS =
-        Stream.concat(
-                Stream.of("height", "epoch", "leader_time", "outcome"), EntryColumns.NAMES.stream())
+        Stream.of(
+                List.of("height", "epoch", "leader_time", "outcome"),
+                EntryColumns.NAMES,
+                List.of("finality"))
+            .flatMap(List::stream)
             .toList();
 
     @Parameters(paramLabel = "FILE", description = "The file to create.")
@@ -83,9 +88,10 @@ public final class LogCommand extends BaseCommand {
             endHeight,
             tipHeight);
         requireHistory(chain, firstHeight);
+        LogFinality finality = LogFinality.compute(chain);
         ThrottledProgress progress = new ThrottledProgress(this::printProgress);
         for (long height = firstHeight; height <= endHeight; height++) {
-          writeEntries(chain.readCommittedBlock(height), output);
+          writeEntries(chain.readCommittedBlock(height), finality.getVerdict(height), output);
           progress.accept("Height " + height + " of " + endHeight);
         }
         output.publishFile();
@@ -94,14 +100,16 @@ public final class LogCommand extends BaseCommand {
                 .put("file", file.toString())
                 .put("entry_count", entryCount)
                 .put("from_height", firstHeight)
-                .put("to_height", endHeight),
+                .put("to_height", endHeight)
+                .put("final_height", finality.finalHeight()),
             "Wrote %d entries of heights %d to %d to %s."
-                .formatted(entryCount, firstHeight, endHeight, file));
+                .formatted(entryCount, firstHeight, endHeight, file),
+            finality.describeHeights(endHeight));
         return ExitCodes.SUCCESS;
       }
     }
 
-    private void writeEntries(FullBlock block, CsvFile output) {
+    private void writeEntries(FullBlock block, BlockVerdict finality, CsvFile output) {
       BlockHeader header = block.getHeader();
       String time = Instant.ofEpochMilli(header.timestampMillis()).toString();
       block.visitResults(
@@ -113,6 +121,7 @@ public final class LogCommand extends BaseCommand {
                     && bank == Ids.getAccountBank(batch.getCreditAccount(index)))) {
               List<Object> cells = EntryColumns.listCells(batch.getEntry(index).content());
               cells.addAll(0, List.of(header.height(), header.epoch(), time, outcome.name()));
+              cells.add(finality.name());
               output.writeRow(cells);
               entryCount++;
             }
@@ -146,7 +155,9 @@ public final class LogCommand extends BaseCommand {
                 .put("block_hash", result.tip().hash().toHex())
                 .put("epoch", result.epoch())
                 .put("entry_count", result.entryCount())
-                .put("checkpoint_height", result.checkpointHeight()),
+                .put("checkpoint_height", result.checkpointHeight())
+                .put("final_height", result.finality().finalHeight())
+                .put("finality", result.finality().getVerdict(result.tip().height()).name()),
             "VALID log: %d entries up to height %d in epoch %d, block %s."
                 .formatted(
                     result.entryCount(),
@@ -157,7 +168,10 @@ public final class LogCommand extends BaseCommand {
                 ? "It has no checkpoint."
                 : "The recomputed state matches the checkpoint at height "
                     + result.checkpointHeight()
-                    + ".");
+                    + ".",
+            result.finality().describeHeights(result.tip().height()),
+            "Epoch %d is the newest that the log and the trusted file show."
+                .formatted(chain.newestHistory().getEpoch()));
         return ExitCodes.SUCCESS;
       }
     }

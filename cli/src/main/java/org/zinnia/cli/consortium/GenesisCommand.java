@@ -22,6 +22,7 @@ import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.GenesisDocument;
+import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.file.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,7 +45,9 @@ public final class GenesisCommand extends BaseCommand {
   /** Throws unless every bank has approved the genesis in {@code file}. */
   public static void requireApprovals(Path file) throws IOException {
     BankSet missing =
-        Documents.read(file, GenesisDocument.class).findMissingApprovals(LibraryVerifier.INSTANCE);
+        TrustAnchorDocument.readFile(file)
+            .toGenesisDocument()
+            .findMissingApprovals(LibraryVerifier.INSTANCE);
     InvalidDataException.require(
         missing.isEmpty(),
         "%s lacks the approvals of banks %s; see 'zinnia genesis sign' and 'zinnia genesis merge'",

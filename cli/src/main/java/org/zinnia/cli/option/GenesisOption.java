@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.LinkShaper;
 import org.zinnia.client.QueryClient;
-import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
 import picocli.CommandLine.Option;
@@ -16,11 +15,11 @@ public final class GenesisOption {
       names = "--genesis",
       required = true,
       paramLabel = "FILE",
-      description = "The genesis file.")
+      description = "The genesis file, or a trust anchor.")
   public Path file;
 
   public EpochHistory readHistory() throws IOException {
-    return new EpochHistory(Documents.readGenesis(file), LibraryVerifier.INSTANCE);
+    return Documents.readAnchor(file);
   }
 
   /** Returns a runtime that holds the newest epoch of any replica. */

@@ -1,14 +1,19 @@
 package org.zinnia.cli.option;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.history.audit.StoredChain;
 import org.zinnia.node.config.NodeConfig;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
 import picocli.CommandLine.Option;
 
 /** The options that name a stored log: a node's, running or stopped, or a backup. */
@@ -22,8 +27,23 @@ public final class LogOptions {
       description = "A backup or a data directory, instead of --config. Requires --genesis.")
   private @Nullable Path dataDirectory;
 
-  @Option(names = "--genesis", paramLabel = "FILE", description = "The genesis file.")
+  @Option(
+      names = "--genesis",
+      paramLabel = "FILE",
+      description = "The genesis file, or a trust anchor.")
   private @Nullable Path genesisFile;
+
+  /** Returns the public replica keys of the node of {@code --config} that this user can read. */
+  public List<PublicKey> listReplicaKeys() throws IOException {
+    List<PublicKey> keys = new ArrayList<>();
+    for (Path file :
+        configFile == null ? List.<Path>of() : NodeConfig.read(configFile).replicaKeyFiles()) {
+      if (Files.isReadable(file)) {
+        keys.add(KeyFiles.read(file).getPublicKey());
+      }
+    }
+    return keys;
+  }
 
   public StoredChain openChain() throws IOException {
     if (configFile != null && dataDirectory == null) {
@@ -31,10 +51,10 @@ public final class LogOptions {
       return StoredChain.open(
           config.dataDirectory(),
           config.archiveDirectory(),
-          Documents.readGenesis(Objects.requireNonNullElse(genesisFile, config.genesisFile())));
+          Documents.readAnchor(Objects.requireNonNullElse(genesisFile, config.genesisFile())));
     }
     if (configFile == null && dataDirectory != null && genesisFile != null) {
-      return StoredChain.open(dataDirectory, null, Documents.readGenesis(genesisFile));
+      return StoredChain.open(dataDirectory, null, Documents.readAnchor(genesisFile));
     }
     throw new CommandException(
         ExitCodes.USAGE, "expected either --config, or --data-dir with --genesis");

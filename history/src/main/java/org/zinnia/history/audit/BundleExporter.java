@@ -22,6 +22,7 @@ import org.zinnia.history.incident.IncidentScope;
 import org.zinnia.history.incident.IncidentSummary;
 import org.zinnia.history.incident.Timeline;
 import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -135,11 +136,23 @@ public final class BundleExporter {
         scope.branches().stream().map(DisplacedBranch::certificate).toList(),
         MerkleFrontier.load(store::getHistoryNodeOrZero, firstHeight),
         endProof,
+        findEndPath(reader),
         anchorHeights.headSet(firstHeight).stream()
             .map(height -> createAnchor(height, reader))
             .toList(),
         headerIds.stream().map(id -> requireStored(store.getHeader(id), id.height())).toList(),
         checkpoint == null ? null : checkpoint.checkpoint());
+  }
+
+  private @Nullable List<Digest> findEndPath(ChainReader reader) {
+    BlockHeader end = scope.end();
+    if (end.epoch() >= history.getEpoch()) {
+      return null;
+    }
+    BlockHeader winner = history.getStartHeader(end.epoch() + 1);
+    return winner.equals(end)
+        ? null
+        : requireStored(reader.findHistoryPath(end.computeId(), winner), winner.height());
   }
 
   private BundleManifest.Anchor createAnchor(long height, ChainReader reader) {

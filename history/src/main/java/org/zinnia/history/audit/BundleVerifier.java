@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.history.branch.DisplacedBranch;
@@ -15,7 +16,9 @@ import org.zinnia.history.incident.IncidentSummary;
 import org.zinnia.history.incident.Reversal;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.ByteReader;
@@ -27,6 +30,7 @@ import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.Findings;
 import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
@@ -42,12 +46,27 @@ public final class BundleVerifier {
   private static final long MAXIMUM_STATE_BYTES = 4L << 30;
   private static final long SYNC_INTERVAL_BYTES = 32 << 20;
 
-  /** {@code findings} has one sentence for each element. */
+  /**
+   * @param finality the verdict of the last surviving block
+   * @param isConfirmed false if the summary rests on what only a closed epoch's keys have certified
+   * @param findings one sentence for each element
+   */
   public record Result(
-      BundleManifest manifest, List<Culprit> culprits, Digest checksum, List<String> findings) {}
+      BundleManifest manifest,
+      Attribution attribution,
+      BlockVerdict finality,
+      boolean isConfirmed,
+      BranchCoverage coverage,
+      Digest checksum,
+      List<String> findings) {
+    public List<Culprit> culprits() {
+      return attribution.confirmed();
+    }
+  }
 
   private final BundleFile.Reader reader;
   private final BundleManifest manifest;
+  private final EpochHistory anchor;
   private final EpochHistory history;
   private final FileChainStore store;
   private final Consumer<String> progress;
@@ -56,22 +75,20 @@ public final class BundleVerifier {
 
   private BundleVerifier(
       BundleFile.Reader reader,
-      EpochHistory genesisHistory,
+      EpochHistory anchor,
+      EpochHistory known,
       FileChainStore store,
       Consumer<String> progress)
       throws IOException {
     this.reader = reader;
     this.store = store;
     this.progress = progress;
-    byte[] json = reader.pollFrame(BundleFile.FrameType.MANIFEST);
-    if (json == null) {
-      throw new InvalidDataException("the bundle has no manifest");
-    }
-    manifest = BundleManifest.parse(json);
-    Documents.requireChain(manifest.chainId(), genesisHistory);
-    history = Documents.appendRecords(genesisHistory, manifest.epochRecords());
+    this.anchor = anchor;
+    manifest = BundleManifest.readFrame(reader);
+    Documents.requireChain(manifest.chainId(), anchor);
+    history = known.mergeRecords(manifest.epochRecords());
     InvalidDataException.require(
-        manifest.incident() >= 0 && manifest.incident() < history.getEpoch(),
+        manifest.incident() >= 0 && manifest.incident() < manifest.epochRecords().size(),
         "the bundle lacks the epoch record of incident %d",
         manifest.incident());
   }
@@ -80,8 +97,27 @@ public final class BundleVerifier {
    * Throws {@link InvalidDataException} with the first fault. What {@code reversals} has received
    * is valid only if this returns.
    *
+   * @param anchor the trusted epochs
+   * @param known {@code anchor}, or its extension by the records of other documents
    * @param scratchDirectory an empty directory with room for the bundle; the caller deletes it
    */
+  public static Result verifyBundle(
+      InputStream input,
+      EpochHistory anchor,
+      EpochHistory known,
+      Path scratchDirectory,
+      Consumer<String> progress,
+      Consumer<Reversal> reversals)
+      throws IOException {
+    try (FileChainStore store = FileChainStore.open(scratchDirectory, anchor.getChainId())) {
+      return new BundleVerifier(new BundleFile.Reader(input), anchor, known, store, progress)
+          .verifyIncident(reversals);
+    } catch (IllegalStateException exception) {
+      throw new InvalidDataException("the bundle is incomplete: " + exception.getMessage());
+    }
+  }
+
+  /** Trusts only the genesis. */
   public static Result verifyBundle(
       InputStream input,
       Genesis genesis,
@@ -89,46 +125,58 @@ public final class BundleVerifier {
       Consumer<String> progress,
       Consumer<Reversal> reversals)
       throws IOException {
-    EpochHistory history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
-    try (FileChainStore store = FileChainStore.open(scratchDirectory, history.getChainId())) {
-      return new BundleVerifier(new BundleFile.Reader(input), history, store, progress)
-          .verifyIncident(reversals);
-    } catch (IllegalStateException exception) {
-      throw new InvalidDataException("the bundle is incomplete: " + exception.getMessage());
-    }
+    EpochHistory anchor = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
+    return verifyBundle(input, anchor, anchor, scratchDirectory, progress, reversals);
   }
 
   private Result verifyIncident(Consumer<Reversal> reversals) throws IOException {
     int epoch = manifest.incident();
-    manifest.proofs().forEach(proof -> proof.verify(history.getVerifier()));
-    List<String> proofFindings =
-        Findings.describeProofs(
-            manifest.proofs(),
-            Attribution.of(
-                Culprit.listAll(manifest.proofs(), history), history, history.getPrefix(0)));
-    List<Proof> proofs = IncidentProofs.selectProofs(history, epoch, manifest.proofs());
-    InvalidDataException.require(
-        proofs.equals(manifest.proofs()),
-        "the bundle's proofs differ from those that its epoch record and its epoch require");
+    List<Proof> proofs = verifyProofs();
     for (Certificate certificate : manifest.commitCertificates()) {
       ChainChecker.verifyCertificate(certificate, StatementKind.COMMIT, history);
     }
-    history.verifyBlockProof(manifest.endProof());
+    BlockVerdict finality = EndAudit.verifyEnd(manifest, history);
     importSurvivingBlocks();
     importDisplacedBlocks();
     LedgerSnapshot state = readState();
     Digest checksum = reader.finishFile();
 
-    DecisionAudit.verifyDecision(history, epoch, new BundleBlocks(store, manifest));
+    BundleBlocks blocks = new BundleBlocks(store, manifest);
+    DecisionAudit.verifyDecision(history, epoch, blocks);
+    IncidentScope scope = verifyScope();
+    StateAudit stateAudit = new StateAudit(state, manifest.checkpoint(), history);
+    verifySummary(scope, state, reversals.andThen(stateAudit::checkCurrencies));
+    BranchCoverage coverage =
+        BranchCoverage.compute(
+            history.getRecords().get(epoch).decision(), scope.branches(), blocks);
+    Attribution culprits =
+        Attribution.of(Culprit.listSeated(proofs, history, epoch), history, anchor);
+
     describeDecision();
-    verifySummary(state, reversals);
-    findings.add(
-        "At height %d the balances in each of %s have the same total as in the genesis."
-            .formatted(
-                state.getHeight(), CurrencyAudit.verifyBalances(state, history.getGenesis())));
-    findings.addAll(proofFindings);
+    describeSummary(scope, finality);
+    findings.addAll(coverage.listFindings());
+    if (stateAudit.hasUnconfirmedCurrency()) {
+      findings.add(
+          "Unconfirmed: a currency of the net changes comes from a state that only a closed epoch has certified. Export the bundle again.");
+    }
+    findings.add(stateAudit.verifyBalances(scope.end()));
+    findings.addAll(Findings.describeProofs(proofs, culprits));
     findings.add("The timeline is the exporting replica's own account and cannot be verified.");
-    return new Result(manifest, Culprit.listAll(proofs, history), checksum, findings);
+    findings.add(Findings.describeTrust(history, anchor));
+    boolean isConfirmed =
+        finality != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH && !stateAudit.hasUnconfirmedCurrency();
+    return new Result(manifest, culprits, finality, isConfirmed, coverage, checksum, findings);
+  }
+
+  /** Returns the proofs that belong to this incident. */
+  private List<Proof> verifyProofs() {
+    manifest.proofs().forEach(proof -> proof.verify(history.getVerifier()));
+    List<Proof> proofs =
+        IncidentProofs.selectProofs(history, manifest.incident(), manifest.proofs());
+    InvalidDataException.require(
+        manifest.proofs().containsAll(proofs),
+        "the bundle's proofs differ from those that its epoch record and its epoch require");
+    return proofs;
   }
 
   private void importSurvivingBlocks() throws IOException {
@@ -204,7 +252,7 @@ public final class BundleVerifier {
                 decision.winner().height()));
   }
 
-  private void verifySummary(LedgerSnapshot state, Consumer<Reversal> reversals) {
+  private IncidentScope verifyScope() {
     IncidentScope scope =
         IncidentScope.find(history, manifest.incident(), manifest.commitCertificates(), store);
     InvalidDataException.require(
@@ -213,6 +261,19 @@ public final class BundleVerifier {
             .toList()
             .equals(manifest.commitCertificates()),
         "the bundle's displaced blocks do not match its commit certificates");
+    InvalidDataException.require(
+        scope.end().epoch() > scope.epoch(),
+        "the replay ends with a block of epoch %d, which this incident closed",
+        scope.end().epoch());
+    for (DisplacedBranch branch : scope.branches()) {
+      BlockHeader tip = Objects.requireNonNull(store.getHeader(branch.certificate().getBlockId()));
+      history.verifyBlockProof(new BlockProof(tip, null, branch.certificate()));
+    }
+    return scope;
+  }
+
+  private void verifySummary(
+      IncidentScope scope, LedgerSnapshot state, Consumer<Reversal> reversals) {
     IncidentSummary summary =
         IncidentAnalysis.computeSummary(
             scope,
@@ -230,6 +291,10 @@ public final class BundleVerifier {
                     name,
                     claimed.get(name),
                     value));
+  }
+
+  private void describeSummary(IncidentScope scope, BlockVerdict finality) {
+    IncidentSummary summary = manifest.summary();
     for (DisplacedBranch branch : scope.branches()) {
       findings.add(
           "Banks %s certified the displaced heights %d to %d."
@@ -244,8 +309,19 @@ public final class BundleVerifier {
                 summary.keptCount(),
                 summary.replayedCount(),
                 summary.revertedCount(),
-                manifest.endProof().isFinal() ? "final" : "saved, not yet final,",
+                switch (finality) {
+                  case FINAL -> "final";
+                  case SAVED -> "saved, not yet final,";
+                  case CERTIFIED_IN_CLOSED_EPOCH -> "unconfirmed";
+                },
                 scope.end().height()));
+    if (finality == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH) {
+      findings.add(
+          "Unconfirmed: that block is only certified in epoch %d, which is closed, so no count and no net change is proven. Export the bundle again."
+              .formatted(manifest.endProof().certificate().statement().epoch()));
+    }
+    findings.add(
+        "The counts are a lower bound: they and the net changes cover only blocks whose commit certificate is in the bundle.");
     CurrencyAudit.verifyNetChanges(summary)
         .forEach(
             currency -> findings.add("The banks' net changes in " + currency + " sum to zero."));

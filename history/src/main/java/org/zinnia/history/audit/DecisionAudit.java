@@ -90,7 +90,7 @@ final class DecisionAudit {
   }
 
   /** The surviving block above the fork must be known, or the branch could be a surviving one. */
-  private static Branch requireBranch(BlockSource blocks, BlockId tip) {
+  static Branch requireBranch(BlockSource blocks, BlockId tip) {
     Branch branch = Branch.find(blocks, tip);
     if (branch == null
         || (!branch.suffix().isEmpty() && blocks.getCommittedId(branch.forkHeight() + 1) == null)) {

@@ -18,7 +18,8 @@ import org.zinnia.protocol.hash.MerkleFrontier;
 public final class LogVerifier {
 
   /** {@code checkpointHeight} is that of the checkpoint whose state root was recomputed, or 0. */
-  public record Result(BlockId tip, long entryCount, int epoch, long checkpointHeight) {}
+  public record Result(
+      BlockId tip, long entryCount, int epoch, long checkpointHeight, LogFinality finality) {}
 
   private LogVerifier() {}
 
@@ -29,6 +30,7 @@ public final class LogVerifier {
     if (committed != null) {
       ChainChecker.verifyCertificate(committed, StatementKind.COMMIT, history);
     }
+    LogFinality finality = LogFinality.compute(chain);
     Certificate checkpoint = chain.findCheckpointCertificate();
     long checkpointHeight = checkpoint == null ? 0 : checkpoint.getRank().height();
     long tipHeight = chain.findCertifiedHeight();
@@ -55,7 +57,8 @@ public final class LogVerifier {
         ledger.getEpoch() == history.getEpoch(),
         "the log lacks the branch that the change of epoch %d chose; a recovery may be in progress",
         ledger.getEpoch());
-    return new Result(id, block.getHeader().entryCount(), ledger.getEpoch(), checkpointHeight);
+    return new Result(
+        id, block.getHeader().entryCount(), ledger.getEpoch(), checkpointHeight, finality);
   }
 
   private static void executeBlock(Ledger ledger, FullBlock block) {

@@ -22,29 +22,42 @@ import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
-import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.storage.FileChainStore;
 
-/** A read-only view of a running or stopped replica's data directory, or of a backup. */
-public record StoredChain(FileChainStore store, EpochHistory history) implements Closeable {
+/**
+ * A read-only view of a running or stopped replica's data directory, or of a backup.
+ *
+ * @param history the epochs that the directory has records of
+ * @param newestHistory those and the further epochs of the trust anchor
+ */
+public record StoredChain(FileChainStore store, EpochHistory history, EpochHistory newestHistory)
+    implements Closeable {
 
-  /** Verifies the stored epoch records, and throws unless the directory is of this genesis. */
   public static StoredChain open(
       Path dataDirectory, @Nullable Path archiveDirectory, Genesis genesis) throws IOException {
+    return open(
+        dataDirectory, archiveDirectory, new EpochHistory(genesis, LibraryVerifier.INSTANCE));
+  }
+
+  /** Verifies the stored epoch records, and throws if the directory contradicts {@code anchor}. */
+  public static StoredChain open(
+      Path dataDirectory, @Nullable Path archiveDirectory, EpochHistory anchor) throws IOException {
     FileChainStore store = FileChainStore.openReadOnly(dataDirectory, archiveDirectory);
     try {
-      EpochHistory history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
       InvalidDataException.require(
-          store.getChainId().equals(history.getChainId()),
+          store.getChainId().equals(anchor.getChainId()),
           "%s is of chain %s, but the genesis is chain %s",
           dataDirectory,
           store.getChainId().toHex(),
-          history.getChainId().toHex());
-      return new StoredChain(
-          store, Documents.appendRecords(history, ReplicaContext.loadEpochRecords(store)));
+          anchor.getChainId().toHex());
+      List<EpochRecord> records = ReplicaContext.loadEpochRecords(store);
+      EpochHistory newest = anchor.mergeRecords(records);
+      return new StoredChain(store, newest.getPrefix(records.size()), newest);
     } catch (RuntimeException exception) {
       store.close();
       throw exception;
@@ -62,17 +75,31 @@ public record StoredChain(FileChainStore store, EpochHistory history) implements
 
   /** Returns the highest height that a stored certificate or an epoch record commits. */
   public long findCertifiedHeight() {
-    Stream<BlockId> certified =
-        Stream.of(findCommitCertificate(), findCheckpointCertificate())
-            .filter(Objects::nonNull)
-            .map(Certificate::getBlockId);
-    Stream<BlockId> winners =
-        history.getRecords().stream().map(record -> record.decision().winner().computeId());
-    return Stream.concat(certified, winners)
+    return listCertificates().stream()
+        .mapToLong(certificate -> certificate.getBlockId().height())
+        .reduce(findWinnerHeight(history), Math::max);
+  }
+
+  /** Returns whether the stored proofs name {@code replicaKey}, which ends that replica's log. */
+  public boolean isProvenFaulty(PublicKey replicaKey) {
+    return Proof.collectKeys(listProofs()).contains(replicaKey);
+  }
+
+  /** Returns the height of the highest winner of {@code epochs} on the stored chain, or 0. */
+  long findWinnerHeight(EpochHistory epochs) {
+    return epochs.getRecords().stream()
+        .map(record -> record.decision().winner().computeId())
         .filter(id -> Branch.isCommitted(store, id))
         .mapToLong(BlockId::height)
         .max()
         .orElse(0);
+  }
+
+  /** Returns the stored certificates of the committed chain, without verifying them. */
+  List<Certificate> listCertificates() {
+    return Stream.of(findCommitCertificate(), findCheckpointCertificate())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   @Nullable Certificate findCommitCertificate() {

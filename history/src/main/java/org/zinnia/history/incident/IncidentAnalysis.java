@@ -131,7 +131,10 @@ public final class IncidentAnalysis {
       return;
     }
     unusedCount += entry.current() == null ? 1 : 0;
-    Digest result = entry.previous().getContent().hashResult(entry.previous().getOutcome());
+    // Every outcome but APPLIED states the same effect on the balances.
+    boolean wasApplied = entry.previous().getOutcome() == Outcome.APPLIED;
+    Digest result =
+        entry.previous().getContent().hashResult(wasApplied ? Outcome.APPLIED : Outcome.CANCELLED);
     if (isRepeatable ? repeatableReversals.add(result) : !repeatableReversals.contains(result)) {
       reversals.accept(applyReversal(entry, currencies));
     }

@@ -54,7 +54,8 @@ record IncidentView(
             .put(
                 "seats_after", decision == null ? null : history.getCommittee(epoch + 1).getSize());
     ArrayNode culprits = json.putArray("culprits");
-    Culprit.listAll(proofs, history).forEach(culprit -> culprits.add(RecordMapper.toJson(culprit)));
+    Culprit.listSeated(proofs, history, epoch)
+        .forEach(culprit -> culprits.add(RecordMapper.toJson(culprit)));
     return json;
   }
 
@@ -124,7 +125,8 @@ record IncidentView(
         .set("first", RecordMapper.toJson(proof.first()))
         .set("second", RecordMapper.toJson(proof.second()));
     ArrayNode banks = json.putArray("banks");
-    Culprit.listAll(List.of(proof), head.history()).forEach(culprit -> banks.add(culprit.bank()));
+    Culprit.listSeated(List.of(proof), head.history(), epoch)
+        .forEach(culprit -> banks.add(culprit.bank()));
   }
 
   private void describeDecision(ObjectNode json, Decision decision) {

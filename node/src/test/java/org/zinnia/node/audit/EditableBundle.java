@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.zinnia.history.audit.BundleFile;
 import org.zinnia.history.audit.BundleFile.FrameType;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.document.Documents;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -60,6 +62,40 @@ final class EditableBundle {
             .findFirst()
             .orElseThrow();
     block[block.length - Signature.LENGTH - 1] ^= 1;
+  }
+
+  /** Removes or replaces one part of the manifest, or nothing. Outer parts are the most likely. */
+  void changeRandomPart(Random random) {
+    JsonNode parent = manifest;
+    JsonNode part = selectChild(parent, random);
+    while (!part.isEmpty() && random.nextBoolean()) {
+      parent = part;
+      part = selectChild(parent, random);
+    }
+    JsonNode selected = part;
+    if (parent instanceof ArrayNode array) {
+      array.removeIf(selected::equals);
+      return;
+    }
+    String name =
+        parent
+            .propertyStream()
+            .filter(field -> field.getValue().equals(selected))
+            .findFirst()
+            .orElseThrow()
+            .getKey();
+    List<JsonNode> namesakes = manifest.findValues(name);
+    JsonNode replacement =
+        switch (random.nextInt(3)) {
+          case 0 -> selected.isArray() ? manifest.arrayNode() : manifest.nullNode();
+          case 1 -> namesakes.get(random.nextInt(namesakes.size())).deepCopy();
+          default -> selected;
+        };
+    ((ObjectNode) parent).set(name, replacement);
+  }
+
+  private static JsonNode selectChild(JsonNode parent, Random random) {
+    return parent.valueStream().toList().get(random.nextInt(parent.size()));
   }
 
   byte[] encode() throws IOException {

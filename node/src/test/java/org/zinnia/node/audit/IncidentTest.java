@@ -36,6 +36,8 @@ import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Culprit;
+import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.storage.FileChainStore;
 import tools.jackson.databind.JsonNode;
 
@@ -183,6 +185,24 @@ class IncidentTest {
           .isNull();
       assertThat(LogComparison.compareLogs(first.store(), displaced).firstDifferentHeight())
           .isEqualTo(forkHeight + 1);
+    }
+  }
+
+  @Test
+  void marksTheBlocksOfTheLosingSideAsNotFinal() throws IOException {
+    Path losingSide = directory.resolve("used2/data");
+    try (StoredChain surviving = openChain(0);
+        StoredChain displaced = StoredChain.open(losingSide, null, cluster.network.genesis());
+        StoredChain anchored = StoredChain.open(losingSide, null, surviving.history())) {
+      Decision decision = surviving.history().getRecords().getFirst().decision();
+      long height = decision.displaced().getFirst().forkHeight() + 1;
+
+      assertThat(LogVerifier.verifyLog(surviving, _ -> {}).finality().getVerdict(height))
+          .isEqualTo(BlockVerdict.FINAL);
+      assertThat(LogVerifier.verifyLog(displaced, _ -> {}).finality().getVerdict(height))
+          .isEqualTo(BlockVerdict.SAVED);
+      assertThat(LogVerifier.verifyLog(anchored, _ -> {}).finality().getVerdict(height))
+          .isEqualTo(BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH);
     }
   }
 

@@ -1,0 +1,133 @@
+package org.zinnia.history.audit;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.history.incident.IncidentSummary;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.document.Document;
+import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.document.ReversalDocument;
+import org.zinnia.protocol.document.Verdict;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/** Compares documents that are each valid under the same newest epoch. */
+public final class CaseAudit {
+  private record Sequence(int gatewayId, long sequence) {}
+
+  private record NamedReceipt(String name, Receipt receipt) {}
+
+  private record NamedSummary(String name, IncidentSummary summary) {}
+
+  private final EpochHistory history;
+  private final Map<Sequence, NamedReceipt> currentReceipts = new HashMap<>();
+  private final List<NamedReceipt> closedReceipts = new ArrayList<>();
+  private final Map<BlockHeader, String> reversalNames = new HashMap<>();
+  private final Map<Integer, NamedSummary> summaries = new HashMap<>();
+  private final List<String> disagreements = new ArrayList<>();
+
+  public CaseAudit(EpochHistory history) {
+    this.history = history;
+  }
+
+  public void addDocument(String name, Document document, Verdict verdict) {
+    if (document instanceof ReceiptDocument receipt) {
+      addReceipt(new NamedReceipt(name, receipt.receipt()), verdict);
+    } else if (document instanceof ReversalDocument(_, _, ReversalProof reversal, _)) {
+      reversalNames.putIfAbsent(reversal.displacedReceipt().blockProof().header(), name);
+      if (reversal.current() != null) {
+        addReceipt(new NamedReceipt(name, reversal.current()), verdict);
+      }
+    }
+  }
+
+  public void addBundle(String name, BundleManifest manifest) {
+    NamedSummary other =
+        summaries.putIfAbsent(manifest.incident(), new NamedSummary(name, manifest.summary()));
+    if (other != null && !hasSameFigures(other.summary, manifest.summary())) {
+      disagreements.add(
+          "%s and %s give different figures for incident %d."
+              .formatted(other.name, name, manifest.incident()));
+    }
+  }
+
+  public List<String> getDisagreements() {
+    return disagreements;
+  }
+
+  /** Returns the epoch changes that displaced a block or proved a key, and have no bundle here. */
+  public List<Integer> listMissingIncidents() {
+    return history.getRecords().stream()
+        .filter(
+            record ->
+                !record.decision().displaced().isEmpty() || !record.decision().proofs().isEmpty())
+        .map(EpochRecord::getClosedEpoch)
+        .filter(epoch -> !summaries.containsKey(epoch))
+        .toList();
+  }
+
+  /** Says what the other documents show about each receipt that only a closed epoch certified. */
+  public List<String> describeClosedReceipts() {
+    List<String> findings = new ArrayList<>();
+    for (NamedReceipt closed : closedReceipts) {
+      String reversalName = reversalNames.get(closed.receipt.blockProof().header());
+      NamedReceipt current = currentReceipts.get(getSequence(closed.receipt));
+      if (reversalName != null) {
+        findings.add(
+            "The block of the receipt in %s is displaced, as %s shows."
+                .formatted(closed.name, reversalName));
+      }
+      if (current != null) {
+        findings.add(
+            "The result in %s is %s by %s."
+                .formatted(
+                    closed.name,
+                    hasSameResult(closed.receipt, current.receipt) ? "confirmed" : "superseded",
+                    current.name));
+      }
+    }
+    return findings;
+  }
+
+  private void addReceipt(NamedReceipt added, Verdict verdict) {
+    if (verdict.finality() == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH) {
+      closedReceipts.add(added);
+      return;
+    }
+    Sequence sequence = getSequence(added.receipt);
+    NamedReceipt other = currentReceipts.putIfAbsent(sequence, added);
+    if (other != null && !hasSameResult(other.receipt, added.receipt)) {
+      disagreements.add(
+          "%s and %s give different results for entry %d of gateway %s, which shows a fork. Present both with 'zinnia evidence submit'."
+              .formatted(
+                  other.name,
+                  added.name,
+                  sequence.sequence,
+                  Ids.formatGatewayId(sequence.gatewayId)));
+    }
+  }
+
+  private static Sequence getSequence(Receipt receipt) {
+    return new Sequence(receipt.content().gatewayId(), receipt.content().sequence());
+  }
+
+  private static boolean hasSameResult(Receipt first, Receipt second) {
+    return first.content().equals(second.content()) && first.outcome() == second.outcome();
+  }
+
+  /**
+   * Two replicas can hold certificates for different tips of a branch whose last blocks are empty.
+   */
+  private static boolean hasSameFigures(IncidentSummary first, IncidentSummary second) {
+    return first.keptCount() == second.keptCount()
+        && first.replayedCount() == second.replayedCount()
+        && first.revertedCount() == second.revertedCount()
+        && first.netChanges().equals(second.netChanges());
+  }
+}
