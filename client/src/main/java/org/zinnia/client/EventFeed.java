@@ -1,52 +1,82 @@
 package org.zinnia.client;
 
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
- * One bank's debits, credits and reversals. Every event is verified, but nothing proves that a
- * replica omits none, so only the first replica advances the cursor. While it is unavailable the
- * others supply events, and afterwards it repeats that part. Not thread-safe.
+ * One bank's debits, credits and reversals, each once, through failovers, recoveries and restarts.
+ *
+ * <p>Every event is verified, but nothing proves that a replica omits none. So the feed prefers the
+ * bank's own replica, and has it confirm in the background what others have supplied. Events repeat
+ * only if that finds a difference. Not thread-safe.
  */
 public final class EventFeed implements AutoCloseable {
-  private static final long PROBE_INTERVAL_MILLIS = 5_000;
+  private static final long RETRY_INTERVAL_MILLIS = 5_000;
+  private static final long POLL_MILLIS = 20;
 
   /**
-   * Store {@code cursor} atomically with the effects of the batch.
+   * Store {@code cursor} atomically with the effects of the batch. {@link EventId} identifies the
+   * events.
    *
    * @param transfers applied transfers that debit or credit an account of the bank, in log order
-   * @param reversals what a recovery did with such transfers
+   * @param reversals what a recovery did with such transfers, and with the bank's other entries
+   * @param cursor its height is that up to which a trusted replica has confirmed the feed
+   * @param isStale whether newer events may exist that the replica cannot supply now
+   * @param replicaBank the bank whose replica supplied the batch
+   * @param completeHeight the height up to which, by that replica, every event is delivered
+   * @param hasMoreReversals whether that replica has reversals that it has not delivered
+   * @param mayRepeat whether the feed went back for omitted events, and so repeats others
+   * @param failoverReason why the feed left its first replica, or null while it is there
    */
   public record Batch(
       List<Receipt> transfers,
       List<ReversalProof> reversals,
       Wire.EventCursor cursor,
-      boolean isStale) {}
+      boolean isStale,
+      int replicaBank,
+      long completeHeight,
+      boolean hasMoreReversals,
+      boolean mayRepeat,
+      @Nullable String failoverReason) {}
 
+  private final FeedTransport transport;
   private final Supplier<List<Integer>> listBanks;
-  private final BiFunction<Integer, Wire.EventCursor, EventStream> openStream;
+  private final FeedTracker tracker;
+  private final boolean includeSaved;
+  private final int ownBank;
   private List<Integer> banks;
-  private Wire.EventCursor trustedCursor;
-  private int bankIndex;
+  private int epoch;
   private EventStream stream;
-  private @Nullable EventStream probe;
-  private long nextProbeMillis;
+
+  /** An audit at the stream's replica if that is trusted, and otherwise a probe of the first. */
+  private @Nullable EventStream secondStream;
+
+  private long secondStreamMillis;
+  private @Nullable String failoverReason;
   private boolean isClosed;
 
+  /** {@code listBanks} gives the replicas of the newest epoch, with the bank's own first. */
   EventFeed(
+      FeedTransport transport,
       Supplier<List<Integer>> listBanks,
-      Wire.EventCursor cursor,
-      BiFunction<Integer, Wire.EventCursor, EventStream> openStream) {
+      FeedTracker tracker,
+      boolean includeSaved) {
+    this.transport = transport;
     this.listBanks = listBanks;
-    this.openStream = openStream;
+    this.tracker = tracker;
+    this.includeSaved = includeSaved;
+    ownBank = tracker.getDeliveredPosition().getBank();
+    epoch = transport.getHistory().getEpoch();
     banks = listBanks.get();
-    trustedCursor = cursor;
-    stream = openStream.apply(banks.getFirst(), cursor);
+    tracker.distrustProvenReplicas(transport.getHistory());
+    stream = openStream(banks.getFirst(), tracker.getDeliveredPosition());
+    secondStreamMillis = transport.getTimeMillis();
   }
 
   /**
@@ -54,71 +84,151 @@ public final class EventFeed implements AutoCloseable {
    * replica has failed; the next call tries them again.
    */
   public Batch readBatch() throws InterruptedException {
-    if (bankIndex != 0 && !isClosed && !listBanks.get().contains(banks.getFirst())) {
-      // The first replica has lost its seat, so waiting for it would stop the cursor.
-      closeProbe();
-      stream.close();
-      banks = listBanks.get();
-      bankIndex = 0;
-      stream = openStream.apply(banks.getFirst(), trustedCursor);
+    UnavailableException firstFailure = null;
+    for (int failureCount = 0; failureCount < banks.size() && !isClosed; ) {
+      try {
+        Batch batch = pollBatch();
+        if (batch != null) {
+          return batch;
+        }
+      } catch (UnavailableException exception) {
+        firstFailure = firstFailure == null ? exception : firstFailure;
+        failureCount++;
+        failOver(Objects.requireNonNull(exception.getMessage()), RETRY_INTERVAL_MILLIS);
+      }
     }
-    Batch probed = bankIndex == 0 ? null : pollFirstReplica();
-    Batch batch = probed != null ? probed : readWithFailover();
-    trustedCursor = bankIndex == 0 ? batch.cursor : trustedCursor;
-    return new Batch(batch.transfers, batch.reversals, trustedCursor, batch.isStale);
+    throw firstFailure != null ? firstFailure : new UnavailableException("the feed is closed");
   }
 
   @Override
   public void close() {
     isClosed = true;
     stream.close();
-    closeProbe();
+    closeSecondStream(0);
   }
 
-  private Batch readWithFailover() throws InterruptedException {
-    UnavailableException firstFailure = null;
-    for (int attempt = 0; attempt < banks.size() && !isClosed; attempt++) {
-      try {
-        return stream.readBatch();
-      } catch (UnavailableException exception) {
-        firstFailure = firstFailure == null ? exception : firstFailure;
-        closeProbe();
-        bankIndex = (bankIndex + 1) % banks.size();
-        stream = openStream.apply(banks.get(bankIndex), trustedCursor);
-      }
+  private @Nullable Batch pollBatch() throws InterruptedException {
+    followEpoch();
+    if (!isTrusted()) {
+      probeFirstReplica();
     }
-    throw firstFailure != null ? firstFailure : new UnavailableException("the feed is closed");
+    boolean isAuditing = isTrusted() && secondStream != null && pollAudit();
+    FeedVerifier.VerifiedBatch batch = stream.pollBatch(isAuditing ? 0 : POLL_MILLIS);
+    return batch == null ? null : deliverBatch(batch);
   }
 
-  /** Returns to the first replica as soon as it has a batch, without waiting for it. */
-  private @Nullable Batch pollFirstReplica() throws InterruptedException {
-    EventStream current = probe;
-    if (current == null) {
-      if (!isClosed && ClientLoop.getTimeMillis() >= nextProbeMillis) {
-        probe = openStream.apply(banks.getFirst(), trustedCursor);
-      }
-      return null;
+  private Batch deliverBatch(FeedVerifier.VerifiedBatch verified) {
+    int replicaBank = stream.getReplicaBank();
+    boolean mayRepeat = tracker.isRepeating();
+    boolean isStalled = stream.isStalled();
+    tracker.recordBatch(verified, replicaBank, isTrusted());
+    if (isTrusted()
+        && tracker.hasUnconfirmedEvents()
+        && verified.isSettled()
+        && isSecondStreamDue()) {
+      secondStream = openStream(replicaBank, tracker.startAudit());
     }
+    Wire.EventCursor position = verified.position();
+    Batch batch =
+        new Batch(
+            verified.transfers(),
+            verified.reversals(),
+            tracker.createCursor(),
+            verified.isStale() || isStalled,
+            replicaBank,
+            verified.reversalState() == Wire.EventBatch.Reversals.REVERSALS_REMAINING
+                ? position.getFinalHeight()
+                : position.getHeight(),
+            verified.reversalState() != Wire.EventBatch.Reversals.REVERSALS_DELIVERED,
+            mayRepeat,
+            replicaBank == banks.getFirst() ? null : failoverReason);
+    if (isStalled && banks.size() > 1) {
+      // A probe cannot tell that a replica which claims to be current will stall again.
+      failOver(
+          "replica %d: the feed stays at height %d".formatted(replicaBank, position.getHeight()),
+          verified.isStale() ? RETRY_INTERVAL_MILLIS : 4 * EventStream.STALL_TIMEOUT_MILLIS);
+    }
+    return batch;
+  }
+
+  /** A seat's key or address can change with the epoch, so the stream starts again. */
+  private void followEpoch() {
+    EpochHistory history = transport.getHistory();
+    if (history.getEpoch() != epoch) {
+      epoch = history.getEpoch();
+      banks = listBanks.get();
+      tracker.distrustProvenReplicas(history);
+      moveStream(banks.getFirst(), 0);
+    }
+  }
+
+  /** A bank without a seat, or a feed that is bound to one replica, has no better witness. */
+  private boolean isTrusted() {
+    return stream.getReplicaBank() == ownBank || !banks.contains(ownBank);
+  }
+
+  private void failOver(String reason, long probeDelayMillis) {
+    int index = banks.indexOf(stream.getReplicaBank());
+    failoverReason = index == 0 ? reason : failoverReason;
+    moveStream(
+        banks.get((index + 1) % banks.size()),
+        index == 0 ? probeDelayMillis : RETRY_INTERVAL_MILLIS);
+  }
+
+  private void probeFirstReplica() throws InterruptedException {
+    if (isSecondStreamDue()) {
+      secondStream = openStream(ownBank, tracker.getDeliveredPosition());
+    }
+    FeedVerifier.VerifiedBatch batch = pollSecondStream();
+    if (batch != null && batch.isStale()) {
+      closeSecondStream(RETRY_INTERVAL_MILLIS);
+    } else if (batch != null) {
+      moveStream(ownBank, 0);
+    }
+  }
+
+  /** Returns whether the audit advanced, and so may have more at once. */
+  private boolean pollAudit() throws InterruptedException {
+    FeedVerifier.VerifiedBatch batch = pollSecondStream();
+    if (batch == null) {
+      return false;
+    }
+    switch (tracker.recordAuditBatch(batch)) {
+      case CONTINUING -> {}
+      case CONFIRMED -> closeSecondStream(0);
+      case OMISSION_FOUND -> moveStream(stream.getReplicaBank(), 0);
+    }
+    return batch.isProgress();
+  }
+
+  private FeedVerifier.@Nullable VerifiedBatch pollSecondStream() throws InterruptedException {
     try {
-      Batch batch = current.pollBatch(0);
-      if (batch != null) {
-        stream.close();
-        stream = current;
-        probe = null;
-        bankIndex = 0;
-      }
-      return batch;
+      return secondStream == null ? null : secondStream.pollBatch(1);
     } catch (UnavailableException exception) {
-      closeProbe();
+      closeSecondStream(RETRY_INTERVAL_MILLIS);
       return null;
     }
   }
 
-  private void closeProbe() {
-    if (probe != null) {
-      probe.close();
+  private boolean isSecondStreamDue() {
+    return secondStream == null && transport.getTimeMillis() >= secondStreamMillis;
+  }
+
+  private void moveStream(int bank, long secondStreamDelayMillis) {
+    stream.close();
+    closeSecondStream(secondStreamDelayMillis);
+    stream = openStream(bank, tracker.getDeliveredPosition());
+  }
+
+  private void closeSecondStream(long delayMillis) {
+    if (secondStream != null) {
+      secondStream.close();
     }
-    probe = null;
-    nextProbeMillis = ClientLoop.getTimeMillis() + PROBE_INTERVAL_MILLIS;
+    secondStream = null;
+    secondStreamMillis = transport.getTimeMillis() + delayMillis;
+  }
+
+  private EventStream openStream(int bank, Wire.EventCursor position) {
+    return new EventStream(transport, bank, position, includeSaved);
   }
 }

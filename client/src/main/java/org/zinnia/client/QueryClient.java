@@ -1,6 +1,8 @@
 package org.zinnia.client;
 
 import io.grpc.MethodDescriptor;
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -13,10 +15,9 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.Statement;
-import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.Waiver;
@@ -136,12 +137,12 @@ public final class QueryClient {
 
   /** The response has no gateway if the replica knows none with {@code gatewayId}. */
   public Wire.GetGatewayResponse getGateway(int gatewayId) {
-    return Objects.requireNonNull(createGatewayFanOut(gatewayId).findAnswer(response -> response));
+    return readGateways(gatewayId);
   }
 
   /** Returns the gateways of the caller's bank as of the last checkpoint. */
   public Wire.GetGatewayResponse listGateways() {
-    return Objects.requireNonNull(createGatewayFanOut(null).findAnswer(response -> response));
+    return readGateways(null);
   }
 
   /**
@@ -163,34 +164,40 @@ public final class QueryClient {
 
   /** The response has no account if the replica knows none with {@code accountId}. */
   public Wire.GetAccountResponse getAccount(long accountId) {
-    return Objects.requireNonNull(
-        createAccountFanOut(accountId, false).findAnswer(response -> response));
+    Wire.GetAccountResponse response =
+        Objects.requireNonNull(createAccountFanOut(accountId, false).findAnswer(answer -> answer));
+    return response.toBuilder().setView(markOlderEpoch(response.getView())).build();
   }
 
-  /** Returns null if no replica has the account in its last checkpoint. */
+  /**
+   * Returns null if no replica has the account in its last checkpoint. If the first replica is
+   * behind, the result is the highest checkpoint of any.
+   */
   public @Nullable ProvenAccount getProvenAccount(long accountId) {
-    return createAccountFanOut(accountId, true)
-        .findAnswer(
-            response -> {
-              if (response.getAccountProof().isEmpty()) {
-                return null;
-              }
-              AccountProof proof =
-                  WireCodec.decodeValue(response.getAccountProof(), AccountProof::read);
-              Certificate checkpoint =
-                  WireCodec.decodeValue(response.getCheckpoint(), Certificate::read);
-              Statement statement = checkpoint.statement();
-              InvalidDataException.require(
-                  statement.kind() == StatementKind.CONFIRM && proof.accountId() == accountId,
-                  "the proof is for another account, or has no checkpoint certificate");
-              EpochHistory history = runtime.getHistory();
-              history
-                  .getVerifier()
-                  .verifyCertificate(
-                      checkpoint, history.getCommittee(statement.epoch()).getCheckpointRule());
-              proof.verify(statement.dataDigest());
-              return new ProvenAccount(proof, checkpoint, response.getView().getStale());
-            });
+    Function<Wire.GetAccountResponse, @Nullable AccountReading> verifier =
+        response -> AccountReading.verifyResponse(response, accountId, runtime.getHistory());
+    AccountReading first = createAccountFanOut(accountId, true).findAnswer(verifier);
+    if (first == null) {
+      return null;
+    }
+    if (!first.isOfClosedEpoch(runtime.getHistory())
+        && (onlyBank != null || !WireCodec.isBehind(first.view()))) {
+      return first.toProvenAccount(runtime.getHistory());
+    }
+    List<AccountReading> readings =
+        new QueryClient(runtime, credentials)
+            .createAccountFanOut(accountId, true)
+            .collectAnswers(verifier);
+    List<AccountReading> candidates = new ArrayList<>(List.of(first));
+    candidates.addAll(onlyBank == null ? readings : List.of());
+    EpochHistory history = runtime.getHistory();
+    AccountReading highest = AccountReading.selectHighest(candidates, readings, history);
+    if (highest == null) {
+      throw new UnavailableException(
+          "the checkpoint is of a closed epoch, and too few replicas of epoch %d confirm it"
+              .formatted(history.getEpoch()));
+    }
+    return highest.toProvenAccount(history);
   }
 
   /**
@@ -202,6 +209,7 @@ public final class QueryClient {
         Wire.SubmitReceiptRequest.newBuilder()
             .setKnownEpoch(getEpoch())
             .setReceipt(WireCodec.encodeValue(receipt))
+            .setWithWinnerPaths(true)
             .build();
     // Sorted by how conclusive they are: the replicas of one branch of a fork hold a block that is
     // displaced later.
@@ -212,17 +220,20 @@ public final class QueryClient {
         .collectAnswers(response -> verifyReceiptStatus(receipt, response))
         .stream()
         .filter(
-            status ->
-                status.inHistory == null
-                    || status.inHistory.blockProof().isFinal()
-                    || status.inHistory.getEpoch() == getEpoch())
+            status -> {
+              Receipt surviving =
+                  status.reversal != null ? status.reversal.current() : status.inHistory;
+              return surviving == null
+                  || classifyReceipt(surviving) != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
+            })
         .max(
             Comparator.comparing((ReceiptStatus status) -> status.reversal != null)
                 .thenComparing(
                     status ->
                         status.reversal != null
                             ? status.reversal.current() != null
-                            : Objects.requireNonNull(status.inHistory).blockProof().isFinal()))
+                            : classifyReceipt(Objects.requireNonNull(status.inHistory))
+                                == BlockVerdict.FINAL))
         .orElse(null);
   }
 
@@ -250,16 +261,35 @@ public final class QueryClient {
    * replica of {@link #atBank}.
    *
    * @param cursor that of the last processed batch, or the default instance to start at height 1
+   * @throws InvalidDataException if the cursor is of another chain or bank
    */
   public EventFeed watchEvents(Wire.EventCursor cursor, boolean includeSaved) {
     if (credentials == null) {
       throw new IllegalStateException("watchEvents needs credentials");
     }
-    Credentials reader = credentials;
+    FeedTracker tracker =
+        new FeedTracker(
+            cursor,
+            runtime.getHistory(),
+            Ids.getGatewayBank(credentials.gatewayId()),
+            new SecureRandom());
     return new EventFeed(
-        this::listBanks,
-        cursor,
-        (bank, start) -> new EventStream(runtime, reader, bank, start, includeSaved));
+        new GrpcFeedTransport(runtime, credentials), this::listBanks, tracker, includeSaved);
+  }
+
+  private Wire.GetGatewayResponse readGateways(@Nullable Integer gatewayId) {
+    Wire.GetGatewayResponse response =
+        Objects.requireNonNull(createGatewayFanOut(gatewayId).findAnswer(answer -> answer));
+    return response.toBuilder().setView(markOlderEpoch(response.getView())).build();
+  }
+
+  /** A replica that has missed an epoch change does not know that it is stale. */
+  private Wire.ReplicaView.Builder markOlderEpoch(Wire.ReplicaView view) {
+    return view.toBuilder().setStale(view.getStale() || view.getEpoch() < getEpoch());
+  }
+
+  private BlockVerdict classifyReceipt(Receipt receipt) {
+    return runtime.getHistory().classifyBlockProof(receipt.blockProof());
   }
 
   private int submitGovernance(Wire.SubmitGovernanceRequest.Builder request) {

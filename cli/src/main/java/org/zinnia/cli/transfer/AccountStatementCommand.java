@@ -18,7 +18,6 @@ import org.zinnia.cli.payment.GenesisAccounts;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.QueryClient;
-import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
@@ -115,9 +114,9 @@ final class AccountStatementCommand extends BaseCommand {
   private Collection<Line> readLines(QueryClient client, long accountId, long closingHeight)
       throws InterruptedException {
     Collection<Line> lines = new TreeSet<>(Line.LOG_ORDER);
-    Wire.EventCursor cursor = Wire.EventCursor.newBuilder().setStartHeight(afterHeight).build();
+
     ThrottledProgress progress = new ThrottledProgress(this::printProgress);
-    try (EventFeed feed = client.watchEvents(cursor, false)) {
+    try (FeedScan feed = new FeedScan(client, afterHeight)) {
       for (long height = afterHeight; height < closingHeight; ) {
         EventFeed.Batch batch = feed.readBatch();
         batch.transfers().forEach(receipt -> addLines(lines, receipt, accountId, closingHeight));
@@ -125,7 +124,7 @@ final class AccountStatementCommand extends BaseCommand {
             lines.size() <= MAXIMUM_LINE_COUNT,
             "the statement has more than %d lines; raise --after-height",
             MAXIMUM_LINE_COUNT);
-        height = batch.cursor().getHeight();
+        height = batch.completeHeight();
         progress.accept("Read up to block " + height + " of " + closingHeight);
       }
     }

@@ -15,13 +15,10 @@ import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.QueryClient;
-import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReversalDocument;
-import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 import picocli.CommandLine.Command;
@@ -32,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "reversals",
     description = {
-      "Write a reversal proof for each reverted transfer that the caller's bank sent or was credited.",
+      "Write a reversal proof for each reverted entry that the caller's bank sent, or whose credit to it changed.",
       "Each proof is verified. One replica supplies the list."
     },
     footer =
@@ -59,41 +56,29 @@ final class TransferReversalsCommand extends BaseCommand {
     return ExitCodes.SUCCESS;
   }
 
-  /** A feed delivers all reversals before its first block. */
+  /** A final feed has only the reverted entries, and delivers them before its first block. */
   private Set<String> writeProofs(QueryClient client, ClientRuntime runtime)
       throws IOException, InterruptedException {
-    Wire.ReplicaView view = client.getStatus().getView();
-    EpochHistory history = runtime.getHistory();
-    requireRecovered(
-        !view.getStale()
-            && view.getEpoch() == history.getEpoch()
-            && view.getHeight() > history.getStartHeader(history.getEpoch()).height());
     Set<String> files = new LinkedHashSet<>();
     ThrottledProgress progress = new ThrottledProgress(this::printProgress);
-    try (EventFeed feed = client.watchEvents(Wire.EventCursor.getDefaultInstance(), true)) {
+    try (FeedScan feed = new FeedScan(client, 0)) {
       EventFeed.Batch batch;
       do {
         batch = feed.readBatch();
-        requireRecovered(!batch.isStale());
+        if (batch.isStale()) {
+          throw new CommandException(
+              ExitCodes.UNAVAILABLE,
+              "the replica has not finished its epoch change, or is cut off; repeat the command when it is ACTIVE");
+        }
         for (ReversalProof proof : batch.reversals()) {
-          if (proof.current() == null || proof.getDisposition() == Disposition.REVERTED) {
-            Path file = directory.resolve(formatFileName(proof.displacedReceipt()));
-            Documents.write(file, ReversalDocument.of(proof, runtime.getHistory()));
-            files.add(file.toString());
-          }
+          Path file = directory.resolve(formatFileName(proof.displacedReceipt()));
+          Documents.write(file, ReversalDocument.of(proof, runtime.getHistory()));
+          files.add(file.toString());
         }
         progress.accept("Wrote " + files.size() + " proofs");
-      } while (batch.cursor().getHeight() == 0);
+      } while (batch.hasMoreReversals());
     }
     return files;
-  }
-
-  private static void requireRecovered(boolean isRecovered) {
-    if (!isRecovered) {
-      throw new CommandException(
-          ExitCodes.UNAVAILABLE,
-          "the replica has not finished its epoch change; repeat the command when it is ACTIVE");
-    }
   }
 
   /** An entry can be displaced on several branches, so the name has the block's hash. */

@@ -39,6 +39,9 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
   /** Acknowledgements that may be queued for a peer that does not read. */
   private static final int MAXIMUM_UNREAD_ACKNOWLEDGEMENTS = 64;
 
+  /** Pings that come early, with nothing sent in between. gRPC's own server allows as many. */
+  private static final int MAXIMUM_EARLY_PING_COUNT = 2;
+
   private final DefaultHttp2FrameReader frameReader = new DefaultHttp2FrameReader();
   private final DefaultHttp2FrameWriter frameWriter = new DefaultHttp2FrameWriter();
   private final FrameListener frameListener = new FrameListener();
@@ -50,6 +53,8 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
   /** 0 until the first HEADERS frame is sent or received. */
   private int streamId;
 
+  private long nextPingNanos = System.nanoTime();
+  private int earlyPingCount;
   private int silentIntervalCount;
   private int unreadAcknowledgementCount;
   private boolean isEndPending;
@@ -184,6 +189,7 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
 
   private void flushMessages() {
     if (streamId != 0) {
+      earlyPingCount = 0;
       writer.writeFrames(getContext(), streamId);
       getContext().flush();
     }
@@ -297,6 +303,11 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
     @Override
     public void onPingRead(ChannelHandlerContext context, long data) throws Http2Exception {
       countAcknowledgement(context);
+      long nowNanos = System.nanoTime();
+      if (nowNanos - nextPingNanos < 0 && ++earlyPingCount > MAXIMUM_EARLY_PING_COUNT) {
+        throw Http2Exception.connectionError(Http2Error.ENHANCE_YOUR_CALM, "too many pings");
+      }
+      nextPingNanos = nowNanos + TimeUnit.SECONDS.toNanos(Limits.MINIMUM_PING_INTERVAL_SECONDS);
       frameWriter.writePing(context, true, data, context.newPromise());
       context.flush();
     }

@@ -67,6 +67,14 @@ public final class WireCodec {
             hashes.getFirst(), List.copyOf(hashes.subList(1, hashes.size())));
   }
 
+  /** Returns whether the replica is stale for a cause of its own, and not for an epoch change. */
+  public static boolean isBehind(Wire.ReplicaView view) {
+    return switch (view.getState()) {
+      case REPLICA_STATE_CONFLICT, REPLICA_STATE_RECOVERING, REPLICA_STATE_RECONFIGURING -> false;
+      default -> view.getStale();
+    };
+  }
+
   /** Accepts a cursor that names no chain, as a new one and those of the first version do. */
   public static void requireCursorOwner(Wire.EventCursor cursor, Digest chainId, int bank) {
     if (!cursor.getChainId().isEmpty()) {

@@ -1,117 +1,209 @@
 package org.zinnia.history.branch;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
 
 /**
- * The displaced branches whose commit certificates this replica knows. Thread-safe; reads the disk.
+ * The displaced branches whose commit certificates this replica knows, and the rule for which late
+ * certificates it stores. Thread-safe; reads the disk.
  */
 public final class BranchRegistry {
   /** A fork produces many; the reports of its recovery cover all but a withheld one. */
   private static final int MAXIMUM_OPEN_EPOCH_COUNT = 8;
 
-  /**
-   * The branches change only with these. The lowest height falls as a backfill stores older ones.
-   */
-  private record Inputs(int epoch, boolean isBackfilling, List<Certificate> lateCertificates) {}
+  /** A branch's first missing block, with what the store knew when it was found. */
+  private record Gap(BlockId id, boolean hasHeader, boolean isBackfilled) {
+    static Gap read(BlockId id, ChainStore store) {
+      return new Gap(id, store.getHeader(id) != null, id.height() > store.getLowestHeight());
+    }
+  }
+
+  /** The listing changes only with these, or when a gap closes. */
+  private record Inputs(ChainStore store, int epoch, List<Certificate> lateCertificates) {}
 
   private final ChainSource chain;
-  private @Nullable List<Certificate> lateCertificates;
+  private final Set<Certificate> unstoredCertificates = ConcurrentHashMap.newKeySet();
+  private byte @Nullable [] document;
+  private List<Certificate> lateCertificates = List.of();
   private @Nullable Inputs inputs;
-  private List<BranchView> branches = List.of();
+  private List<Gap> gaps = List.of();
+  private BranchListing listing = BranchListing.EMPTY;
 
   public BranchRegistry(ChainSource chain) {
     this.chain = chain;
   }
 
-  /** Returns no branches during a recovery, when the dispositions are not decided. */
-  public synchronized List<BranchView> listBranches(ChainHead head) {
-    if (head.history().getEpoch() == 0 || !chain.isReconciled(head)) {
-      return List.of();
+  /**
+   * Returns no branches during a recovery, when the dispositions are not decided. Returns the same
+   * object while nothing has changed.
+   */
+  public synchronized BranchListing listBranches(ChainHead head) {
+    if (head.history().getEpoch() == 0 || !chain.createReader(head).isReconciled()) {
+      return BranchListing.EMPTY;
     }
-    Inputs current =
-        new Inputs(
-            head.history().getEpoch(),
-            chain.getStore().getLowestHeight() > 0,
-            getLateCertificates());
-    if (!current.equals(inputs)) {
-      Map<DisplacedBranch, BranchView> known = new HashMap<>();
-      branches.forEach(view -> known.put(view.getBranch(), view));
-      branches =
-          DisplacedBranch.listBranches(head.history(), current.lateCertificates, chain.getStore())
-              .stream()
-              .map(branch -> known.getOrDefault(branch, new BranchView(branch, chain)))
-              .toList();
-      inputs = current;
+    ChainStore store = chain.getStore();
+    Inputs current = new Inputs(store, head.history().getEpoch(), loadLateCertificates(store));
+    if (!current.equals(inputs)
+        || gaps.stream().anyMatch(gap -> !gap.equals(Gap.read(gap.id, store)))) {
+      readListing(head.history(), current);
     }
-    return branches;
+    return listing;
   }
 
-  public boolean isCovered(ChainHead head, BlockId id) {
-    return listBranches(head).stream().anyMatch(view -> view.getBranch().containsBlock(id));
+  /** Returns false for a certificate that tells nothing new, and so needs no signature check. */
+  public boolean isEvidence(ChainHead head, Certificate certificate) {
+    BlockId id = certificate.getBlockId();
+    return !Branch.isCommitted(chain.getStore(), id) && listBranches(head).findBranch(id) == null;
+  }
+
+  /** Takes the verified certificate of a receipt or a cursor, and passes it to the replica. */
+  public CompletableFuture<Boolean> presentCertificate(ChainHead head, Certificate certificate) {
+    BlockId id = certificate.getBlockId();
+    BlockId committedId = chain.getStore().getCommittedId(id.height());
+    // In the open epoch, a block above the committed tip usually just has not arrived yet.
+    boolean isDisplaced =
+        committedId == null
+            ? certificate.statement().epoch() < head.history().getEpoch()
+            : !committedId.equals(id);
+    if (isDisplaced && certificate.statement().kind() == StatementKind.COMMIT) {
+      addCertificate(head, certificate);
+    }
+    return chain.runOnCore(replica -> replica.submitCertificate(certificate));
+  }
+
+  /** Stores a verified commit certificate, unless a listed branch covers it. */
+  void addCertificate(ChainHead head, Certificate certificate) {
+    if (listBranches(head).findBranch(certificate.getBlockId()) != null || isStored(certificate)) {
+      return;
+    }
+    int epoch = head.history().getEpoch();
+    List<Certificate> obsolete = listObsoleteCertificates(head);
+    chain
+        .runOnCore(_ -> storeCertificate(epoch, certificate, obsolete))
+        .exceptionally(
+            _ ->
+                unstoredCertificates.size() < LateCertificates.MAXIMUM_COUNT
+                    && unstoredCertificates.add(certificate));
+  }
+
+  /** Returns and forgets the certificates whose write a reload of the replica has dropped. */
+  List<Certificate> takeUnstoredCertificates() {
+    List<Certificate> certificates = List.copyOf(unstoredCertificates);
+    certificates.forEach(unstoredCertificates::remove);
+    return certificates;
+  }
+
+  private synchronized boolean isStored(Certificate certificate) {
+    return loadLateCertificates(chain.getStore()).stream()
+        .anyMatch(stored -> stored.getBlockId().equals(certificate.getBlockId()));
+  }
+
+  private void readListing(EpochHistory history, Inputs current) {
+    ChainStore store = current.store;
+    // The gaps are read first, so one that closes meanwhile causes another listing.
+    List<Gap> foundGaps = new ArrayList<>();
+    List<BlockId> missingTips = new ArrayList<>();
+    for (EpochRecord record : history.getRecords()) {
+      for (DisplacedSegment segment : record.decision().displaced()) {
+        if (segment.isCommitted() && collectGap(segment.tip(), store, foundGaps)) {
+          missingTips.add(segment.tip());
+        }
+      }
+    }
+    current.lateCertificates.forEach(late -> collectGap(late.getBlockId(), store, foundGaps));
+    Map<DisplacedBranch, BranchView> known = new HashMap<>();
+    listing.views().forEach(view -> known.put(view.getBranch(), view));
+    listing =
+        new BranchListing(
+            DisplacedBranch.listBranches(history, current.lateCertificates, store).stream()
+                .map(branch -> known.getOrDefault(branch, new BranchView(branch, chain)))
+                .toList(),
+            missingTips);
+    gaps = foundGaps;
+    inputs = current;
+  }
+
+  private static boolean collectGap(BlockId tip, ChainStore store, List<Gap> gaps) {
+    long lowestHeight = store.getLowestHeight();
+    BlockId id = DisplacedBranch.findGap(tip, store, _ -> {});
+    if (id != null) {
+      boolean isBackfilled = id.height() > lowestHeight;
+      gaps.add(new Gap(id, !isBackfilled && store.getHeader(id) != null, isBackfilled));
+    }
+    return id != null;
   }
 
   /**
-   * Stores a verified commit certificate of a block that this replica holds but has not committed.
+   * A certificate of a closed epoch is obsolete if its block is committed or another one covers it.
+   * One whose blocks are missing is dropped only when the document is full.
    */
-  public synchronized void addCertificate(ChainHead head, Certificate certificate) {
-    int epoch = head.history().getEpoch();
-    List<Certificate> certificates = new ArrayList<>(getLateCertificates());
-    if (chain.isReconciled(head) && chain.getStore().getLowestHeight() == 0) {
-      List<Certificate> needed =
-          listBranches(head).stream().map(view -> view.getBranch().certificate()).toList();
-      if (certificates.size() >= LateCertificates.MAXIMUM_COUNT) {
-        // One branch has a certificate at each height, and its highest covers the others.
-        certificates.removeIf(stored -> isCoveredByOther(head, stored));
-      }
-      certificates.removeIf(
-          stored -> stored.statement().epoch() < epoch && !needed.contains(stored));
+  private synchronized List<Certificate> listObsoleteCertificates(ChainHead head) {
+    ChainStore store = chain.getStore();
+    if (!chain.createReader(head).isReconciled() || store.getLowestHeight() > 0) {
+      return List.of();
     }
+    List<DisplacedBranch> branches =
+        listBranches(head).views().stream().map(BranchView::getBranch).toList();
+    List<Certificate> stored = loadLateCertificates(store);
+    boolean isFull = stored.size() >= LateCertificates.MAXIMUM_COUNT;
+    List<Certificate> obsolete = new ArrayList<>();
+    for (Certificate certificate : stored) {
+      BlockId id = certificate.getBlockId();
+      boolean isTip =
+          branches.stream().anyMatch(branch -> branch.certificate().equals(certificate));
+      boolean isCovered =
+          branches.stream()
+              .anyMatch(
+                  branch -> !branch.certificate().equals(certificate) && branch.containsBlock(id));
+      // The cursors refer to a branch by its tip, so a covered tip stays as long as there is space.
+      boolean isObsolete =
+          isTip ? isFull && isCovered : isFull || isCovered || Branch.isCommitted(store, id);
+      if (isObsolete && certificate.statement().epoch() < head.history().getEpoch()) {
+        obsolete.add(certificate);
+      }
+    }
+    return obsolete;
+  }
+
+  /** Core thread. It reads the document again, because another write can have come first. */
+  private void storeCertificate(int epoch, Certificate certificate, List<Certificate> obsolete) {
+    ChainStore store = chain.getStore();
+    List<Certificate> certificates = new ArrayList<>(LateCertificates.load(store::getDocument));
+    certificates.removeAll(obsolete);
     long openEpochCount =
         certificates.stream().filter(stored -> stored.statement().epoch() == epoch).count();
-    if (certificates.size() >= LateCertificates.MAXIMUM_COUNT
-        || (certificate.statement().epoch() == epoch && openEpochCount >= MAXIMUM_OPEN_EPOCH_COUNT)
-        || certificates.stream()
-            .anyMatch(stored -> stored.getBlockId().equals(certificate.getBlockId()))) {
-      return;
-    }
-    certificates.add(certificate);
-    lateCertificates = List.copyOf(certificates);
-    byte[] document = LateCertificates.encodeDocument(certificates);
-    chain.saveDocument(LateCertificates.DOCUMENT_NAME, document);
-  }
-
-  /** Takes a verified commit certificate whose displaced blocks have all become readable. */
-  synchronized void addStoredBranch(ChainHead head, Certificate certificate) {
-    // Listing the branches reads every displaced header, and each presented receipt can come here.
-    if (isCovered(head, certificate.getBlockId())) {
-      return;
-    }
-    inputs = null;
-    if (!isCovered(head, certificate.getBlockId())) {
-      addCertificate(head, certificate);
+    if (certificates.size() < LateCertificates.MAXIMUM_COUNT
+        && (certificate.statement().epoch() != epoch || openEpochCount < MAXIMUM_OPEN_EPOCH_COUNT)
+        && certificates.stream()
+            .noneMatch(stored -> stored.getBlockId().equals(certificate.getBlockId()))) {
+      certificates.add(certificate);
+      store.putDocument(
+          LateCertificates.DOCUMENT_NAME, LateCertificates.encodeDocument(certificates));
     }
   }
 
-  private boolean isCoveredByOther(ChainHead head, Certificate certificate) {
-    return listBranches(head).stream()
-        .map(BranchView::getBranch)
-        .anyMatch(
-            branch ->
-                !branch.certificate().equals(certificate)
-                    && branch.containsBlock(certificate.getBlockId()));
-  }
-
-  private List<Certificate> getLateCertificates() {
-    if (lateCertificates == null) {
-      lateCertificates = LateCertificates.load(chain.getStore()::getDocument);
+  private List<Certificate> loadLateCertificates(ChainStore store) {
+    byte[] stored = store.getDocument(LateCertificates.DOCUMENT_NAME);
+    if (!Arrays.equals(stored, document)) {
+      lateCertificates = LateCertificates.decodeDocument(stored);
+      document = stored;
     }
     return lateCertificates;
   }

@@ -6,7 +6,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -23,7 +25,8 @@ import org.zinnia.protocol.epoch.EpochRecord;
 public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int firstIndex) {
   /**
    * Returns the disjoint branches of the closed epochs, oldest epoch first. The committed chain
-   * must contain the last winner. A certificate whose blocks are not all stored gives no branch.
+   * must contain the last winner. A certificate whose blocks are not all stored gives no branch, so
+   * a caller that needs all of them must check the decisions' displaced segments.
    *
    * @param lateCertificates verified commit certificates that the epoch records may lack
    */
@@ -66,6 +69,10 @@ public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int 
     return chain.getFirst().height() - 1;
   }
 
+  public BlockId getTip() {
+    return chain.getLast();
+  }
+
   public List<BlockId> listOwnBlocks() {
     return chain.subList(firstIndex, chain.size());
   }
@@ -77,15 +84,26 @@ public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int 
   }
 
   private static List<BlockId> readChain(BlockId tip, BlockSource blocks) {
-    List<BlockId> chain = new ArrayList<>();
+    List<BlockId> descending = new ArrayList<>();
+    return findGap(tip, blocks, descending::add) == null
+        ? List.copyOf(descending.reversed())
+        : List.of();
+  }
+
+  /**
+   * Passes {@code tip} and its uncommitted ancestors to {@code consumer}. Returns the first one
+   * that is not stored or is below an outstanding backfill, or null if they reach the committed
+   * chain.
+   */
+  static @Nullable BlockId findGap(BlockId tip, BlockSource blocks, Consumer<BlockId> consumer) {
     for (BlockId id = tip; !id.equals(blocks.getCommittedId(id.height())); ) {
-      BlockHeader header = blocks.getHeader(id);
-      if (header == null || id.height() == 0) {
-        return List.of();
+      BlockHeader header = id.height() > blocks.getLowestHeight() ? blocks.getHeader(id) : null;
+      if (header == null) {
+        return id;
       }
-      chain.add(id);
+      consumer.accept(id);
       id = header.getParentId();
     }
-    return List.copyOf(chain.reversed());
+    return null;
   }
 }

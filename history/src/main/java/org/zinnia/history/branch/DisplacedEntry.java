@@ -1,12 +1,12 @@
 package org.zinnia.history.branch;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.ResultReader;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Disposition;
@@ -19,18 +19,10 @@ import org.zinnia.protocol.entry.Disposition;
  */
 public record DisplacedEntry(
     int epoch, ResultReader.Result previous, ResultReader.@Nullable Result current) {
-  /** Returns the entries of one displaced block that {@code filter} selects by batch and index. */
-  public static List<DisplacedEntry> listEntries(
-      int epoch, BlockId id, ResultReader reader, BiPredicate<Batch, Integer> filter) {
-    List<DisplacedEntry> entries = new ArrayList<>();
-    visitEntries(epoch, id, reader, filter, entries::add);
-    return entries;
-  }
-
   /**
    * Passes the selected entries of one displaced block to {@code consumer}, in log order, with
-   * constant memory. The replay must be finished. Throws {@link IllegalStateException} if a block
-   * is missing.
+   * constant memory. The replay must be finished. Throws {@link DataUnavailableException} if a
+   * block is missing.
    */
   public static void visitEntries(
       int epoch,
@@ -38,24 +30,49 @@ public record DisplacedEntry(
       ResultReader reader,
       BiPredicate<Batch, Integer> filter,
       Consumer<DisplacedEntry> consumer) {
+    visitEntries(
+        epoch,
+        id,
+        0,
+        reader,
+        filter,
+        entry -> {
+          consumer.accept(entry);
+          return true;
+        });
+  }
+
+  /**
+   * Visits the entries from {@code firstLeafIndex} on, until {@code visitor} returns false. Returns
+   * the leaf index at which to continue, or -1 at the end of the block.
+   */
+  public static int visitEntries(
+      int epoch,
+      BlockId id,
+      int firstLeafIndex,
+      ResultReader reader,
+      BiPredicate<Batch, Integer> filter,
+      Predicate<DisplacedEntry> visitor) {
     BlockResults block = reader.readBlock(id);
     if (block == null) {
-      throw new IllegalStateException(
+      throw new DataUnavailableException(
           "the displaced block at height " + id.height() + " is not stored");
     }
-    block
-        .getBlock()
-        .visitResults(
-            (batch, index, _, leafIndex) -> {
-              if (filter.test(batch, index)) {
-                consumer.accept(
-                    new DisplacedEntry(
-                        epoch,
-                        new ResultReader.Result(block, leafIndex),
-                        reader.requireCommittedResult(
-                            batch.getGatewayId(index), batch.getSequence(index))));
-              }
-            });
+    int leafCount = block.getBlock().getHeader().resultCount();
+    for (int leafIndex = Math.max(0, firstLeafIndex); leafIndex < leafCount; leafIndex++) {
+      Batch batch = block.getBatch(leafIndex);
+      int index = block.getBatchIndex(leafIndex);
+      if (filter.test(batch, index)
+          && !visitor.test(
+              new DisplacedEntry(
+                  epoch,
+                  new ResultReader.Result(block, leafIndex),
+                  reader.requireCommittedResult(
+                      batch.getGatewayId(index), batch.getSequence(index))))) {
+        return leafIndex + 1;
+      }
+    }
+    return -1;
   }
 
   /** An entry whose sequence number is unused has no effect, so it is {@code REVERTED}. */

@@ -27,12 +27,15 @@ public final class LateCertificateRecorder implements ReplicaListener {
     if (certificate != null && head.history().getEpoch() > lastHead.history().getEpoch()) {
       executor.execute(() -> branches.addCertificate(head, certificate));
     }
+    for (Certificate unstored : branches.takeUnstoredCertificates()) {
+      executor.execute(() -> branches.addCertificate(head, unstored));
+    }
     lastHead = head;
   }
 
   @Override
   public void onDisplacedCommit(Certificate certificate) {
     ChainHead head = lastHead;
-    executor.execute(() -> branches.addStoredBranch(head, certificate));
+    executor.execute(() -> branches.addCertificate(head, certificate));
   }
 }

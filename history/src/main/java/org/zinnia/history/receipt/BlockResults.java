@@ -56,6 +56,15 @@ public final class BlockResults {
     return slots[findSlot(gatewayId, sequence)] - 1;
   }
 
+  public Batch getBatch(int leafIndex) {
+    return batches[leafIndex];
+  }
+
+  /** Returns the index of the leaf's entry in {@link #getBatch}. */
+  public int getBatchIndex(int leafIndex) {
+    return indexes[leafIndex];
+  }
+
   public EntryContent getContent(int leafIndex) {
     return ByteReader.decode(copyContent(leafIndex), EntryContent::read);
   }

@@ -1,21 +1,25 @@
 package org.zinnia.history.receipt;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
-import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.ledger.api.GatewayState;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
-import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -35,7 +39,7 @@ public final class ChainReader {
   /** Returns the highest height that has a block proof. */
   public long getReadableHeight() {
     Certificate committed = head.isStale() ? null : head.commitCertificate();
-    return Math.max(getCheckpointHeight(), committed == null ? 0 : committed.getRank().height());
+    return Math.max(getFinalHeight(), committed == null ? 0 : committed.getRank().height());
   }
 
   /** Returns whether every recovery in the head is applied to the store, with its replay. */
@@ -46,11 +50,38 @@ public final class ChainReader {
 
   /**
    * Returns a final proof if the checkpoint covers the block, or null if it is not provably
-   * committed.
+   * committed. A certificate of a closed epoch comes with the path to that epoch's winner, once the
+   * store has it.
    */
   public @Nullable BlockProof findBlockProof(BlockHeader header) {
+    BlockProof proof = findCertifiedProof(header);
+    return proof == null ? null : addWinnerPath(proof);
+  }
+
+  /** Returns the proof of a committed block, or throws {@link DataUnavailableException}. */
+  public BlockProof readBlockProof(BlockHeader header) {
+    BlockProof proof = findBlockProof(header);
+    if (proof == null
+        || head.history().classifyBlockProof(proof) == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH) {
+      throw new DataUnavailableException(
+          "the replica cannot prove the block at height " + header.height() + " yet");
+    }
+    return proof;
+  }
+
+  /** Returns {@code proof} itself unless its epoch is closed and its block precedes the winner. */
+  public BlockProof addWinnerPath(BlockProof proof) {
+    int epoch = proof.certificate().statement().epoch();
+    List<Digest> path =
+        epoch < head.history().getEpoch()
+            ? findHistoryPath(proof.header().computeId(), head.history().getStartHeader(epoch + 1))
+            : null;
+    return path == null ? proof : proof.withWinnerPath(path);
+  }
+
+  private @Nullable BlockProof findCertifiedProof(BlockHeader header) {
     CertifiedSnapshot checkpoint = head.checkpoint();
-    boolean isFinal = checkpoint != null && header.height() <= getCheckpointHeight();
+    boolean isFinal = checkpoint != null && header.height() <= getFinalHeight();
     Certificate certificate =
         checkpoint != null && isFinal ? checkpoint.checkpoint() : head.commitCertificate();
     if (certificate == null || header.height() > getReadableHeight()) {
@@ -67,60 +98,96 @@ public final class ChainReader {
         : new BlockProof(header, new BlockProof.Descendant(certified, path), certificate);
   }
 
+  /** Returns null without a provable result. Only {@link #isUnused} tells that there is none. */
   public @Nullable Receipt findReceipt(int gatewayId, long sequence) {
-    long height = store.findEntryHeight(gatewayId, sequence);
-    FullBlock block = height < 0 ? null : store.getCommittedBlock(height);
-    BlockProof proof = block == null ? null : findBlockProof(block.getHeader());
-    if (block == null || proof == null) {
-      return null;
-    }
-    MerkleTree results = ResultsTree.build(block.batches(), block.getOutcomes());
-    List<Receipt> receipts = new ArrayList<>();
-    block.visitResults(
-        (batch, index, outcome, leafIndex) -> {
-          if (batch.getGatewayId(index) == gatewayId && batch.getSequence(index) == sequence) {
-            receipts.add(
-                new Receipt(
-                    batch.getEntry(index).content(),
-                    outcome,
-                    leafIndex,
-                    results.getPath(leafIndex),
-                    proof));
-          }
-        });
-    return receipts.isEmpty() ? null : receipts.getFirst();
+    ResultReader.Result result =
+        new ResultReader(store, store::findEntryHeight).findCommittedResult(gatewayId, sequence);
+    BlockProof proof = result == null ? null : findBlockProof(result.getHeader());
+    return result == null || proof == null ? null : result.createReceipt(proof);
+  }
+
+  /** Returns whether the replica knows that no committed block has used the sequence number. */
+  public boolean isUnused(int gatewayId, long sequence) {
+    return !head.isStale()
+        && switch (store.readEntryHeight(gatewayId, sequence)) {
+          case StoreRead.Present<Long> _ -> false;
+          case StoreRead.Absent<Long> _ -> true;
+          case StoreRead.Unavailable<Long> unavailable ->
+              unavailable.cause() == StoreRead.Cause.NOT_BACKFILLED
+                  && isUnusedBelowLowestHeight(gatewayId, sequence);
+        };
   }
 
   /**
-   * Returns null unless the receipt's block is displaced and a later epoch has committed its
-   * replay.
+   * Returns null unless the receipt's block is displaced, a later epoch has committed its replay,
+   * and the replica can read what became of its sequence number.
    */
   public @Nullable ReversalProof findReversalProof(Receipt receipt) {
     int epoch = receipt.getEpoch();
-    if (epoch >= head.history().getEpoch() || head.isStale()) {
-      return null;
-    }
-    BlockHeader winner = head.history().getStartHeader(epoch + 1);
     BlockId displacedId = receipt.blockProof().header().computeId();
-    if (getReadableHeight() <= winner.height() || Branch.isCommitted(store, displacedId)) {
+    if (epoch >= head.history().getEpoch()
+        || !isReconciled()
+        || Branch.isCommitted(store, displacedId)) {
       return null;
     }
-    ReversalProof.Displacement displacement = null;
-    if (displacedId.height() < winner.height()) {
-      BlockId survivingId = store.getCommittedId(displacedId.height());
-      List<Digest> path = survivingId == null ? null : findHistoryPath(survivingId, winner);
-      if (survivingId == null || path == null) {
-        return null;
-      }
-      displacement = new ReversalProof.Displacement(survivingId.hash(), path);
+    List<Proof> causes = findCauses(epoch);
+    EntryContent content = receipt.content();
+    Receipt current = findReceipt(content.gatewayId(), content.sequence());
+    boolean isKnown =
+        current == null
+            ? isUnused(content.gatewayId(), content.sequence())
+            : head.history().classifyBlockProof(current.blockProof())
+                != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
+    try {
+      return causes == null || !isKnown
+          ? null
+          : new ReversalProof(
+              receipt, readDisplacement(epoch, displacedId.height()), causes, current);
+    } catch (DataUnavailableException exception) {
+      return null;
     }
-    Receipt current = findReceipt(receipt.content().gatewayId(), receipt.content().sequence());
-    return current != null && current.getEpoch() <= epoch && !current.blockProof().isFinal()
-        ? null
-        : new ReversalProof(receipt, displacement, head.proofs(), current);
   }
 
-  private long getCheckpointHeight() {
+  /** Returns the proofs against those who forked {@code epoch}, or null if they name too few. */
+  public @Nullable List<Proof> findCauses(int epoch) {
+    List<Proof> causes = ReversalProof.selectCauses(head.proofs(), head.history(), epoch);
+    Committee committee = head.history().getCommittee(epoch);
+    return committee.findBanks(Proof.collectKeys(causes)).size()
+            > Thresholds.getFaultBound(committee.getSize())
+        ? causes
+        : null;
+  }
+
+  /**
+   * Returns which block has {@code height} in the winner of {@code epoch}, or null if the winner is
+   * not higher. Throws {@link DataUnavailableException}.
+   */
+  public ReversalProof.@Nullable Displacement readDisplacement(int epoch, long height) {
+    BlockHeader winner = head.history().getStartHeader(epoch + 1);
+    if (height >= winner.height()) {
+      return null;
+    }
+    BlockId survivingId = store.getCommittedId(height);
+    List<Digest> path = survivingId == null ? null : findHistoryPath(survivingId, winner);
+    if (survivingId == null || path == null) {
+      throw new DataUnavailableException(
+          "the replica does not hold the surviving block at height " + height + " yet");
+    }
+    return new ReversalProof.Displacement(survivingId.hash(), path);
+  }
+
+  /** The checkpoint's state covers the blocks that a backfill has not indexed. */
+  private boolean isUnusedBelowLowestHeight(int gatewayId, long sequence) {
+    CertifiedSnapshot checkpoint = head.checkpoint();
+    if (checkpoint == null || checkpoint.snapshot().getHeight() < store.getLowestHeight()) {
+      return false;
+    }
+    GatewayState gateway = checkpoint.snapshot().getGateway(gatewayId);
+    return gateway == null || !gateway.isUsed(sequence);
+  }
+
+  /** Returns the highest height that has a final block proof. */
+  public long getFinalHeight() {
     CertifiedSnapshot checkpoint = head.checkpoint();
     return checkpoint == null ? 0 : checkpoint.checkpoint().getRank().height();
   }

@@ -2,12 +2,15 @@ package org.zinnia.history.receipt;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
 
 /** Finds results in stored blocks, through a cache of the blocks that it read last. Thread-safe. */
 public final class ResultReader {
@@ -36,6 +39,10 @@ public final class ResultReader {
 
     public Outcome getOutcome() {
       return block.getOutcome(leafIndex);
+    }
+
+    public Receipt createReceipt(BlockProof proof) {
+      return new Receipt(getContent(), getOutcome(), leafIndex, block.getPath(leafIndex), proof);
     }
   }
 
@@ -80,14 +87,14 @@ public final class ResultReader {
   }
 
   /**
-   * Like {@link #findCommittedResult}, but throws {@link IllegalStateException} where a missing
+   * Like {@link #findCommittedResult}, but throws {@link DataUnavailableException} where a missing
    * block would otherwise look like an unused sequence number.
    */
   public @Nullable Result requireCommittedResult(int gatewayId, long sequence) {
     Result result = findCommittedResult(gatewayId, sequence);
     long height = result == null ? locator.findEntryHeight(gatewayId, sequence) : -1;
     if (height >= 0) {
-      throw new IllegalStateException(
+      throw new DataUnavailableException(
           "the committed block at height " + height + " is not readable");
     }
     return result;

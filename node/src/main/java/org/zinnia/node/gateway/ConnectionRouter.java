@@ -27,11 +27,14 @@ final class ConnectionRouter extends ChannelInboundHandlerAdapter {
   private final SslContext tlsContext;
   private final Authenticator authenticator;
   private final Intake intake;
+  private final CallGuard guard;
 
-  ConnectionRouter(SslContext tlsContext, Authenticator authenticator, Intake intake) {
+  ConnectionRouter(
+      SslContext tlsContext, Authenticator authenticator, Intake intake, CallGuard guard) {
     this.tlsContext = tlsContext;
     this.authenticator = authenticator;
     this.intake = intake;
+    this.guard = guard;
   }
 
   @Override
@@ -84,6 +87,7 @@ final class ConnectionRouter extends ChannelInboundHandlerAdapter {
                       .register(channel)
                       .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
                 } else {
+                  guard.addConnection(channel);
                   serverContext.fireChannelRead(channel);
                 }
               });

@@ -47,6 +47,8 @@ public final class GatewayServer implements AutoCloseable {
     SslContext tlsContext = TlsIdentity.create(host.getTransportKey()).createGrpcServerContext();
     Authenticator authenticator = new Authenticator(host);
     GatewayService service = new GatewayService(host);
+    CallGuard guard = new CallGuard();
+    GrpcLog.installHandler();
     EventLoopGroup ioLoop = NettyTransport.createEventLoops("zinnia-gateway-io", 1);
     Server server =
         NettyServerBuilder.forAddress(socketAddress)
@@ -59,7 +61,8 @@ public final class GatewayServer implements AutoCloseable {
                   channel
                       .pipeline()
                       .addLast(
-                          new ConnectionRouter(tlsContext, authenticator, service.getIntake()));
+                          new ConnectionRouter(
+                              tlsContext, authenticator, service.getIntake(), guard));
                   return channel;
                 })
             .sslContext(tlsContext)
@@ -75,7 +78,11 @@ public final class GatewayServer implements AutoCloseable {
             // The last interceptor runs first.
             .addService(
                 ServerInterceptors.intercept(
-                    service, new RequestLimiter(), new CallLimiter(), authenticator))
+                    ServerInterceptors.useInputStreamMessages(
+                        ServerInterceptors.intercept(service, new RequestLimiter())),
+                    guard,
+                    new CallLimiter(),
+                    authenticator))
             .build();
     try {
       return new GatewayServer(server.start(), service, ioLoop);

@@ -29,6 +29,7 @@ import org.zinnia.client.EventFeed;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.SingleStreamConnection;
@@ -81,11 +82,18 @@ class GatewayServerTest {
       var receipt = client.submit(createTransfer(0, 1, 7)).getSaved().get().receipt();
       long height = receipt.blockProof().header().height();
 
-      assertThat(readNextTransfer(feed).cursor().getHeight()).isLessThan(height);
+      var supplied = readNextTransfer(feed);
+      assertThat(Gateways.listAmounts(List.of(supplied))).containsExactly(7L);
+      assertThat(supplied.cursor().getHeight()).isLessThan(height);
+      assertThat(supplied.completeHeight()).isGreaterThanOrEqualTo(height);
+      assertThat(supplied.failoverReason()).startsWith("replica 1: ");
       cluster.startNode(1, Map.of(), NodeHooks.NONE);
-      var repeated = readNextTransfer(feed);
-      assertThat(Gateways.listAmounts(List.of(repeated))).containsExactly(7L);
-      assertThat(repeated.cursor().getHeight()).isGreaterThanOrEqualTo(height);
+      var later =
+          Gateways.readBatches(
+              feed, read -> !read.isEmpty() && read.getLast().cursor().getHeight() >= height);
+      assertThat(Gateways.listAmounts(later)).isEmpty();
+      assertThat(later.getLast().replicaBank()).isEqualTo(1);
+      assertThat(later.getLast().failoverReason()).isNull();
     }
   }
 
@@ -198,8 +206,13 @@ class GatewayServerTest {
 
     try (var newRuntime = new ClientRuntime(cluster.network.genesis())) {
       var reader = new QueryClient(newRuntime, gateways.getGateway(0)).atBank(0);
-      assertThat(reader.getTransfer(gatewayId, 0)).isNull();
-      waitUntil("the repaired block", () -> reader.getTransfer(gatewayId, 0) != null);
+      assertThatThrownBy(() -> reader.getTransfer(gatewayId, 0))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("is not readable");
+      var store = cluster.getHost(0).getStore();
+      waitUntil(
+          "the repaired block",
+          () -> store.getCommittedBlock(store.findEntryHeight(gatewayId, 0)) != null);
       assertThat(Gateways.getAmount(reader.getTransfer(gatewayId, 0).receipt())).isEqualTo(7);
     }
   }

@@ -17,7 +17,6 @@ import org.zinnia.client.tls.AccessToken;
 import org.zinnia.io.SocketAddresses;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestNetwork;
-import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 
@@ -30,28 +29,31 @@ final class RawStream implements AutoCloseable {
 
   final BlockingClientCall<Wire.SubmitRequest, Wire.SubmitResponse> call;
 
-  private final ManagedChannel channel;
+  final ManagedChannel channel;
 
   RawStream(TestNetwork network, int bank, Credentials credentials) {
     this(network, bank, credentials, TlsIdentity.SERVER_NAME);
   }
 
   RawStream(TestNetwork network, int bank, Credentials credentials, String serverName) {
-    PublicKey transportKey = network.banks().get(bank).transportKey().getPublicKey();
     channel = createChannel(network.banks().get(bank), serverName);
+    call = createStub(channel, network, bank, credentials).submitTransfers();
+  }
+
+  /** {@code channel} leads to the replica of {@code bank}. */
+  static GatewayServiceGrpc.GatewayServiceBlockingV2Stub createStub(
+      ManagedChannel channel, TestNetwork network, int bank, Credentials credentials) {
     var token =
         AccessToken.sign(
             network.genesis().computeChainId(),
-            transportKey,
+            network.banks().get(bank).transportKey().getPublicKey(),
             credentials.gatewayId(),
             Instant.now().plusSeconds(600),
             credentials.key());
     var headers = new Metadata();
     headers.put(AccessToken.HEADER, token.formatHeader());
-    call =
-        GatewayServiceGrpc.newBlockingV2Stub(channel)
-            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
-            .submitTransfers();
+    return GatewayServiceGrpc.newBlockingV2Stub(channel)
+        .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
   }
 
   static ManagedChannel createChannel(TestNetwork.Bank bank, String serverName) {

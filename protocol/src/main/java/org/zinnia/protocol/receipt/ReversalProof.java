@@ -65,13 +65,12 @@ public record ReversalProof(
   }
 
   /**
-   * Returns the disposition, or null while the sequence number is unused in the surviving history.
+   * Without a current receipt the entry has no effect, so it is {@code REVERTED}. That is the claim
+   * of the proof's supplier, and an entry whose number is still unused can be submitted again.
    */
-  public @Nullable Disposition getDisposition() {
-    if (current == null) {
-      return null;
-    }
-    if (!current.content().equals(displacedReceipt.content())
+  public Disposition getDisposition() {
+    if (current == null
+        || !current.content().equals(displacedReceipt.content())
         || current.outcome() != displacedReceipt.outcome()) {
       return Disposition.REVERTED;
     }

@@ -35,7 +35,7 @@ class ReversalProofTest {
 
   @Test
   void derivesTheDispositionFromTheCurrentReceipt() {
-    assertThat(createReversal(2, null).getDisposition()).isNull();
+    assertThat(createReversal(2, null).getDisposition()).isEqualTo(Disposition.REVERTED);
     assertThat(createReversal(0, createSurvivingReceipt(0)).getDisposition())
         .isEqualTo(Disposition.KEPT);
     assertThat(createReversal(1, createSurvivingReceipt(1)).getDisposition())

@@ -9,7 +9,9 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -91,8 +93,11 @@ public final class Cluster {
   /** Gives a running replica the certificate of {@code receipt}, unless it lacks that epoch. */
   public void presentReceipt(Host host, Receipt receipt) {
     activeHost = host;
-    if (receipt.getEpoch() <= host.getReplica().getHead().history().getEpoch()) {
-      host.callReplica(replica -> replica.submitCertificate(receipt.blockProof().certificate()));
+    ChainHead head = host.getReplica().getHead();
+    Certificate certificate = receipt.blockProof().certificate();
+    if (receipt.getEpoch() <= head.history().getEpoch()
+        && host.getBranches().isEvidence(head, certificate)) {
+      host.getBranches().presentCertificate(head, certificate);
     }
   }
 

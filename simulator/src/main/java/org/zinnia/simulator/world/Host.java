@@ -5,6 +5,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.history.feed.FeedCursor;
+import org.zinnia.history.feed.FeedFilter;
+import org.zinnia.history.feed.FeedReader;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
@@ -117,6 +121,15 @@ public final class Host {
 
   public ChainReader createReader() {
     return new ChainReader(disk, getReplica().getHead());
+  }
+
+  /** The feed belongs to the running process, so a restart needs a new one from its cursor. */
+  public FeedReader openFeed(FeedFilter filter, FeedCursor cursor) {
+    return getRunningProcess().openFeed(filter, cursor);
+  }
+
+  BranchRegistry getBranches() {
+    return getRunningProcess().getBranches();
   }
 
   public boolean isRunning() {

@@ -5,19 +5,23 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.Environment;
-import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.history.branch.LateCertificateRecorder;
+import org.zinnia.history.feed.FeedCursor;
+import org.zinnia.history.feed.FeedFilter;
+import org.zinnia.history.feed.FeedReader;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
@@ -43,6 +47,9 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   private final Set<PublicKey> connectedPeers = new HashSet<>();
   private final Deque<Runnable> deferredEvents = new ArrayDeque<>();
   private final Replica replica;
+  private final ProcessChain chain;
+  private final BranchRegistry branches;
+  private final LateCertificateRecorder lateCertificates;
   private final @Nullable Adversary adversary;
   private boolean hasCommand;
   private boolean isTerminated;
@@ -74,11 +81,23 @@ final class ReplicaProcess implements Environment, ReplicaListener {
                 host.getDisk(),
                 this,
                 this));
+    Executor core = event -> scheduleEvent(0, event);
+    chain = new ProcessChain(host.getDisk(), replica, core);
+    branches = new BranchRegistry(chain);
+    lateCertificates = new LateCertificateRecorder(replica.getHead(), branches, core);
     scheduleTasks();
   }
 
   Replica getReplica() {
     return replica;
+  }
+
+  BranchRegistry getBranches() {
+    return branches;
+  }
+
+  FeedReader openFeed(FeedFilter filter, FeedCursor cursor) {
+    return new FeedReader(chain, branches, filter, cursor);
   }
 
   void terminate() {
@@ -214,18 +233,12 @@ final class ReplicaProcess implements Environment, ReplicaListener {
 
   @Override
   public void onDisplacedCommit(Certificate certificate) {
-    List<Certificate> stored = LateCertificates.load(host.getDisk()::getDocument);
-    if (stored.size() < LateCertificates.MAXIMUM_COUNT && !stored.contains(certificate)) {
-      host.getDisk()
-          .putDocument(
-              LateCertificates.DOCUMENT_NAME,
-              LateCertificates.encodeDocument(
-                  Stream.concat(stored.stream(), Stream.of(certificate)).toList()));
-    }
+    lateCertificates.onDisplacedCommit(certificate);
   }
 
   @Override
   public void onHeadChanged(ChainHead head) {
+    lateCertificates.onHeadChanged(head);
     if (!host.isMalicious()) {
       cluster.recordHistory(head.history());
       cluster.getObserver().onHeadChanged(host, head);

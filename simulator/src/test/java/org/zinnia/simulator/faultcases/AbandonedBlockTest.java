@@ -245,7 +245,7 @@ class AbandonedBlockTest {
                 branch.findHistoryPath(disk, lower.getHeight(), higher.getHeight())));
   }
 
-  private static Receipt hideReceiptFromEpochChange(ScriptedCluster script) {
+  static Receipt hideReceiptFromEpochChange(ScriptedCluster script) {
     HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
     Receipt receipt = lock.createReceipt();
     lock.commitOtherBranch();

@@ -108,7 +108,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
 
   /** {@code proof} must be verified. */
   void recordReversal(ReversalProof proof) {
-    if (proof.getDisposition() == Disposition.REVERTED) {
+    if (proof.current() != null && proof.getDisposition() == Disposition.REVERTED) {
       EntryContent content = proof.displacedReceipt().content();
       revertedCount.increment();
       samples.addReversal(proof);

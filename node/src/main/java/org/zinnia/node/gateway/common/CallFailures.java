@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.host.ReplicaUnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 
@@ -25,6 +26,8 @@ public final class CallFailures {
           case StatusRuntimeException failure -> failure.getStatus();
           case InvalidDataException _ ->
               Status.INVALID_ARGUMENT.withDescription(cause.getMessage());
+          case DataUnavailableException _ ->
+              Status.FAILED_PRECONDITION.withDescription(cause.getMessage());
           case ReplicaUnavailableException _, UncheckedIOException _ ->
               Status.UNAVAILABLE.withDescription("the replica's storage is not available");
           default -> {

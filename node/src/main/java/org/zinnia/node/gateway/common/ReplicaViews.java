@@ -32,6 +32,11 @@ public final class ReplicaViews {
     return Wire.ReplicaState.valueOf("REPLICA_STATE_" + state);
   }
 
+  /** Returns whether the others may commit blocks that a replica in {@code state} does not get. */
+  public static boolean isCutOff(ReplicaState state) {
+    return state == ReplicaState.NO_QUORUM || state == ReplicaState.EXCLUDED;
+  }
+
   public boolean isWritable(ReplicaStatus status) {
     return host.isWritable(status);
   }
@@ -58,7 +63,7 @@ public final class ReplicaViews {
         .setState(encodeState(state))
         .setEpoch(head.history().getEpoch())
         .setHeight(new ChainReader(host.getStore(), head).getReadableHeight())
-        .setStale(head.isStale())
+        .setStale(head.isStale() || isCutOff(state))
         .build();
   }
 

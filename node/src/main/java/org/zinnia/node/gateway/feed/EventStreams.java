@@ -1,18 +1,27 @@
 package org.zinnia.node.gateway.feed;
 
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.history.feed.FeedBatch;
+import org.zinnia.history.feed.FeedCursor;
+import org.zinnia.history.feed.FeedFilter;
+import org.zinnia.history.feed.FeedReader;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.CallFailures;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.entry.Ids;
@@ -23,6 +32,11 @@ public final class EventStreams implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long HEARTBEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A stream waits this long for missing data, such as the blocks of a presented certificate. */
+  private static final long REFUSAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long MAXIMUM_BANK_UNREAD_BYTES = 16 << 20;
+
   private final ReplicaHost host;
   private final ReplicaViews views;
   private final ChainAccess chain;
@@ -30,6 +44,7 @@ public final class EventStreams implements AutoCloseable {
   private final ScheduledThreadPoolExecutor threads =
       GatewayThreads.createScheduler("zinnia-gateway-events", 2);
   private final AtomicIntegerArray streamCounts = new AtomicIntegerArray(Ids.MAXIMUM_BANK_COUNT);
+  private final AtomicLongArray bankUnreadBytes = new AtomicLongArray(Ids.MAXIMUM_BANK_COUNT);
 
   public EventStreams(
       ReplicaHost host, ReplicaViews views, ChainAccess chain, BranchRegistry branches) {
@@ -43,7 +58,15 @@ public final class EventStreams implements AutoCloseable {
       Wire.WatchEventsRequest request,
       Principal principal,
       ServerCallStreamObserver<Wire.EventBatch> responses) {
-    EventReader reader = new EventReader(chain, branches, principal.getBank(), request);
+    FeedCodec codec =
+        new FeedCodec(
+            host.getHead().history().getChainId(),
+            principal.getBank(),
+            ProofFormat.of(request.getWithWinnerPaths()));
+    FeedFilter filter =
+        new FeedFilter(
+            principal.getBank(), request.getIncludeSaved(), request.getIncludeAllKinds());
+    FeedReader reader = new FeedReader(chain, branches, filter, codec.decodeCursor(request));
     if (streamCounts.incrementAndGet(principal.getBank()) > MAXIMUM_STREAMS_PER_BANK) {
       streamCounts.decrementAndGet(principal.getBank());
       throw Status.RESOURCE_EXHAUSTED
@@ -51,7 +74,8 @@ public final class EventStreams implements AutoCloseable {
               "bank " + principal.getBank() + " has " + MAXIMUM_STREAMS_PER_BANK + " event streams")
           .asRuntimeException();
     }
-    EventStream stream = new EventStream(reader, principal, responses, request.getKnownEpoch());
+    EventStream stream =
+        new EventStream(reader, codec, principal, responses, request.getKnownEpoch());
     // With a handler, a write to a cancelled call is dropped instead of throwing.
     responses.setOnCancelHandler(stream::resumeSending);
     responses.setOnReadyHandler(stream::resumeSending);
@@ -64,19 +88,25 @@ public final class EventStreams implements AutoCloseable {
   }
 
   private final class EventStream implements Runnable {
-    private final EventReader reader;
+    private final FeedReader reader;
+    private final FeedCodec codec;
     private final Principal principal;
     private final ServerCallStreamObserver<Wire.EventBatch> responses;
     private final AtomicBoolean isSuspended = new AtomicBoolean();
     private int knownEpoch;
+    private int unreadBytes;
+    private long lastReadNanos = System.nanoTime();
+    private FeedBatch.@Nullable State sentState;
     private long lastSendNanos = System.nanoTime() - HEARTBEAT_NANOS;
 
     EventStream(
-        EventReader reader,
+        FeedReader reader,
+        FeedCodec codec,
         Principal principal,
         ServerCallStreamObserver<Wire.EventBatch> responses,
         int knownEpoch) {
       this.reader = reader;
+      this.codec = codec;
       this.principal = principal;
       this.responses = responses;
       this.knownEpoch = knownEpoch;
@@ -87,6 +117,7 @@ public final class EventStreams implements AutoCloseable {
       try {
         if (!responses.isCancelled()) {
           if (responses.isReady()) {
+            setUnreadBytes(0);
             threads.schedule(this, sendBatch() ? 0 : POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
           } else {
             suspendSending();
@@ -96,6 +127,7 @@ public final class EventStreams implements AutoCloseable {
       } catch (RuntimeException exception) {
         responses.onError(CallFailures.convertFailure(exception));
       }
+      setUnreadBytes(0);
       streamCounts.decrementAndGet(principal.getBank());
     }
 
@@ -113,6 +145,7 @@ public final class EventStreams implements AutoCloseable {
 
     private void resumeSending() {
       if (isSuspended.compareAndSet(true, false)) {
+        lastReadNanos = System.nanoTime();
         threads.execute(this);
       }
     }
@@ -124,17 +157,57 @@ public final class EventStreams implements AutoCloseable {
             .asRuntimeException();
       }
       ChainHead head = views.getReadableHead();
-      Wire.EventBatch.Builder batch = Wire.EventBatch.newBuilder();
-      boolean hasMoved = reader.readEvents(head, batch);
-      if (batch.getBlocksCount() > 0
-          || batch.hasDisplaced()
-          || System.nanoTime() - lastSendNanos >= HEARTBEAT_NANOS) {
-        batch.setView(views.createView(head, knownEpoch)).setCursor(reader.getCursor());
-        knownEpoch += batch.getView().getEpochRecordsCount();
-        lastSendNanos = System.nanoTime();
-        responses.onNext(batch.build());
+      FeedCursor previous = reader.getCursor();
+      FeedBatch batch = tryReadBatch(head);
+      if (batch == null) {
+        return false;
       }
-      return hasMoved;
+      FeedCursor cursor = reader.getCursor();
+      if (!batch.transfers().isEmpty()
+          || !batch.reversals().isEmpty()
+          || batch.state() != sentState
+          || System.nanoTime() - lastSendNanos >= HEARTBEAT_NANOS) {
+        Wire.ReplicaView.Builder view = views.createView(head, knownEpoch);
+        view.setStale(view.getStale() || batch.state() == FeedBatch.State.BEHIND);
+        Wire.EventBatch message = codec.encodeBatch(batch, cursor).setView(view).build();
+        knownEpoch += view.getEpochRecordsCount();
+        sentState = batch.state();
+        lastSendNanos = System.nanoTime();
+        setUnreadBytes(message.getSerializedSize());
+        responses.onNext(message);
+      }
+      return !cursor.equals(previous);
+    }
+
+    /** Returns null while the cause of a refusal is recent, and may pass. */
+    private @Nullable FeedBatch tryReadBatch(ChainHead head) {
+      boolean canWait = System.nanoTime() - lastReadNanos < REFUSAL_DELAY_NANOS;
+      long bankBytes = bankUnreadBytes.get(principal.getBank());
+      try {
+        if (bankBytes > MAXIMUM_BANK_UNREAD_BYTES) {
+          throw Status.RESOURCE_EXHAUSTED
+              .withDescription(
+                  "the feeds of bank "
+                      + principal.getBank()
+                      + " leave "
+                      + bankBytes
+                      + " bytes unread")
+              .asRuntimeException();
+        }
+        FeedBatch batch = reader.readBatch(head);
+        lastReadNanos = System.nanoTime();
+        return batch;
+      } catch (DataUnavailableException | StatusRuntimeException exception) {
+        if (canWait) {
+          return null;
+        }
+        throw exception;
+      }
+    }
+
+    private void setUnreadBytes(int byteCount) {
+      bankUnreadBytes.addAndGet(principal.getBank(), byteCount - unreadBytes);
+      unreadBytes = byteCount;
     }
   }
 }

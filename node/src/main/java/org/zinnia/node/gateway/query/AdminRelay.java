@@ -3,15 +3,19 @@ package org.zinnia.node.gateway.query;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.history.receipt.BlockResults;
+import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.node.gateway.common.Admission;
 import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
-import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
@@ -19,6 +23,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -27,7 +32,7 @@ import org.zinnia.protocol.receipt.Receipt;
  */
 record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
   /** Returns the receipts of the committed entries, and submits the others. */
-  Wire.SubmitGovernanceResponse relayEntries(Wire.AdminEntries request) {
+  Wire.SubmitGovernanceResponse relayEntries(Wire.AdminEntries request, ProofFormat format) {
     InvalidDataException.require(
         request.getEntriesCount() <= Limits.MAXIMUM_ADMIN_ENTRY_COUNT,
         "%d admin entries, expected at most %d",
@@ -42,8 +47,13 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
             .map(bytes -> WireCodec.decodeValue(bytes, Entry::read))
             .toList()) {
       EntryContent content = entry.content();
-      authenticateEntry(entry, head.history().getVerifier());
-      Receipt receipt = chain.findReceipt(head, content.gatewayId(), content.sequence());
+      authenticateEntry(entry, head.history());
+      ResultReader.Result result =
+          chain.getResults().requireCommittedResult(content.gatewayId(), content.sequence());
+      BlockProof proof =
+          result == null ? null : chain.createReader(head).findBlockProof(result.getHeader());
+      Receipt receipt =
+          result == null || proof == null ? null : result.createReceipt(format.convertProof(proof));
       if (receipt != null && receipt.content().equals(content)) {
         response.addReceipts(WireCodec.encodeValue(receipt));
       } else {
@@ -58,11 +68,8 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
     return response.build();
   }
 
-  /**
-   * An executed rotation has invalidated its own signature, and its receipt holds only the public
-   * key.
-   */
-  private void authenticateEntry(Entry entry, CertificateVerifier verifier) {
+  /** An executed rotation has replaced the key that signed it, and must still get its receipt. */
+  private void authenticateEntry(Entry entry, EpochHistory history) {
     EntryContent content = entry.content();
     PublicKey key =
         Ids.getGatewayIndex(content.gatewayId()) == 0
@@ -71,15 +78,42 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
     InvalidDataException.require(
         key != null
             && content.sequence() >= 0
-            && (content.operation().equals(new Operation.RotateAdminKey(key))
-                || verifier
-                    .signatureVerifier()
-                    .verify(
-                        key,
-                        Entry.createSignedBytes(verifier.chainId(), entry.epoch(), content),
-                        entry.signature())),
+            && (isSignedBy(key, entry, history)
+                || (content.operation().equals(new Operation.RotateAdminKey(key))
+                    && isExecutedRotation(entry, history))),
         "the entry of %s is not signed by a current admin key",
         Ids.formatGatewayId(content.gatewayId()));
+  }
+
+  /** Every failure gives false, so a caller without the signature learns nothing. */
+  private boolean isExecutedRotation(Entry entry, EpochHistory history) {
+    EntryContent content = entry.content();
+    ResultReader.Result result =
+        chain.getResults().findCommittedResult(content.gatewayId(), content.sequence());
+    if (result == null || !result.getContent().equals(content)) {
+      return false;
+    }
+    BlockResults block = result.block();
+    Entry executed =
+        block.getBatch(result.leafIndex()).getEntry(block.getBatchIndex(result.leafIndex()));
+    // After a recovery the log can hold another signature, for another epoch, than the caller.
+    return executed.equals(entry)
+        || IntStream.rangeClosed(0, history.getEpoch())
+            .mapToObj(epoch -> history.getCommittee(epoch).getAdminKeys())
+            .filter(keys -> Ids.getGatewayBank(content.gatewayId()) < keys.size())
+            .map(keys -> keys.get(Ids.getGatewayBank(content.gatewayId())))
+            .distinct()
+            .anyMatch(key -> isSignedBy(key, entry, history));
+  }
+
+  private static boolean isSignedBy(PublicKey key, Entry entry, EpochHistory history) {
+    return history
+        .getVerifier()
+        .signatureVerifier()
+        .verify(
+            key,
+            Entry.createSignedBytes(history.getChainId(), entry.epoch(), entry.content()),
+            entry.signature());
   }
 
   private void submitEntries(Batch batch) {

@@ -3,27 +3,25 @@ package org.zinnia.node.gateway.query;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.history.receipt.Disclosure;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.Caller;
 import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
-import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.Waiver;
@@ -64,13 +62,20 @@ public final class ReceiptAccounting {
         request.getBlocksCount(),
         Limits.MAXIMUM_RESOLVE_COUNT);
     ChainHead head = views.getReadableHead();
+    Certificate certificate = head.checkpoint() == null ? null : head.checkpoint().checkpoint();
+    // Each block would need a path of its own to the winner, so such a caller waits instead.
     BlockId checkpointId =
-        head.checkpoint() == null ? null : head.checkpoint().checkpoint().getBlockId();
+        certificate == null
+                || (request.getWithWinnerPaths()
+                    && certificate.statement().epoch() < head.history().getEpoch())
+            ? null
+            : certificate.getBlockId();
     long checkpointHeight = checkpointId == null ? -1 : checkpointId.height();
     Wire.ResolveBlocksResponse.Builder response =
         Wire.ResolveBlocksResponse.newBuilder()
             .setView(views.createView(head, request.getKnownEpoch()));
-    Set<Wire.BlockResolution.Status> statuses = new HashSet<>();
+    boolean hasFinalBlock = false;
+    int displacedEpoch = -1;
     for (Wire.ResolveBlocksRequest.Block block : request.getBlocksList()) {
       ResolutionKey key =
           new ResolutionKey(
@@ -79,16 +84,23 @@ public final class ReceiptAccounting {
               checkpointHeight);
       Wire.BlockResolution resolution = resolutions.getIfPresent(key);
       resolution = resolution != null ? resolution : resolveBlock(head, key);
-      statuses.add(resolution.getStatus());
+      hasFinalBlock |= resolution.getStatus() == Wire.BlockResolution.Status.STATUS_FINAL;
+      if (resolution.getStatus() == Wire.BlockResolution.Status.STATUS_DISPLACED) {
+        displacedEpoch = Math.max(displacedEpoch, key.certificateEpoch);
+      }
       response.addResolutions(resolution);
     }
-    if (checkpointId != null && statuses.contains(Wire.BlockResolution.Status.STATUS_FINAL)) {
-      BlockProof checkpoint = findBlockProof(head, checkpointId);
+    if (checkpointId != null && hasFinalBlock) {
+      BlockProof checkpoint = chain.findBlockProof(head, checkpointId);
       response.setCheckpoint(
-          checkpoint == null ? ByteString.EMPTY : WireCodec.encodeValue(checkpoint));
+          checkpoint == null
+              ? ByteString.EMPTY
+              : WireCodec.encodeValue(checkpoint.withWinnerPath(null)));
     }
-    if (statuses.contains(Wire.BlockResolution.Status.STATUS_DISPLACED)) {
-      response.addAllProofs(WireCodec.encodeValues(head.proofs()));
+    for (Proof proof : head.proofs()) {
+      if (proof.first().epoch() <= displacedEpoch) {
+        response.addProofs(WireCodec.encodeValue(proof));
+      }
     }
     return response.build();
   }
@@ -98,33 +110,34 @@ public final class ReceiptAccounting {
     ChainHead head = views.getReadableHead();
     Receipt receipt = WireCodec.decodeValue(request.getReceipt(), Receipt::read);
     Certificate certificate = receipt.blockProof().certificate();
-    // A certificate of a block on this replica's chain is no evidence, and needs no signature
-    // check.
-    boolean isEvidence =
-        !chain.isCommitted(certificate.getBlockId())
-            && !branches.isCovered(head, certificate.getBlockId());
+    boolean isEvidence = branches.isEvidence(head, certificate);
     if (isEvidence || !request.getEvidenceOnly()) {
       receipt.verify(head.history());
     }
     if (isEvidence) {
-      acceptEvidence(head, certificate);
+      branches.presentCertificate(head, certificate).join();
     }
     Wire.SubmitReceiptResponse.Builder response = Wire.SubmitReceiptResponse.newBuilder();
     if (request.getEvidenceOnly()) {
       return response.setView(views.createView(head, host.getStatus().state())).build();
     }
     ChainReader reader = chain.createReader(head);
-    BlockProof proof = reader.findBlockProof(receipt.blockProof().header());
+    ProofFormat format = ProofFormat.of(request.getWithWinnerPaths());
+    // A path to its own epoch's winner keeps a receipt final through all later epochs.
+    BlockProof own = reader.addWinnerPath(receipt.blockProof());
+    BlockProof proof =
+        request.getWithWinnerPaths()
+                && receipt.getEpoch() < head.history().getEpoch()
+                && head.history().classifyBlockProof(own) == BlockVerdict.FINAL
+            ? own
+            : reader.findBlockProof(receipt.blockProof().header());
     ReversalProof reversal = proof == null ? reader.findReversalProof(receipt) : null;
     if (proof != null) {
-      response.setBlockProof(WireCodec.encodeValue(proof));
-    } else if (reversal != null && ChainAccess.hasReversalEvidence(head, receipt.getEpoch())) {
-      boolean isOwner = caller.isOfBank(Ids.getGatewayBank(receipt.content().gatewayId()));
+      response.setBlockProof(WireCodec.encodeValue(format.convertProof(proof)));
+    } else if (reversal != null) {
       response.setReversalProof(
           WireCodec.encodeValue(
-              isOwner
-                  ? reversal
-                  : new ReversalProof(receipt, reversal.displacement(), reversal.proofs(), null)));
+              format.convertReversal(Disclosure.restrictReversal(reversal, caller::isOfBank))));
     }
     return response.setView(views.createView(head, request.getKnownEpoch())).build();
   }
@@ -152,7 +165,8 @@ public final class ReceiptAccounting {
         chain.runOnCore(replica -> replica.submitProof(proof)).join();
       }
       case ADMIN_ENTRIES -> {
-        return new AdminRelay(host, views, chain).relayEntries(request.getAdminEntries());
+        return new AdminRelay(host, views, chain)
+            .relayEntries(request.getAdminEntries(), ProofFormat.of(request.getWithWinnerPaths()));
       }
       case DOCUMENT_NOT_SET -> throw new InvalidDataException("the request has no document");
     }
@@ -163,10 +177,12 @@ public final class ReceiptAccounting {
     BlockId id = key.id;
     int epoch = key.certificateEpoch;
     BlockId committedId = chain.getStore().getCommittedId(id.height());
-    boolean isClosed = epoch >= 0 && epoch < head.history().getEpoch() && chain.isReconciled(head);
+    ChainReader reader = chain.createReader(head);
+    boolean isClosed = epoch >= 0 && epoch < head.history().getEpoch() && reader.isReconciled();
     Wire.BlockResolution.Builder resolution = Wire.BlockResolution.newBuilder();
     if (id.equals(committedId)) {
-      BlockProof proof = id.height() <= key.checkpointHeight ? findBlockProof(head, id) : null;
+      BlockProof proof =
+          id.height() <= key.checkpointHeight ? chain.findBlockProof(head, id) : null;
       if (proof == null) {
         return resolution.build();
       }
@@ -178,39 +194,19 @@ public final class ReceiptAccounting {
     } else if (committedId == null
         && !(isClosed && id.height() > head.history().getStartHeader(epoch + 1).height())) {
       return resolution.build();
+    } else if (!isClosed || reader.findCauses(epoch) == null) {
+      return resolution.setStatus(Wire.BlockResolution.Status.STATUS_CONFLICTING).build();
     } else {
-      ByteString displacement =
-          isClosed && ChainAccess.hasReversalEvidence(head, epoch)
-              ? chain.findDisplacement(head.history(), epoch, id.height())
-              : null;
-      if (displacement == null) {
-        return resolution.setStatus(Wire.BlockResolution.Status.STATUS_CONFLICTING).build();
+      try {
+        resolution.setDisplacement(
+            WireCodec.encodeDisplacement(reader.readDisplacement(epoch, id.height())));
+      } catch (DataUnavailableException exception) {
+        return resolution.build();
       }
-      resolution
-          .setStatus(Wire.BlockResolution.Status.STATUS_DISPLACED)
-          .setDisplacement(displacement);
+      resolution.setStatus(Wire.BlockResolution.Status.STATUS_DISPLACED);
     }
     Wire.BlockResolution proven = resolution.build();
     resolutions.put(key, proven);
     return proven;
-  }
-
-  private @Nullable BlockProof findBlockProof(ChainHead head, BlockId id) {
-    BlockHeader header = chain.getStore().getHeader(id);
-    return header == null ? null : chain.createReader(head).findBlockProof(header);
-  }
-
-  private void acceptEvidence(ChainHead head, Certificate certificate) {
-    BlockId id = certificate.getBlockId();
-    BlockId committedId = chain.getStore().getCommittedId(id.height());
-    // In the open epoch, a block above the committed tip usually just has not arrived yet.
-    boolean isDisplaced =
-        committedId == null
-            ? certificate.statement().epoch() < head.history().getEpoch()
-            : !committedId.equals(id);
-    if (isDisplaced && certificate.statement().kind() == StatementKind.COMMIT) {
-      branches.addCertificate(head, certificate);
-    }
-    chain.runOnCore(replica -> replica.submitCertificate(certificate)).join();
   }
 }

@@ -11,15 +11,18 @@ import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.history.branch.BranchListing;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.branch.BranchView;
 import org.zinnia.history.branch.DisplacedEntry;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.Account;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockProof;
@@ -85,25 +88,30 @@ public final class StateQueries {
         Wire.GetTransferResponse.newBuilder()
             .setView(views.createView(head, request.getKnownEpoch()));
     ResultReader.Result result =
-        chain.getResults().findCommittedResult(request.getGatewayId(), request.getSequence());
+        chain.getResults().requireCommittedResult(request.getGatewayId(), request.getSequence());
     BlockProof proof =
         result == null ? null : chain.createReader(head).findBlockProof(result.getHeader());
+    if (result == null
+        && !head.isStale()
+        && !chain.createReader(head).isUnused(request.getGatewayId(), request.getSequence())
+        && chain.getStore().findEntryHeight(request.getGatewayId(), request.getSequence()) < 0) {
+      throw new DataUnavailableException("the replica has not indexed all its blocks yet");
+    }
     if (result == null || proof == null) {
       return response.build();
     }
     Receipt receipt =
-        new Receipt(
-            result.getContent(),
-            result.getOutcome(),
-            result.leafIndex(),
-            result.block().getPath(result.leafIndex()),
-            proof);
+        result.createReceipt(ProofFormat.of(request.getWithWinnerPaths()).convertProof(proof));
+    BranchListing listing = branches.listBranches(head);
+    if (!listing.missingTips().isEmpty()) {
+      throw new DataUnavailableException("the replica does not hold the displaced blocks yet");
+    }
     response
         .setOutcome(WireCodec.encodeOutcome(receipt.outcome()))
         .setReason(WireCodec.encodeReason(receipt.outcome()))
         .setFinality(WireCodec.encodeFinality(proof))
         .setReceipt(WireCodec.encodeValue(receipt));
-    for (BranchView branch : branches.listBranches(head)) {
+    for (BranchView branch : listing.views()) {
       ResultReader.Result previous =
           branch.getBranch().getForkHeight() < result.getHeader().height()
               ? branch.findResult(request.getGatewayId(), request.getSequence())
@@ -175,7 +183,7 @@ public final class StateQueries {
               .join();
       account = reading.account.account();
       view.setHeight(reading.account.height())
-          .setStale(reading.account.isStale())
+          .setStale(reading.account.isStale() || ReplicaViews.isCutOff(reading.state))
           .setState(ReplicaViews.encodeState(reading.state));
     }
     if (account != null) {

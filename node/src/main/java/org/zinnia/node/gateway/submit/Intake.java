@@ -231,6 +231,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
               : Wire.Refusal.Reason.REASON_EXPIRED);
     }
     pending.decayLimit();
+    sessions.closeFinishedSessions();
     sessions.closeSlowSessions();
   }
 

@@ -63,7 +63,7 @@ public final class ReceiptLookup {
     this.intakeThread = intakeThread;
   }
 
-  public static Wire.EntryResult.Builder encodeResult(BlockResults block, int leafIndex) {
+  private static Wire.EntryResult.Builder encodeResult(BlockResults block, int leafIndex) {
     return WireCodec.encodeResult(
         UnsafeByteOperations.unsafeWrap(block.copyContent(leafIndex)),
         block.getOutcome(leafIndex),
@@ -120,7 +120,10 @@ public final class ReceiptLookup {
       long height =
           entry.sequence < 0 ? -1 : store.findEntryHeight(entry.gatewayId, entry.sequence);
       if (height < 0) {
-        answers.add(() -> responder.reportUnused(entry));
+        boolean isUnused =
+            entry.sequence < 0
+                || chain.createReader(host.getHead()).isUnused(entry.gatewayId, entry.sequence);
+        answers.add(() -> responder.reportNoReceipt(entry, isUnused));
       } else {
         entriesByHeight.computeIfAbsent(height, _ -> new ArrayList<>()).add(entry);
       }
@@ -130,22 +133,22 @@ public final class ReceiptLookup {
   private void answerEntries(long height, List<PendingEntry> entries) {
     BlockResults block =
         entriesByHeight.size() < LONG_SWEEP_BLOCK_COUNT
-            ? chain.readCommittedBlock(height)
+            ? chain.getResults().readCommittedBlock(height)
             : chain.getResults().scanCommittedBlock(height);
     BlockProof proof =
         block == null
             ? null
             : chain.createReader(host.getHead()).findBlockProof(block.getBlock().getHeader());
     if (block == null || proof == null) {
-      entries.forEach(entry -> answers.add(() -> responder.reportUnused(entry)));
+      entries.forEach(entry -> answers.add(() -> responder.reportNoReceipt(entry, false)));
       return;
     }
-    Wire.BlockReceipts blockProof = WireCodec.encodeBlockProof(proof);
+    EncodedProof blockProof = EncodedProof.of(proof);
 
     for (PendingEntry entry : entries) {
       int leafIndex = block.findLeafIndex(entry.gatewayId, entry.sequence);
       if (leafIndex < 0) {
-        answers.add(() -> responder.reportUnused(entry));
+        answers.add(() -> responder.reportNoReceipt(entry, false));
       } else {
         Wire.EntryResult.Builder result = encodeResult(block, leafIndex);
         answers.add(() -> responder.addReceipt(entry, blockProof, result));

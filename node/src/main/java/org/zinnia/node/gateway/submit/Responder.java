@@ -42,17 +42,23 @@ final class Responder {
     }
   }
 
-  /** A submitted entry stays pending: an uncommitted block has used its number. */
-  void reportUnused(PendingEntry entry) {
+  /**
+   * A submitted entry stays pending: an uncommitted block has used its number.
+   *
+   * @param isUnused false if the receipt may exist, and is only not readable or provable now
+   */
+  void reportNoReceipt(PendingEntry entry, boolean isUnused) {
     if (!entry.isLookup()) {
       uncommittedEntries.add(entry);
+    } else if (!isUnused) {
+      refuseEntry(entry, Wire.Refusal.Reason.REASON_EXPIRED);
     } else if (pending.removeEntry(entry)) {
       sessions.beginResponse(entry.session).getResponse().addUnusedSequences(entry.sequence);
     }
   }
 
   /**
-   * Returns and forgets the submitted entries that {@link #reportUnused} left without an answer.
+   * Returns and forgets the submitted entries that {@link #reportNoReceipt} left without an answer.
    */
   List<PendingEntry> takeUncommittedEntries() {
     List<PendingEntry> entries = uncommittedEntries.stream().filter(pending::isPending).toList();
@@ -60,8 +66,7 @@ final class Responder {
     return entries;
   }
 
-  void addReceipt(
-      PendingEntry entry, Wire.BlockReceipts blockProof, Wire.EntryResult.Builder result) {
+  void addReceipt(PendingEntry entry, EncodedProof blockProof, Wire.EntryResult.Builder result) {
     if (pending.removeEntry(entry)) {
       if (!entry.isLookup()) {
         pending.recordReceipt();
@@ -93,7 +98,7 @@ final class Responder {
     if (proof == null) {
       return;
     }
-    Wire.BlockReceipts blockProof = WireCodec.encodeBlockProof(proof);
+    EncodedProof blockProof = EncodedProof.of(proof);
     MerkleTree results =
         knownResults != null
             ? knownResults

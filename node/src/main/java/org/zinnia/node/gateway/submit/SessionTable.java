@@ -28,6 +28,7 @@ final class SessionTable {
   private final Set<SubmitSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, List<SubmitSession>> sessionsByGateway = new HashMap<>();
   private final List<SubmitSession> answeredSessions = new ArrayList<>();
+  private long uncheckedBytes;
 
   SessionTable(ReplicaViews views) {
     this.views = views;
@@ -84,16 +85,28 @@ final class SessionTable {
     }
     Wire.ReplicaView view = views.createView(head, state);
     for (SubmitSession session : answeredSessions) {
-      session.sendResponse(view, head.history(), views);
+      uncheckedBytes += session.sendResponse(view, head.history(), views);
       if (session.isFinished()) {
         closeSession(session, Status.OK);
       }
     }
     answeredSessions.clear();
+    if (uncheckedBytes > MAXIMUM_SESSION_UNREAD_BYTES) {
+      closeSlowSessions();
+    }
+  }
+
+  /** Closes the streams that only waited for their callers to read the last responses. */
+  void closeFinishedSessions() {
+    sessions.stream()
+        .filter(SubmitSession::isFinished)
+        .toList()
+        .forEach(session -> closeSession(session, Status.OK));
   }
 
   /** Closes the streams whose callers leave too much unread, the largest backlog first. */
   void closeSlowSessions() {
+    uncheckedBytes = 0;
     List<Map.Entry<SubmitSession, Long>> backlogs =
         sessions.stream()
             .map(session -> Map.entry(session, session.getUnreadBytes()))

@@ -64,7 +64,8 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
     if (!isFinished) {
       isFinished = true;
       unsentStatus = status;
-      closeAfter(CLOSE_TIMEOUT_SECONDS, status);
+      // The status would wait behind the unread responses, which hold their memory meanwhile.
+      closeAfter(isReady() ? CLOSE_TIMEOUT_SECONDS : 0, status);
       onWritable();
     }
   }

@@ -32,11 +32,12 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   private Wire.SubmitResponse.@Nullable Builder response;
   private Wire.BlockReceipts.@Nullable Builder openBlock;
-  private Wire.@Nullable BlockReceipts openBlockProof;
+  private @Nullable EncodedProof openBlockProof;
 
   /** -1 before the first request. */
   private int knownEpoch = -1;
 
+  private boolean withWinnerPaths;
   private long unreadBytes;
   private int pendingCount;
   private boolean isInputEnded;
@@ -86,9 +87,9 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     return isClosed;
   }
 
-  /** Returns whether the caller has stopped sending and has an answer for everything. */
+  /** Returns whether the caller has stopped sending and has been sent an answer for everything. */
   boolean isFinished() {
-    return isInputEnded && pendingCount == 0;
+    return isInputEnded && pendingCount == 0 && getUnreadBytes() == 0;
   }
 
   boolean hasStarted() {
@@ -96,6 +97,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   }
 
   void recordRequest(Wire.SubmitRequest request) {
+    withWinnerPaths = hasStarted() ? withWinnerPaths : request.getWithWinnerPaths();
     knownEpoch = Math.max(knownEpoch, Math.max(0, request.getKnownEpoch()));
     queuedBytes.addAndGet(-computeWeight(request));
     resumeReading();
@@ -122,11 +124,13 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   }
 
   /** Consecutive results with the same {@code blockProof} object share it in the response. */
-  void addResult(Wire.BlockReceipts blockProof, Wire.EntryResult.Builder result) {
+  void addResult(EncodedProof blockProof, Wire.EntryResult.Builder result) {
     Wire.BlockReceipts.Builder block = openBlock;
     if (block == null || openBlockProof != blockProof) {
       finishBlock();
-      block = blockProof.toBuilder();
+      block =
+          (withWinnerPaths ? blockProof.withWinnerPath() : blockProof.withoutWinnerPath())
+              .toBuilder();
       openBlock = block;
       openBlockProof = blockProof;
     }
@@ -156,13 +160,13 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
         .setRetryAfterMillis(isRetryable ? retryAfterMillis : 0);
   }
 
-  /** Sends what has been collected as one message. */
-  void sendResponse(Wire.ReplicaView view, EpochHistory history, ReplicaViews views) {
+  /** Sends what has been collected as one message, and returns its size. */
+  int sendResponse(Wire.ReplicaView view, EpochHistory history, ReplicaViews views) {
     finishBlock();
     Wire.SubmitResponse.Builder builder = getResponse().setView(view);
     response = null;
     if (isClosed || !hasStarted()) {
-      return;
+      return 0;
     }
     if (knownEpoch < history.getEpoch()) {
       builder.setView(views.addRecords(view.toBuilder(), history, knownEpoch));
@@ -171,6 +175,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     Wire.SubmitResponse message = builder.build();
     unreadBytes = getUnreadBytes() + message.getSerializedSize();
     responses.sendResponse(message);
+    return message.getSerializedSize();
   }
 
   /** Returns an upper bound on the bytes that wait for the caller to read. */

@@ -1,0 +1,67 @@
+package org.zinnia.client;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.AccountProof;
+
+/** One replica's verified account proof, and the rule for choosing among several. */
+record AccountReading(AccountProof proof, Certificate checkpoint, Wire.ReplicaView view) {
+
+  /** Returns null if the response has no proof. Throws {@link InvalidDataException}. */
+  static @Nullable AccountReading verifyResponse(
+      Wire.GetAccountResponse response, long accountId, EpochHistory history) {
+    if (response.getAccountProof().isEmpty()) {
+      return null;
+    }
+    AccountProof proof = WireCodec.decodeValue(response.getAccountProof(), AccountProof::read);
+    Certificate checkpoint = WireCodec.decodeValue(response.getCheckpoint(), Certificate::read);
+    Statement statement = checkpoint.statement();
+    InvalidDataException.require(
+        statement.kind() == StatementKind.CONFIRM && proof.accountId() == accountId,
+        "the proof is for another account, or has no checkpoint certificate");
+    history
+        .getVerifier()
+        .verifyCertificate(checkpoint, history.getCommittee(statement.epoch()).getCheckpointRule());
+    proof.verify(statement.dataDigest());
+    return new AccountReading(proof, checkpoint, response.getView());
+  }
+
+  /**
+   * Returns the highest of {@code candidates} that counts, or null. The keys of a closed epoch can
+   * certify any root, so a quorum of the newest committee must name such a one.
+   *
+   * @param seatReadings at most one from each seat of the newest committee
+   */
+  static @Nullable AccountReading selectHighest(
+      List<AccountReading> candidates, List<AccountReading> seatReadings, EpochHistory history) {
+    Multiset<Statement> names = HashMultiset.create();
+    seatReadings.forEach(reading -> names.add(reading.checkpoint.statement()));
+    return candidates.stream()
+        .filter(
+            reading ->
+                !reading.isOfClosedEpoch(history)
+                    || names.count(reading.checkpoint.statement())
+                        >= history.getCommittee().getQuorum())
+        .max(Comparator.comparingLong(reading -> reading.checkpoint.statement().getHeight()))
+        .orElse(null);
+  }
+
+  boolean isOfClosedEpoch(EpochHistory history) {
+    return checkpoint.statement().epoch() < history.getEpoch();
+  }
+
+  QueryClient.ProvenAccount toProvenAccount(EpochHistory history) {
+    return new QueryClient.ProvenAccount(
+        proof, checkpoint, view.getStale() || isOfClosedEpoch(history));
+  }
+}

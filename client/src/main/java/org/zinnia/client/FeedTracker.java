@@ -1,0 +1,191 @@
+package org.zinnia.client;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * What a feed has delivered, and how much of that a trusted replica has confirmed. All of it is in
+ * the cursor, whose size does not depend on the number of events.
+ *
+ * <p>A mark is a position with a keyed sum over the events up to it, which no replica can compute.
+ * An audit reads from the confirmed mark at a trusted replica, without delivering anything. If it
+ * reaches the delivered mark with another sum, a replica omitted something, and the feed goes back.
+ * Not thread-safe.
+ */
+final class FeedTracker {
+  /** About 16 minutes at the peak. The older of two anchors is at least this far back. */
+  static final long ANCHOR_INTERVAL_BLOCK_COUNT = 16_384;
+
+  private static final byte EVENT = 0;
+  private static final byte REVERSAL = 1;
+
+  /** The sum counts the transfers up to the height of {@code target}. */
+  private record Audit(Wire.FeedState.Mark target, long sum) {}
+
+  private final Wire.FeedState.Builder state;
+  private final HashFunction hash;
+  private Wire.FeedState.Mark confirmed;
+  private @Nullable Audit audit;
+
+  /**
+   * Throws {@link InvalidDataException} if {@code cursor} is of another chain or bank.
+   *
+   * @param random gives the key of a new feed
+   */
+  FeedTracker(Wire.EventCursor cursor, EpochHistory history, int bank, RandomGenerator random) {
+    WireCodec.requireCursorOwner(cursor, history.getChainId(), bank);
+    Wire.EventCursor position =
+        cursor.toBuilder()
+            .clearFeedState()
+            .setChainId(WireCodec.encodeValue(history.getChainId()))
+            .setBank(bank)
+            .setHeight(Math.max(cursor.getHeight(), cursor.getStartHeight()))
+            .build();
+    state = cursor.getFeedState().toBuilder();
+    confirmed = createMark(position, state.getConfirmedSum());
+    if (state.getAnchorsCount() == 0) {
+      state.setKeyLow(random.nextLong()).setKeyHigh(random.nextLong()).addAnchors(confirmed);
+      state.setCheckedEpoch(history.getEpoch());
+    }
+    hash = Hashing.sipHash24(state.getKeyLow(), state.getKeyHigh());
+  }
+
+  Wire.EventCursor createCursor() {
+    return confirmed.getPosition().toBuilder()
+        .setFeedState(state.setConfirmedSum(confirmed.getSum()))
+        .build();
+  }
+
+  Wire.EventCursor getDeliveredPosition() {
+    return getDelivered().getPosition();
+  }
+
+  /** Returns whether the feed is passing again over blocks that it has delivered. */
+  boolean isRepeating() {
+    return state.getRepeatedHeight() > 0;
+  }
+
+  /** Withdraws the confirmations of replicas that a new epoch record proves faulty. */
+  void distrustProvenReplicas(EpochHistory history) {
+    for (int epoch = state.getCheckedEpoch(); epoch < history.getEpoch(); epoch++) {
+      BankSet proven =
+          history
+              .getCommittee(epoch)
+              .findBanks(Proof.collectKeys(history.getRecords().get(epoch).getAllProofs()));
+      if (state.getConfirmingBanksList().stream().anyMatch(proven::contains)) {
+        state.setDelivered(getDelivered()).clearConfirmingBanks();
+        confirmed = state.getAnchors(0);
+        state.clearAnchors().addAnchors(confirmed);
+      }
+      state.setCheckedEpoch(epoch + 1);
+    }
+  }
+
+  /** Records the delivery of {@code batch}, which must continue from the delivered position. */
+  void recordBatch(FeedVerifier.VerifiedBatch batch, int replicaBank, boolean isTrusted) {
+    Wire.FeedState.Mark mark =
+        createMark(batch.position(), getDelivered().getSum() + computeSum(batch, Long.MAX_VALUE));
+    if (batch.isSettled() && batch.position().getHeight() >= state.getRepeatedHeight()) {
+      state.clearRepeatedHeight();
+    }
+    if (isTrusted && !state.getConfirmingBanksList().contains(replicaBank)) {
+      state.addConfirmingBanks(replicaBank);
+    }
+    if (isTrusted && !state.hasDelivered()) {
+      confirmMark(mark);
+    } else {
+      state.setDelivered(mark);
+    }
+  }
+
+  boolean hasUnconfirmedEvents() {
+    return state.hasDelivered();
+  }
+
+  /**
+   * Returns the position from which the audit reads. The last recorded batch must be settled, and
+   * from the trusted replica that supplies every batch until the audit ends. A new epoch needs a
+   * new audit.
+   */
+  Wire.EventCursor startAudit() {
+    audit = new Audit(getDelivered(), confirmed.getSum());
+    return confirmed.getPosition();
+  }
+
+  enum AuditResult {
+    CONTINUING,
+    CONFIRMED,
+    /** The delivered position has returned to the confirmed one. */
+    OMISSION_FOUND
+  }
+
+  AuditResult recordAuditBatch(FeedVerifier.VerifiedBatch batch) {
+    Audit running = Objects.requireNonNull(audit, "no audit has started");
+    Wire.EventCursor target = running.target.getPosition();
+    long sum = running.sum + computeSum(batch, target.getHeight());
+    audit = new Audit(running.target, sum);
+    if (!batch.isSettled() || batch.position().getHeight() < target.getHeight()) {
+      return AuditResult.CONTINUING;
+    }
+    Wire.FeedState.Mark delivered = getDelivered();
+    state.clearDelivered();
+    if (sum == running.target.getSum()) {
+      confirmMark(delivered);
+      return AuditResult.CONFIRMED;
+    }
+    state.setRepeatedHeight(Math.max(1, delivered.getPosition().getHeight()));
+    return AuditResult.OMISSION_FOUND;
+  }
+
+  private Wire.FeedState.Mark getDelivered() {
+    return state.hasDelivered() ? state.getDelivered() : confirmed;
+  }
+
+  private void confirmMark(Wire.FeedState.Mark mark) {
+    confirmed = mark;
+    Wire.FeedState.Mark newest = state.getAnchorsList().getLast();
+    if (mark.getPosition().getHeight() - newest.getPosition().getHeight()
+        >= ANCHOR_INTERVAL_BLOCK_COUNT) {
+      state.clearAnchors().addAnchors(newest).addAnchors(mark);
+    }
+  }
+
+  /** A withdrawn event cancels out, so the sum is the same whichever branches a feed passed. */
+  private long computeSum(FeedVerifier.VerifiedBatch batch, long maximumHeight) {
+    long sum = 0;
+    for (Receipt receipt : batch.transfers()) {
+      sum +=
+          receipt.blockProof().header().height() <= maximumHeight ? hashEvent(EVENT, receipt) : 0;
+    }
+    for (ReversalProof reversal : batch.reversals()) {
+      Receipt displaced = reversal.displacedReceipt();
+      boolean isEvent =
+          displaced.outcome() == Outcome.APPLIED
+              && displaced.content().operation() instanceof Operation.Transfer;
+      sum += hashEvent(REVERSAL, displaced);
+      sum -= isEvent && batch.withdrawsEvents() ? hashEvent(EVENT, displaced) : 0;
+    }
+    return sum;
+  }
+
+  private long hashEvent(byte kind, Receipt receipt) {
+    return hash.newHasher().putByte(kind).putBytes(EventId.of(receipt).encode()).hash().asLong();
+  }
+
+  private static Wire.FeedState.Mark createMark(Wire.EventCursor position, long sum) {
+    return Wire.FeedState.Mark.newBuilder().setPosition(position).setSum(sum).build();
+  }
+}

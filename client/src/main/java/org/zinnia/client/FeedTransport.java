@@ -1,0 +1,28 @@
+package org.zinnia.client;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/** The calls and the clock that an {@link EventFeed} uses. */
+interface FeedTransport {
+  /** One WatchEvents call. */
+  interface Call {
+    /**
+     * Returns the next batch, or null after the timeout. Throws {@link UnavailableException} once
+     * the call has ended.
+     */
+    Wire.@Nullable EventBatch pollBatch(long timeoutMillis) throws InterruptedException;
+
+    void cancel();
+  }
+
+  Call startCall(int bank, Wire.WatchEventsRequest request);
+
+  /** Verifies the epoch records in {@code view}, and adds them to the history. */
+  void acceptEpochRecords(Wire.ReplicaView view);
+
+  EpochHistory getHistory();
+
+  long getTimeMillis();
+}

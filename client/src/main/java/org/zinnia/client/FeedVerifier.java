@@ -1,0 +1,252 @@
+package org.zinnia.client;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * Verifies the batches of one call in order, and drops the events that repeat. It builds the next
+ * position from what a batch proves, so no claim of a replica moves it beyond the certified blocks.
+ */
+final class FeedVerifier {
+  private static final int MAXIMUM_SEGMENT_COUNT = 2048;
+
+  /**
+   * @param withdrawsEvents whether the feed has delivered the events of {@code reversals}
+   * @param isBehind whether another replica is likely to have more
+   */
+  record VerifiedBatch(
+      List<Receipt> transfers,
+      List<ReversalProof> reversals,
+      boolean withdrawsEvents,
+      Wire.EventCursor position,
+      Wire.EventBatch.Reversals reversalState,
+      boolean isStale,
+      boolean isBehind,
+      boolean isProgress) {
+
+    /** Returns whether the position is on the replica's history, after its provable reversals. */
+    boolean isSettled() {
+      return !isStale && reversalState != Wire.EventBatch.Reversals.REVERSALS_REMAINING;
+    }
+  }
+
+  private final boolean includeSaved;
+  private final Map<BlockHeader, Integer> reversedLeafIndexes = new HashMap<>();
+  private Wire.EventCursor position;
+
+  /** {@code position} must name the caller's bank. */
+  FeedVerifier(Wire.EventCursor position, boolean includeSaved) {
+    this.position = position;
+    this.includeSaved = includeSaved;
+  }
+
+  /** Throws {@link InvalidDataException} if the batch is invalid. */
+  VerifiedBatch verifyBatch(Wire.EventBatch batch, EpochHistory history) {
+    Wire.ReplicaView view = batch.getView();
+    if (view.getEpoch() < Math.max(history.getEpoch(), position.getEpoch())) {
+      // Its blocks may be displaced, and their reversals already delivered.
+      return new VerifiedBatch(
+          List.of(),
+          List.of(),
+          false,
+          position,
+          Wire.EventBatch.Reversals.REVERSALS_REMAINING,
+          true,
+          true,
+          false);
+    }
+    InvalidDataException.require(
+        view.getEpoch() == history.getEpoch(),
+        "the batch lacks the records up to epoch %d",
+        view.getEpoch());
+    List<Receipt> transfers = verifyTransfers(batch.getBlocksList(), history);
+    List<ReversalProof> reversals =
+        batch.hasDisplaced() ? verifyReversals(batch.getDisplaced(), history) : List.of();
+    Wire.EventCursor previous = position;
+    position = computePosition(batch.getCursor(), transfers, history);
+    return new VerifiedBatch(
+        transfers,
+        reversals,
+        batch.getDisplaced().getWithdrawsEvents(),
+        position,
+        batch.getReversals(),
+        view.getStale(),
+        WireCodec.isBehind(view),
+        !reversals.isEmpty() || position.getHeight() != previous.getHeight());
+  }
+
+  private List<Receipt> verifyTransfers(List<Wire.BlockReceipts> blocks, EpochHistory history) {
+    List<Receipt> transfers = new ArrayList<>();
+    long lastHeight = computeSettledHeight(history);
+    int lastLeafIndex = Integer.MAX_VALUE;
+    for (Wire.BlockReceipts block : blocks) {
+      BlockProof proof = verifyDeliverable(block.getBlockProof(), history);
+      long height = proof.header().height();
+      for (Receipt receipt : verifyReceipts(block, proof)) {
+        InvalidDataException.require(
+            receipt.outcome() == Outcome.APPLIED && isTransferOfBank(receipt),
+            "an event is not an applied transfer of bank %d",
+            position.getBank());
+        if (height > lastHeight || (height == lastHeight && receipt.leafIndex() > lastLeafIndex)) {
+          transfers.add(receipt);
+          lastHeight = height;
+          lastLeafIndex = receipt.leafIndex();
+        }
+      }
+    }
+    return transfers;
+  }
+
+  private List<ReversalProof> verifyReversals(Wire.DisplacedBlock block, EpochHistory history) {
+    Map<List<Long>, Receipt> currentReceipts = new HashMap<>();
+    for (Wire.BlockReceipts current : block.getCurrentList()) {
+      verifyReceipts(current, WireCodec.decodeValue(current.getBlockProof(), BlockProof::read))
+          .forEach(receipt -> currentReceipts.put(createIdentity(receipt), receipt));
+    }
+    ReversalProof.Displacement displacement = WireCodec.decodeDisplacement(block.getDisplacement());
+    List<Proof> proofs = WireCodec.decodeProofs(block.getProofsList());
+    BlockProof blockProof =
+        WireCodec.decodeValue(block.getReceipts().getBlockProof(), BlockProof::read);
+    Set<BlockProof> verifiedProofs = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<ReversalProof> reversals = new ArrayList<>();
+    for (Receipt displaced : verifyReceipts(block.getReceipts(), blockProof)) {
+      InvalidDataException.require(
+          isTransferOfBank(displaced)
+              || Ids.getGatewayBank(displaced.content().gatewayId()) == position.getBank(),
+          "a reversal is not of an entry of bank %d",
+          position.getBank());
+      Receipt current = currentReceipts.get(createIdentity(displaced));
+      ReversalProof reversal = new ReversalProof(displaced, displacement, proofs, current);
+      // All else that this verifies is the same for the block's receipts.
+      if (verifiedProofs.add(current == null ? blockProof : current.blockProof())) {
+        reversal.verify(history);
+        InvalidDataException.require(
+            current == null
+                || history.classifyBlockProof(current.blockProof())
+                    != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH,
+            "a current receipt is certified only in a closed epoch");
+      }
+      if (displaced.leafIndex() > reversedLeafIndexes.getOrDefault(blockProof.header(), -1)) {
+        reversedLeafIndexes.put(blockProof.header(), displaced.leafIndex());
+        reversals.add(reversal);
+      }
+    }
+    return reversals;
+  }
+
+  private Wire.EventCursor computePosition(
+      Wire.EventCursor claimed, List<Receipt> transfers, EpochHistory history) {
+    Wire.EventCursor.Builder next = position.toBuilder().setEpoch(history.getEpoch());
+    copySegments(claimed, next);
+    long settledHeight = computeSettledHeight(history);
+    BlockProof lastEvent = transfers.isEmpty() ? null : transfers.getLast().blockProof();
+    BlockProof proof = lastEvent;
+    if (!claimed.getBlockProof().isEmpty()
+        && !claimed.getBlockHash().equals(position.getBlockHash())
+        && (lastEvent == null || claimed.getHeight() > lastEvent.header().height())) {
+      proof = verifyDeliverable(claimed.getBlockProof(), history);
+    }
+    boolean canRewind = settledHeight < position.getHeight();
+    if (proof != null
+        && proof.header().height() >= (canRewind ? settledHeight : settledHeight + 1)
+        && (lastEvent == null || proof.header().height() >= lastEvent.header().height())) {
+      BlockId id = proof.header().computeId();
+      next.setHeight(id.height())
+          .setBlockHash(WireCodec.encodeValue(id.hash()))
+          .setBlockProof(WireCodec.encodeValue(proof))
+          .setFinalHeight(Math.clamp(claimed.getFinalHeight(), 0, id.height()));
+      if (lastEvent != null || canRewind) {
+        next.setEventBlock(
+            WireCodec.encodeValue(lastEvent == null ? id : lastEvent.header().computeId()));
+      }
+    } else if (canRewind
+        && lastEvent == null
+        && settledHeight == position.getStartHeight()
+        && claimed.getHeight() == settledHeight) {
+      next.setHeight(settledHeight).clearBlockHash().clearBlockProof().clearEventBlock();
+    } else {
+      InvalidDataException.require(lastEvent == null, "the cursor precedes the batch's events");
+    }
+    return next.build();
+  }
+
+  /** Returns the height up to which no recovery in {@code history} has undone the position. */
+  private long computeSettledHeight(EpochHistory history) {
+    boolean isSettled =
+        position.getBlockHash().isEmpty()
+            || (!position.getBlockProof().isEmpty()
+                && history.classifyBlockProof(
+                        WireCodec.decodeValue(position.getBlockProof(), BlockProof::read))
+                    != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH);
+    return Math.max(
+        position.getStartHeight(), isSettled ? position.getHeight() : position.getFinalHeight());
+  }
+
+  private BlockProof verifyDeliverable(ByteString bytes, EpochHistory history) {
+    BlockProof proof = WireCodec.decodeValue(bytes, BlockProof::read);
+    BlockVerdict verdict = history.verifyBlockProof(proof);
+    InvalidDataException.require(
+        verdict == BlockVerdict.FINAL || (verdict == BlockVerdict.SAVED && includeSaved),
+        "the block at height %d is only %s",
+        proof.header().height(),
+        verdict);
+    return proof;
+  }
+
+  private boolean isTransferOfBank(Receipt receipt) {
+    return receipt.content().operation() instanceof Operation.Transfer transfer
+        && (Ids.getAccountBank(transfer.debitAccount()) == position.getBank()
+            || Ids.getAccountBank(transfer.creditAccount()) == position.getBank());
+  }
+
+  /** Nothing proves these, but they must not make an honest replica refuse the cursor. */
+  private static void copySegments(Wire.EventCursor claimed, Wire.EventCursor.Builder next) {
+    InvalidDataException.require(
+        claimed.getSegmentsCount() <= MAXIMUM_SEGMENT_COUNT,
+        "the cursor has %d segments, expected at most %d",
+        claimed.getSegmentsCount(),
+        MAXIMUM_SEGMENT_COUNT);
+    next.clearSegments();
+    for (Wire.EventCursor.SegmentPosition segment : claimed.getSegmentsList()) {
+      next.addSegmentsBuilder()
+          .setTipHash(
+              WireCodec.encodeValue(WireCodec.decodeValue(segment.getTipHash(), Digest::read)))
+          .setHeight(segment.getHeight())
+          .setLeafIndex(segment.getLeafIndex());
+    }
+  }
+
+  private static List<Receipt> verifyReceipts(Wire.BlockReceipts block, BlockProof proof) {
+    List<Receipt> receipts =
+        block.getResultsList().stream()
+            .map(result -> WireCodec.decodeResult(result, proof))
+            .toList();
+    receipts.forEach(Receipt::verifyInclusion);
+    return receipts;
+  }
+
+  private static List<Long> createIdentity(Receipt receipt) {
+    return List.of((long) receipt.content().gatewayId(), receipt.content().sequence());
+  }
+}

@@ -1,0 +1,99 @@
+package org.zinnia.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/** Makes a feed's calls on the runtime's shared connections. */
+record GrpcFeedTransport(ClientRuntime runtime, Credentials credentials) implements FeedTransport {
+  @Override
+  public Call startCall(int bank, Wire.WatchEventsRequest request) {
+    ReplicaIdentity replica = runtime.findReplica(bank);
+    ManagedChannel channel = runtime.getChannels().getSharedChannel(replica);
+    // The feed paces its own retries. gRPC's backoff would hide a restart for 2 minutes.
+    channel.resetConnectBackoff();
+    ClientCall<Wire.WatchEventsRequest, Wire.EventBatch> call =
+        channel.newCall(
+            GatewayServiceGrpc.getWatchEventsMethod(),
+            CallOptions.DEFAULT.withExecutor(runtime.getWorkers()));
+    QueuedCall queued = new QueuedCall(call);
+    call.start(queued, credentials.createHeaders(getHistory().getChainId(), replica));
+    call.request(1);
+    call.sendMessage(request);
+    call.halfClose();
+    return queued;
+  }
+
+  @Override
+  public void acceptEpochRecords(Wire.ReplicaView view) {
+    runtime.acceptEpochRecords(view);
+  }
+
+  @Override
+  public EpochHistory getHistory() {
+    return runtime.getHistory();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  /**
+   * Holds at most one parsed batch. gRPC's blocking call runs its callbacks only during a read, so
+   * after a cancel it never releases the direct buffers of an unread batch.
+   */
+  private static final class QueuedCall extends ClientCall.Listener<Wire.EventBatch>
+      implements Call {
+    private record Item(Wire.@Nullable EventBatch batch, Status status) {}
+
+    private final ClientCall<?, Wire.EventBatch> call;
+    private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
+
+    QueuedCall(ClientCall<?, Wire.EventBatch> call) {
+      this.call = call;
+    }
+
+    @Override
+    public void onMessage(Wire.EventBatch batch) {
+      items.add(new Item(batch, Status.OK));
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      items.add(new Item(null, status));
+    }
+
+    @Override
+    public Wire.@Nullable EventBatch pollBatch(long timeoutMillis) throws InterruptedException {
+      Item item = items.poll(timeoutMillis, TimeUnit.MILLISECONDS);
+      if (item == null) {
+        return null;
+      }
+      if (item.batch == null) {
+        items.add(item);
+        throw new UnavailableException(
+            item.status.isOk()
+                ? "the feed ended"
+                : Caller.describeFailure(item.status.asException()));
+      }
+      call.request(1);
+      return item.batch;
+    }
+
+    @Override
+    public void cancel() {
+      call.cancel("the feed is closed", null);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.entry.Operation;
+
+/** The feed of bank 0, against replicas that stop, lag and lie. */
+@Timeout(60)
+class EventFeedTest {
+  private final MockFeedTransport replicas = new MockFeedTransport();
+  private final List<EventFeed.Batch> batches = new ArrayList<>();
+  private EventFeed feed = openFeed(Wire.EventCursor.getDefaultInstance());
+
+  @Test
+  void deliversEachEventOnceThroughFailoversAndRestarts() throws Exception {
+    replicas.addTransfers(2);
+    readUntil(batch -> batch.completeHeight() == 2);
+    for (int bank = 0; bank < 3; bank++) {
+      replicas.stoppedBanks.add(bank);
+      replicas.addTransfers(2);
+      long height = replicas.chain.listExecutions().size();
+      var last = readUntil(batch -> batch.completeHeight() == height);
+      assertThat(last.replicaBank()).isEqualTo(bank + 1);
+      assertThat(last.failoverReason()).isEqualTo("replica 0: connection refused");
+      assertThat(last.cursor().getHeight()).isEqualTo(2);
+      feed = openFeed(Wire.EventCursor.parseFrom(last.cursor().toByteArray()));
+    }
+
+    replicas.stoppedBanks.clear();
+    replicas.addTransfers(1);
+    readUntil(batch -> batch.cursor().getHeight() == 9);
+
+    assertThat(listAmounts()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L);
+    assertThat(batches).noneMatch(EventFeed.Batch::mayRepeat);
+  }
+
+  @Test
+  void goesBackForAnEventThatAnotherBanksReplicaOmitted() throws Exception {
+    replicas.stoppedBanks.add(0);
+    replicas.edits.put(1, omitHeight(2));
+    replicas.addTransfers(3);
+    readUntil(batch -> batch.completeHeight() == 3);
+    assertThat(listAmounts()).containsExactly(1L, 3L);
+    batches.clear();
+
+    replicas.stoppedBanks.clear();
+    readUntil(batch -> batch.cursor().getHeight() == 3);
+
+    assertThat(listAmounts()).containsExactly(1L, 2L, 3L);
+    assertThat(batches).allMatch(batch -> batch.transfers().isEmpty() || batch.mayRepeat());
+    assertThat(feed.readBatch().mayRepeat()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksAgainWhatItsOwnReplicaSuppliedOnceThatIsProvenFaulty(boolean omitsEvent)
+      throws Exception {
+    replicas.edits.put(0, omitHeight(omitsEvent ? 2 : -1));
+    replicas.addTransfers(3);
+    var cursor = readUntil(batch -> batch.cursor().getHeight() == 3).cursor();
+    batches.clear();
+
+    replicas.chain.recoverFromFork(3);
+    replicas.addTransfers(1);
+    feed = openFeed(cursor);
+    var last = readUntil(batch -> batch.cursor().getHeight() == 4);
+
+    assertThat(last.replicaBank()).isEqualTo(2);
+    assertThat(listAmounts()).isEqualTo(omitsEvent ? List.of(4L, 1L, 2L, 3L, 4L) : List.of(4L));
+  }
+
+  @Test
+  void leavesAReplicaWhoseBatchesStayEmptyWhateverCursorItClaims() throws Exception {
+    replicas.edits.put(
+        0,
+        batch -> batch.clearBlocks().setCursor(Wire.EventCursor.newBuilder().setHeight(1L << 40)));
+    replicas.addTransfers(1);
+
+    var last = readUntil(batch -> !batch.transfers().isEmpty());
+
+    assertThat(last.failoverReason()).isEqualTo("replica 0: the feed stays at height 0");
+    assertThat(batches).allMatch(batch -> batch.cursor().getHeight() == 0);
+    assertThat(batches.get(batches.size() - 2).isStale()).isTrue();
+  }
+
+  @Test
+  void leavesAReplicaWithoutAQuorumUntilItIsCurrent() throws Exception {
+    replicas.edits.put(
+        0,
+        batch -> {
+          batch.getViewBuilder().setState(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM).setStale(true);
+          return batch.clearBlocks().clearCursor();
+        });
+    replicas.addTransfers(1);
+    assertThat(readUntil(batch -> !batch.isStale()).transfers()).hasSize(1);
+    assertThat(replicas.getTimeMillis()).isLessThan(EventStream.STALL_TIMEOUT_MILLIS);
+
+    replicas.edits.clear();
+
+    assertThat(readUntil(batch -> batch.cursor().getHeight() == 1).replicaBank()).isZero();
+    assertThat(listAmounts()).containsExactly(1L);
+  }
+
+  @Test
+  void takesNoEventFromAReplicaInAnOlderEpoch() throws Exception {
+    replicas.chain.recoverFromFork(0);
+    replicas.addTransfers(1);
+    replicas.edits.put(2, batch -> batch.clearView());
+
+    assertThat(readUntil(batch -> !batch.isStale()).replicaBank()).isEqualTo(3);
+    assertThat(listAmounts()).containsExactly(1L);
+  }
+
+  @Test
+  void dropsAnEventThatAReplicaSendsAgain() throws Exception {
+    List<Wire.BlockReceipts> sentBlocks = new ArrayList<>();
+    replicas.edits.put(
+        0,
+        batch -> {
+          sentBlocks.addAll(batch.getBlocksList());
+          return batch.clearBlocks().addAllBlocks(sentBlocks).addAllBlocks(sentBlocks);
+        });
+    replicas.addTransfers(3);
+
+    readUntil(batch -> batch.completeHeight() == 3);
+
+    assertThat(listAmounts()).containsExactly(1L, 2L, 3L);
+  }
+
+  private EventFeed openFeed(Wire.EventCursor cursor) {
+    return new EventFeed(
+        replicas,
+        () -> List.copyOf(replicas.getHistory().getCommittee().getSeats().keySet()),
+        new FeedTracker(cursor, replicas.getHistory(), 0, new Random(1)),
+        false);
+  }
+
+  private EventFeed.Batch readUntil(Predicate<EventFeed.Batch> condition)
+      throws InterruptedException {
+    do {
+      assertThat(batches).hasSizeLessThan(1_000);
+      batches.add(feed.readBatch());
+    } while (!condition.test(batches.getLast()));
+    return batches.getLast();
+  }
+
+  private List<Long> listAmounts() {
+    return batches.stream()
+        .flatMap(batch -> batch.transfers().stream())
+        .map(receipt -> ((Operation.Transfer) receipt.content().operation()).amount())
+        .toList();
+  }
+
+  private static UnaryOperator<Wire.EventBatch.Builder> omitHeight(long height) {
+    return batch -> batch.getCursor().getHeight() == height ? batch.clearBlocks() : batch;
+  }
+}

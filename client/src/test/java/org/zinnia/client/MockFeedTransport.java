@@ -1,0 +1,100 @@
+package org.zinnia.client;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
+
+/** The feeds of four replicas of a {@link MockChain}, under a clock that each poll advances. */
+final class MockFeedTransport implements FeedTransport {
+  private static final long POLL_MILLIS = 100;
+
+  final MockChain chain = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
+  final Set<Integer> stoppedBanks = new HashSet<>();
+
+  /** How a bank's replica changes each batch. */
+  final Map<Integer, UnaryOperator<Wire.EventBatch.Builder>> edits = new HashMap<>();
+
+  private long timeMillis;
+
+  /** A batch has the block after the cursor, if there is one. */
+  @Override
+  public Call startCall(int bank, Wire.WatchEventsRequest request) {
+    return new Call() {
+      private Wire.EventCursor cursor = request.getCursor();
+
+      @Override
+      public Wire.EventBatch pollBatch(long timeoutMillis) {
+        timeMillis += POLL_MILLIS;
+        if (stoppedBanks.contains(bank)) {
+          throw new UnavailableException("connection refused");
+        }
+        var batch = Wire.EventBatch.newBuilder();
+        batch.getViewBuilder().setEpoch(getHistory().getEpoch());
+        // The block at each height has one transfer, whose sequence number is one less.
+        Receipt receipt = chain.findReceipt(cursor.getHeight());
+        if (receipt != null) {
+          BlockProof proof = receipt.blockProof();
+          batch.addBlocks(
+              WireCodec.encodeBlockProof(proof).toBuilder()
+                  .addResults(
+                      WireCodec.encodeResult(
+                          WireCodec.encodeValue(receipt.content()),
+                          receipt.outcome(),
+                          0,
+                          List.of())));
+          cursor =
+              cursor.toBuilder()
+                  .setHeight(proof.header().height())
+                  .setFinalHeight(proof.header().height())
+                  .setBlockHash(WireCodec.encodeValue(proof.header().computeId().hash()))
+                  .setBlockProof(WireCodec.encodeValue(proof))
+                  .build();
+        }
+        return edits
+            .getOrDefault(bank, UnaryOperator.identity())
+            .apply(batch.setCursor(cursor))
+            .build();
+      }
+
+      @Override
+      public void cancel() {}
+    };
+  }
+
+  @Override
+  public void acceptEpochRecords(Wire.ReplicaView view) {}
+
+  @Override
+  public EpochHistory getHistory() {
+    return chain.getHistory();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
+  /** Finalizes one block for each of the next {@code count} amounts, which start at 1. */
+  void addTransfers(int count) {
+    for (int index = 0; index < count; index++) {
+      int sequence = chain.listExecutions().size();
+      var content =
+          new EntryContent(MockChain.GATEWAY_ID, sequence, MockChain.createTransfer(sequence + 1));
+      chain.appendBlock(
+          new Entry(0, content, Signature.of(new byte[Signature.LENGTH])), Outcome.APPLIED);
+    }
+    chain.certifyCheckpoint();
+  }
+}

@@ -1,0 +1,32 @@
+package org.zinnia.history.feed;
+
+import java.util.List;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * One step of a feed. It has transfers or reversals, never both.
+ *
+ * @param transfers the receipts of one block share one proof object
+ * @param reversals of one displaced block
+ * @param withdrawsEvents whether the feed has delivered the displaced block's events
+ */
+public record FeedBatch(
+    List<Receipt> transfers, List<ReversalProof> reversals, boolean withdrawsEvents, State state) {
+
+  /** Where the feed stands after the batch. */
+  public enum State {
+    /** Every reversal that the replica knows is delivered. */
+    CURRENT,
+    /** Reversals remain, or a recovery is not finished. */
+    REVERSING,
+    /** Like {@link #CURRENT}, except for a displaced branch whose culprits are not proven yet. */
+    UNPROVEN_REVERSALS,
+    /** The replica has not committed the cursor's block. */
+    BEHIND
+  }
+
+  static FeedBatch createEmpty(State state) {
+    return new FeedBatch(List.of(), List.of(), false, state);
+  }
+}

@@ -1,0 +1,48 @@
+package org.zinnia.history.feed;
+
+import org.zinnia.history.branch.DisplacedEntry;
+import org.zinnia.history.receipt.ResultReader;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+
+/**
+ * Which entries a feed shows to {@code bank}.
+ *
+ * @param includesSaved whether blocks are delivered when they are saved, instead of final
+ * @param includesAllKinds whether the caller can decode a reversal of a cancel or an admin entry
+ */
+public record FeedFilter(int bank, boolean includesSaved, boolean includesAllKinds) {
+
+  boolean isTransferOfBank(Batch batch, int index) {
+    return batch.getOperationKind(index) == Operation.TRANSFER
+        && (Ids.getAccountBank(batch.getDebitAccount(index)) == bank
+            || Ids.getAccountBank(batch.getCreditAccount(index)) == bank);
+  }
+
+  /** Returns whether {@link #isReported} can hold for the entry. */
+  boolean isCandidate(Batch batch, int index) {
+    return isTransferOfBank(batch, index)
+        || (includesAllKinds && Ids.getGatewayBank(batch.getGatewayId(index)) == bank);
+  }
+
+  /** A payee learns nothing of a transfer that applied on neither branch. */
+  boolean isReported(DisplacedEntry entry, boolean wasDelivered) {
+    EntryContent content = entry.previous().getContent();
+    boolean wasApplied = entry.previous().getOutcome() == Outcome.APPLIED;
+    if (entry.getDisposition() != Disposition.REVERTED) {
+      return wasApplied
+          && content.operation() instanceof Operation.Transfer
+          && (includesSaved || wasDelivered);
+    }
+    ResultReader.Result current = entry.current();
+    return wasApplied
+        || Ids.getGatewayBank(content.gatewayId()) == bank
+        || (current != null
+            && current.getOutcome() == Outcome.APPLIED
+            && current.getContent().equals(content));
+  }
+}

@@ -1,0 +1,222 @@
+package org.zinnia.history.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.history.branch.BranchListing;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.history.branch.ChainSource;
+import org.zinnia.history.branch.DisplacedBranch;
+import org.zinnia.history.receipt.BlockResults;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.history.receipt.ResultReader;
+import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * Reads one bank's events from a cursor on. The transfers that it delivers, less those that it
+ * withdraws, are the bank's applied transfers up to the cursor. Not thread-safe; reads the disk.
+ */
+public final class FeedReader {
+  /** A batch of transfers ends with the block that reaches this; one of reversals ends at it. */
+  static final int MAXIMUM_BATCH_EVENT_COUNT = 2048;
+
+  private static final int MAXIMUM_BATCH_BLOCK_COUNT = 64;
+
+  private final ChainSource chain;
+  private final BranchRegistry branches;
+  private final FeedFilter filter;
+  private final ReversalReader reversals;
+  private final long startHeight;
+  private FeedCursor.Position position;
+  private int epoch;
+  private int presentedEpoch = -1;
+
+  public FeedReader(
+      ChainSource chain, BranchRegistry branches, FeedFilter filter, FeedCursor cursor) {
+    this.chain = chain;
+    this.branches = branches;
+    this.filter = filter;
+    epoch = cursor.epoch();
+    startHeight = cursor.startHeight();
+    position =
+        cursor.position().height() > startHeight
+            ? cursor.position()
+            : FeedCursor.Position.createStart(startHeight);
+    reversals = new ReversalReader(chain, filter, startHeight, cursor.branches());
+  }
+
+  public FeedCursor getCursor() {
+    return new FeedCursor(epoch, startHeight, position, reversals.getPositions());
+  }
+
+  /**
+   * Returns the next events, which may be none. The reversals of a recovery come before the blocks
+   * that replace the displaced ones.
+   *
+   * @throws DataUnavailableException if the replica lacks something that the feed must not skip;
+   *     the call can be repeated
+   * @throws InvalidDataException if the cursor is not of this chain
+   */
+  public FeedBatch readBatch(ChainHead head) {
+    if (head.history().getEpoch() < epoch) {
+      throw new DataUnavailableException(
+          "the replica is in epoch %d, and the caller in epoch %d"
+              .formatted(head.history().getEpoch(), epoch));
+    }
+    epoch = head.history().getEpoch();
+    boolean isReconciled = chain.createReader(head).isReconciled();
+    BlockId id = position.getBlockId();
+    if (id != null && !Branch.isCommitted(chain.getStore(), id)) {
+      requireComparable(id);
+      presentCertificate(head);
+      if (!isReconciled || !isOfClosedEpoch(id)) {
+        return FeedBatch.createEmpty(FeedBatch.State.BEHIND);
+      }
+      return leaveDisplacedBranch(head, id);
+    }
+    if (!isReconciled) {
+      return readTransfers(head, false, FeedBatch.State.REVERSING);
+    }
+    FeedBatch batch = reversals.readBatch(head, branches.listBranches(head), _ -> false);
+    return batch.state() == FeedBatch.State.REVERSING
+        ? batch
+        : readTransfers(head, filter.includesSaved(), batch.state());
+  }
+
+  private void requireComparable(BlockId id) {
+    if (id.height() < chain.getStore().getLowestHeight()) {
+      throw createMissingBlockException(id.height());
+    }
+    InvalidDataException.require(
+        position.proof() != null
+            || position.finalHeight() < id.height()
+            || chain.getStore().getCommittedId(id.height()) == null,
+        "the cursor's final block at height %d is not in this chain",
+        id.height());
+  }
+
+  /** The caller may be the only holder of the certificate. */
+  private void presentCertificate(ChainHead head) {
+    BlockProof proof = position.proof();
+    if (proof != null && presentedEpoch != epoch) {
+      if (branches.isEvidence(head, proof.certificate())) {
+        head.history().verifyBlockProof(proof);
+        branches.presentCertificate(head, proof.certificate());
+      }
+      presentedEpoch = epoch;
+    }
+  }
+
+  /** Without a proof or a header, only a committed block at its height shows a displacement. */
+  private boolean isOfClosedEpoch(BlockId id) {
+    BlockProof proof = position.proof();
+    BlockHeader header = proof != null ? proof.header() : chain.getStore().getHeader(id);
+    return header != null
+        ? header.epoch() < epoch
+        : epoch > 0 && chain.getStore().getCommittedId(id.height()) != null;
+  }
+
+  /** Withdraws the events above the fork, and only then moves the cursor to the history. */
+  private FeedBatch leaveDisplacedBranch(ChainHead head, BlockId id) {
+    BranchListing listing = branches.listBranches(head);
+    BlockId eventBlock = position.eventBlock();
+    BlockId lastDelivered = listing.findBranch(id) != null ? id : eventBlock;
+    if (lastDelivered == null || Branch.isCommitted(chain.getStore(), lastDelivered)) {
+      rewindPosition(head, lastDelivered == null ? position.finalHeight() : lastDelivered.height());
+      return FeedBatch.createEmpty(FeedBatch.State.REVERSING);
+    }
+    DisplacedBranch branch = listing.findBranch(lastDelivered);
+    if (branch == null) {
+      throw new DataUnavailableException(
+          ("the feed delivered the displaced block at height %d, and the replica lacks its branch."
+                  + " If this lasts at every replica, withdraw the events above height %d and"
+                  + " resume with that start_height")
+              .formatted(lastDelivered.height(), position.finalHeight()));
+    }
+    FeedBatch batch =
+        reversals.readBatch(
+            head,
+            listing,
+            block ->
+                block.height() > startHeight
+                    && block.height() <= lastDelivered.height()
+                    && branch.containsBlock(block));
+    if (batch.state() == FeedBatch.State.REVERSING) {
+      return batch;
+    }
+    rewindPosition(head, branch.getForkHeight());
+    return FeedBatch.createEmpty(FeedBatch.State.REVERSING);
+  }
+
+  private void rewindPosition(ChainHead head, long height) {
+    if (height <= startHeight) {
+      position = FeedCursor.Position.createStart(startHeight);
+      return;
+    }
+    BlockId id = chain.getStore().getCommittedId(height);
+    BlockProof proof = id == null ? null : chain.findBlockProof(head, id);
+    if (id == null || proof == null) {
+      throw createMissingBlockException(height);
+    }
+    position =
+        new FeedCursor.Position(
+            height, id.hash(), Math.min(position.finalHeight(), height), proof, id);
+  }
+
+  private FeedBatch readTransfers(ChainHead head, boolean readsSaved, FeedBatch.State state) {
+    ChainReader reader = chain.createReader(head);
+    long finalHeight = reader.getFinalHeight();
+    long endHeight =
+        Math.min(
+            position.height() + MAXIMUM_BATCH_BLOCK_COUNT,
+            readsSaved ? reader.getReadableHeight() : finalHeight);
+    List<Receipt> transfers = new ArrayList<>();
+    // A failed read leaves the position before the events that were not returned.
+    FeedCursor.Position next = position;
+    while (next.height() < endHeight && transfers.size() < MAXIMUM_BATCH_EVENT_COUNT) {
+      BlockResults block = chain.getResults().readCommittedBlock(next.height() + 1);
+      if (block == null) {
+        throw createMissingBlockException(next.height() + 1);
+      }
+      BlockHeader header = block.getBlock().getHeader();
+      BlockProof proof = reader.findBlockProof(header);
+      if (proof == null
+          || head.history().classifyBlockProof(proof) == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH
+          || (next.hash() != null && !header.parentHash().equals(next.hash()))) {
+        break;
+      }
+      int previousCount = transfers.size();
+      block
+          .getBlock()
+          .visitResults(
+              (entries, index, outcome, leafIndex) -> {
+                if (outcome == Outcome.APPLIED && filter.isTransferOfBank(entries, index)) {
+                  transfers.add(new ResultReader.Result(block, leafIndex).createReceipt(proof));
+                }
+              });
+      BlockId id = header.computeId();
+      next =
+          new FeedCursor.Position(
+              id.height(),
+              id.hash(),
+              Math.max(next.finalHeight(), Math.min(id.height(), finalHeight)),
+              proof,
+              transfers.size() > previousCount ? id : next.eventBlock());
+    }
+    position = next;
+    return new FeedBatch(transfers, List.of(), false, state);
+  }
+
+  private static DataUnavailableException createMissingBlockException(long height) {
+    return new DataUnavailableException(
+        "the replica does not hold the block at height " + height + " yet");
+  }
+}

@@ -1,0 +1,172 @@
+package org.zinnia.history.feed;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.history.branch.BranchListing;
+import org.zinnia.history.branch.BranchView;
+import org.zinnia.history.branch.ChainSource;
+import org.zinnia.history.branch.DisplacedBranch;
+import org.zinnia.history.branch.DisplacedEntry;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.history.receipt.Disclosure;
+import org.zinnia.history.receipt.ResultReader;
+import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/** Reads one bank's reversals, block by block, from the displaced branches. Not thread-safe. */
+final class ReversalReader {
+  private final ChainSource chain;
+  private final FeedFilter filter;
+  private final long startHeight;
+  private final Map<Digest, FeedCursor.BranchPosition> positions;
+
+  /** The listing of which every reversal has been delivered. */
+  private @Nullable BranchListing finishedListing;
+
+  ReversalReader(
+      ChainSource chain,
+      FeedFilter filter,
+      long startHeight,
+      Map<Digest, FeedCursor.BranchPosition> positions) {
+    this.chain = chain;
+    this.filter = filter;
+    this.startHeight = startHeight;
+    this.positions = new LinkedHashMap<>(positions);
+  }
+
+  Map<Digest, FeedCursor.BranchPosition> getPositions() {
+    return Collections.unmodifiableMap(new LinkedHashMap<>(positions));
+  }
+
+  /**
+   * Returns the next reversals in the state {@code REVERSING}, or else an empty batch.
+   *
+   * @param wasDelivered selects the displaced blocks whose events the feed has delivered
+   */
+  FeedBatch readBatch(ChainHead head, BranchListing listing, Predicate<BlockId> wasDelivered) {
+    if (listing == finishedListing) {
+      return FeedBatch.createEmpty(FeedBatch.State.CURRENT);
+    }
+    for (BlockId tip : listing.missingTips()) {
+      if (tip.height() > Math.max(startHeight, getPosition(tip).height())) {
+        throw new DataUnavailableException(
+            "the replica does not hold the displaced branch up to height " + tip.height() + " yet");
+      }
+    }
+    FeedBatch.State state = FeedBatch.State.CURRENT;
+    for (BranchView view : listing.views()) {
+      DisplacedBranch branch = view.getBranch();
+      BlockId id = findNextBlock(branch, listing);
+      if (id == null) {
+        continue;
+      }
+      List<Proof> causes = chain.createReader(head).findCauses(branch.getEpoch());
+      if (causes != null) {
+        return readBlock(head, view, id, causes, wasDelivered.test(id));
+      }
+      if (branch.listOwnBlocks().stream().anyMatch(wasDelivered)) {
+        throw new DataUnavailableException(
+            "the replica cannot prove yet who displaced the block at height " + id.height());
+      }
+      state = FeedBatch.State.UNPROVEN_REVERSALS;
+    }
+    finishedListing = state == FeedBatch.State.CURRENT ? listing : null;
+    return FeedBatch.createEmpty(state);
+  }
+
+  private @Nullable BlockId findNextBlock(DisplacedBranch branch, BranchListing listing) {
+    BlockId tip = branch.getTip();
+    long height =
+        Math.max(getPosition(tip).height(), branch.listOwnBlocks().getFirst().height() - 1);
+    if (tip.height() <= Math.max(startHeight, height)) {
+      return null;
+    }
+    // A replica that learned the certificates in another order divides the blocks differently.
+    for (BranchView other : listing.views()) {
+      if (other.getBranch().containsBlock(tip)) {
+        height = Math.max(height, getPosition(other.getBranch().getTip()).height());
+      }
+    }
+    return height >= tip.height()
+        ? null
+        : branch.chain().get((int) (height - branch.getForkHeight()));
+  }
+
+  private FeedBatch readBlock(
+      ChainHead head, BranchView view, BlockId id, List<Proof> causes, boolean wasDelivered) {
+    DisplacedBranch branch = view.getBranch();
+    FeedCursor.BranchPosition position = getPosition(branch.getTip());
+    List<DisplacedEntry> entries = new ArrayList<>();
+    int nextLeafIndex =
+        DisplacedEntry.visitEntries(
+            branch.getEpoch(),
+            id,
+            position.height() == id.height() - 1 ? position.leafIndex() : 0,
+            chain.getResults(),
+            filter::isCandidate,
+            entry -> {
+              if (filter.isReported(entry, wasDelivered)) {
+                entries.add(entry);
+              }
+              return entries.size() < FeedReader.MAXIMUM_BATCH_EVENT_COUNT;
+            });
+    List<ReversalProof> reversals =
+        entries.isEmpty() ? List.of() : createProofs(head, view, entries, causes);
+    positions.put(
+        branch.getTip().hash(),
+        nextLeafIndex < 0
+            ? new FeedCursor.BranchPosition(id.height(), 0)
+            : new FeedCursor.BranchPosition(id.height() - 1, nextLeafIndex));
+    return new FeedBatch(List.of(), reversals, wasDelivered, FeedBatch.State.REVERSING);
+  }
+
+  private List<ReversalProof> createProofs(
+      ChainHead head, BranchView view, List<DisplacedEntry> entries, List<Proof> causes) {
+    ChainReader reader = chain.createReader(head);
+    BlockHeader header = entries.getFirst().previous().getHeader();
+    BlockProof blockProof = view.createBlockProof(header);
+    ReversalProof.Displacement displacement =
+        reader.readDisplacement(view.getBranch().getEpoch(), header.height());
+    Map<Long, BlockProof> proofsByHeight = new HashMap<>();
+    List<ReversalProof> proofs = new ArrayList<>();
+    for (DisplacedEntry entry : entries) {
+      ResultReader.Result current = entry.current();
+      EntryContent content = entry.previous().getContent();
+      if (current == null && !reader.isUnused(content.gatewayId(), content.sequence())) {
+        throw new DataUnavailableException(
+            "the replica cannot tell yet what replaced the block at height " + header.height());
+      }
+      Receipt currentReceipt =
+          current == null
+              ? null
+              : current.createReceipt(
+                  proofsByHeight.computeIfAbsent(
+                      current.getHeader().height(),
+                      _ -> reader.readBlockProof(current.getHeader())));
+      proofs.add(
+          Disclosure.restrictReversal(
+              new ReversalProof(
+                  entry.previous().createReceipt(blockProof), displacement, causes, currentReceipt),
+              bank -> bank == filter.bank()));
+    }
+    return proofs;
+  }
+
+  private FeedCursor.BranchPosition getPosition(BlockId tip) {
+    return positions.getOrDefault(tip.hash(), new FeedCursor.BranchPosition(0, 0));
+  }
+}

@@ -1,0 +1,142 @@
+package org.zinnia.node.gateway.feed;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.history.feed.FeedBatch;
+import org.zinnia.history.feed.FeedCursor;
+import org.zinnia.node.gateway.common.ProofFormat;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/** Converts a feed's cursors and batches to and from their messages. */
+record FeedCodec(Digest chainId, int bank, ProofFormat format) {
+
+  /** Throws {@link InvalidDataException} for a cursor that is malformed or of another feed. */
+  FeedCursor decodeCursor(Wire.WatchEventsRequest request) {
+    Wire.EventCursor cursor = request.getCursor();
+    WireCodec.requireCursorOwner(cursor, chainId, bank);
+    InvalidDataException.require(cursor.getStartHeight() >= 0, "start_height is not below 2^63");
+    Map<Digest, FeedCursor.BranchPosition> branches = new LinkedHashMap<>();
+    for (Wire.EventCursor.SegmentPosition segment : cursor.getSegmentsList()) {
+      branches.put(
+          WireCodec.decodeValue(segment.getTipHash(), Digest::read),
+          new FeedCursor.BranchPosition(segment.getHeight(), segment.getLeafIndex()));
+    }
+    return new FeedCursor(
+        Math.max(cursor.getEpoch(), request.getKnownEpoch()),
+        cursor.getStartHeight(),
+        decodePosition(cursor),
+        branches);
+  }
+
+  Wire.EventBatch.Builder encodeBatch(FeedBatch batch, FeedCursor cursor) {
+    Wire.EventBatch.Builder message =
+        Wire.EventBatch.newBuilder()
+            .setCursor(encodeCursor(cursor))
+            .addAllBlocks(encodeReceipts(batch.transfers()))
+            .setReversals(
+                switch (batch.state()) {
+                  case CURRENT -> Wire.EventBatch.Reversals.REVERSALS_DELIVERED;
+                  case REVERSING, BEHIND -> Wire.EventBatch.Reversals.REVERSALS_REMAINING;
+                  case UNPROVEN_REVERSALS -> Wire.EventBatch.Reversals.REVERSALS_UNPROVEN;
+                });
+    return batch.reversals().isEmpty() ? message : message.setDisplaced(encodeReversals(batch));
+  }
+
+  private static FeedCursor.Position decodePosition(Wire.EventCursor cursor) {
+    if (cursor.getBlockHash().isEmpty()) {
+      return FeedCursor.Position.createStart(cursor.getHeight());
+    }
+    BlockId id =
+        new BlockId(cursor.getHeight(), WireCodec.decodeValue(cursor.getBlockHash(), Digest::read));
+    if (cursor.getBlockProof().isEmpty()) {
+      // The first version did not record the last event, so it can be in the cursor's own block.
+      return new FeedCursor.Position(id.height(), id.hash(), cursor.getFinalHeight(), null, id);
+    }
+    return new FeedCursor.Position(
+        id.height(),
+        id.hash(),
+        cursor.getFinalHeight(),
+        WireCodec.decodeValue(cursor.getBlockProof(), BlockProof::read),
+        cursor.getEventBlock().isEmpty()
+            ? null
+            : WireCodec.decodeValue(cursor.getEventBlock(), BlockId::read));
+  }
+
+  private Wire.EventCursor.Builder encodeCursor(FeedCursor cursor) {
+    FeedCursor.Position position = cursor.position();
+    Wire.EventCursor.Builder message =
+        Wire.EventCursor.newBuilder()
+            .setChainId(WireCodec.encodeValue(chainId))
+            .setBank(bank)
+            .setEpoch(cursor.epoch())
+            .setStartHeight(cursor.startHeight())
+            .setHeight(position.height())
+            .setFinalHeight(position.finalHeight())
+            .setBlockHash(encodeOptional(position.hash()))
+            .setBlockProof(encodeOptional(position.proof()))
+            .setEventBlock(encodeOptional(position.eventBlock()));
+    cursor
+        .branches()
+        .forEach(
+            (tipHash, branch) ->
+                message
+                    .addSegmentsBuilder()
+                    .setTipHash(WireCodec.encodeValue(tipHash))
+                    .setHeight(branch.height())
+                    .setLeafIndex(branch.leafIndex()));
+    return message;
+  }
+
+  private Wire.DisplacedBlock.Builder encodeReversals(FeedBatch batch) {
+    List<ReversalProof> reversals = batch.reversals();
+    return Wire.DisplacedBlock.newBuilder()
+        .setReceipts(
+            encodeReceipts(Lists.transform(reversals, ReversalProof::displacedReceipt)).getFirst())
+        .addAllDispositions(
+            Lists.transform(
+                reversals, reversal -> WireCodec.encodeDisposition(reversal.getDisposition())))
+        .addAllCurrent(
+            encodeReceipts(
+                reversals.stream().map(ReversalProof::current).filter(Objects::nonNull).toList()))
+        .setDisplacement(WireCodec.encodeDisplacement(reversals.getFirst().displacement()))
+        .addAllProofs(WireCodec.encodeValues(reversals.getFirst().proofs()))
+        .setWithdrawsEvents(batch.withdrawsEvents());
+  }
+
+  /** Returns one element for each block, in ascending order. */
+  private List<Wire.BlockReceipts> encodeReceipts(List<Receipt> receipts) {
+    Map<Long, Wire.BlockReceipts.Builder> blocks = new TreeMap<>();
+    for (Receipt receipt : receipts) {
+      BlockProof proof = receipt.blockProof();
+      blocks
+          .computeIfAbsent(
+              proof.header().height(),
+              _ -> WireCodec.encodeBlockProof(format.convertProof(proof)).toBuilder())
+          .addResults(
+              WireCodec.encodeResult(
+                  WireCodec.encodeValue(receipt.content()),
+                  receipt.outcome(),
+                  receipt.leafIndex(),
+                  receipt.resultsPath()));
+    }
+    return blocks.values().stream().map(Wire.BlockReceipts.Builder::build).toList();
+  }
+
+  private static ByteString encodeOptional(@Nullable Encodable value) {
+    return value == null ? ByteString.EMPTY : WireCodec.encodeValue(value);
+  }
+}

@@ -1,0 +1,236 @@
+package org.zinnia.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.node.TestNetwork.waitUntil;
+import static org.zinnia.node.gateway.Gateways.createTransfer;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.EventFeed;
+import org.zinnia.client.EventId;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.io.TlsIdentity;
+import org.zinnia.node.DiskCopyFork;
+import org.zinnia.node.TestCluster;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * The feeds after one fork. On the displaced branch bank 2 pays bank 0, cancels a number, and lacks
+ * the funds for a payment to bank 0. On the winner it pays bank 3 twice, and has the funds.
+ */
+@Timeout(180)
+class FeedReversalTest {
+  private static final int PAYER_ID = Ids.createGatewayId(2, 1);
+  private static final long LARGE_AMOUNT = 1_500_000;
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static ClientRuntime runtime;
+  private static Gateways gateways;
+  private static Wire.EventCursor displacedCursor;
+  private static List<EventFeed.Batch> suppliedBatches;
+
+  @BeforeAll
+  @Timeout(180)
+  static void recoverFromFork() throws Exception {
+    cluster = new TestCluster(directory, 4);
+    runtime = new ClientRuntime(cluster.network.genesis());
+    gateways = new Gateways(cluster.network);
+    var fork = new DiskCopyFork(cluster, directory);
+    var large = new EntryContent(PAYER_ID, 2, createTransfer(2, 0, LARGE_AMOUNT));
+    fork.startFirstBranch();
+    commitEntry(0, new EntryContent(PAYER_ID, 0, createTransfer(2, 0, 5)));
+    commitEntry(0, new EntryContent(PAYER_ID, 1, new Operation.Cancel()));
+    commitEntry(0, large);
+    commitEntry(0, new EntryContent(PAYER_ID, 3, createTransfer(2, 1, 8)));
+    displacedCursor =
+        readAmount(createClient(0), Wire.EventCursor.getDefaultInstance(), 5).getLast().cursor();
+    suppliedBatches = readAmount(createClient(1), Wire.EventCursor.getDefaultInstance(), 8);
+    fork.stopFirstBranch();
+
+    fork.startSecondBranch();
+    var funding =
+        new Operation.Transfer(
+            Ids.createAccountId(3, 0), Ids.createAccountId(2, 0), 700_000, new UUID(0, 0));
+    commitEntry(1, new EntryContent(PAYER_ID, 0, createTransfer(2, 3, 999)));
+    commitEntry(1, new EntryContent(PAYER_ID, 1, createTransfer(2, 3, 7)));
+    commitEntry(1, new EntryContent(Ids.createGatewayId(3, 1), 0, funding));
+    commitEntry(1, new EntryContent(Ids.createGatewayId(3, 1), 1, new Operation.Cancel()));
+    commitEntry(1, large);
+    fork.revealFirstBranch();
+    for (int index : List.of(0, 1)) {
+      waitUntil("epoch 1", () -> cluster.getHost(index).getStatus().epoch() == 1);
+      cluster.waitUntilActive(index);
+    }
+    assertThat(new QueryClient(runtime, null).listEpochs().getEpoch()).isEqualTo(1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    runtime.close();
+    cluster.close();
+  }
+
+  @Test
+  void showsAPayeeEachChangedCreditButNoTransferBetweenOtherBanks() throws Exception {
+    List<ReversalProof> reversals = readReversals(0);
+
+    assertThat(reversals).extracting(FeedReversalTest::getSequence).containsExactly(0L, 2L);
+    assertThat(reversals)
+        .extracting(ReversalProof::getDisposition)
+        .containsOnly(Disposition.REVERTED);
+    assertThat(reversals.get(0).current()).isNull();
+    assertThat(reversals.get(1).displacedReceipt().outcome().isRejected()).isTrue();
+    assertThat(reversals.get(1).current().outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
+  void showsTheSenderItsRevertedCancelAndWhatUsedTheNumber() throws Exception {
+    List<ReversalProof> reversals = readReversals(2);
+
+    assertThat(reversals).extracting(FeedReversalTest::getSequence).containsExactly(0L, 1L, 2L);
+    assertThat(reversals.get(1).displacedReceipt().outcome()).isEqualTo(Outcome.CANCELLED);
+    assertThat(Gateways.getAmount(reversals.get(1).current())).isEqualTo(7);
+  }
+
+  /** The first version of the library fails on a reversal that is not of a transfer. */
+  @Test
+  void sendsOnlyTransfersToACallerThatDoesNotAskForMore() throws Exception {
+    var displaced = readRawReversals(2, Wire.WatchEventsRequest.newBuilder());
+
+    assertThat(displaced)
+        .flatMap(block -> block.getReceipts().getResultsList())
+        .extracting(Wire.EntryResult::getOutcome)
+        .containsExactly(Wire.Outcome.OUTCOME_APPLIED, Wire.Outcome.OUTCOME_REJECTED);
+  }
+
+  @Test
+  void resumesFromACursorOfTheFirstVersionOnTheDisplacedBranch() throws Exception {
+    var cursor =
+        Wire.EventCursor.newBuilder()
+            .setHeight(displacedCursor.getHeight())
+            .setBlockHash(displacedCursor.getBlockHash())
+            .setFinalHeight(displacedCursor.getFinalHeight())
+            .build();
+
+    var batches = readAmount(createClient(0), cursor, LARGE_AMOUNT);
+
+    assertThat(Gateways.listAmounts(batches)).containsExactly(LARGE_AMOUNT);
+    assertThat(listReversals(batches))
+        .extracting(FeedReversalTest::getSequence)
+        .containsExactly(0L, 2L);
+  }
+
+  /** Bank 1's replica was down, so another one supplied the displaced credit. */
+  @Test
+  void confirmsAFailoverAcrossTheRecoveryWithoutRepeatingAnEvent() throws Exception {
+    var supplied = suppliedBatches.getLast();
+    assertThat(supplied.replicaBank()).isNotEqualTo(1);
+    assertThat(supplied.cursor().getHeight()).isZero();
+
+    var batches =
+        Gateways.readBatches(
+            createClient(1).watchEvents(supplied.cursor(), true),
+            read ->
+                !Gateways.listAmounts(read).isEmpty() && read.getLast().cursor().getHeight() > 0);
+
+    assertThat(listReversals(batches))
+        .extracting(EventId::of)
+        .containsExactly(EventId.of(supplied.transfers().getFirst()));
+    assertThat(Gateways.listAmounts(batches)).containsExactly(8L);
+    assertThat(batches).noneMatch(EventFeed.Batch::mayRepeat);
+  }
+
+  @Test
+  void refusesACursorOfAnotherBankChainOrLaterEpoch() {
+    var otherChain = displacedCursor.toBuilder().setChainId(WireCodec.encodeValue(Digest.ZERO));
+    var unnamedChain =
+        Wire.EventCursor.newBuilder()
+            .setHeight(1)
+            .setFinalHeight(1)
+            .setBlockHash(WireCodec.encodeValue(Digest.ZERO));
+
+    assertThatThrownBy(() -> createClient(1).watchEvents(displacedCursor, true))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContaining("the cursor is of bank 0");
+    assertThatThrownBy(
+            () -> readRawReversals(0, Wire.WatchEventsRequest.newBuilder().setCursor(otherChain)))
+        .hasMessageContaining("INVALID_ARGUMENT: the cursor is of bank 0 on chain 0000");
+    assertThatThrownBy(
+            () -> readRawReversals(0, Wire.WatchEventsRequest.newBuilder().setCursor(unnamedChain)))
+        .hasMessageContaining("is not in this chain");
+    assertThatThrownBy(
+            () -> readRawReversals(0, Wire.WatchEventsRequest.newBuilder().setKnownEpoch(2)))
+        .hasMessageContaining("the replica is in epoch 1, and the caller in epoch 2");
+  }
+
+  private static void commitEntry(int index, EntryContent entry) {
+    cluster.submitEntry(index, entry);
+    waitUntil(
+        "the commit of " + entry,
+        () ->
+            cluster.getHost(index).getStore().findEntryHeight(entry.gatewayId(), entry.sequence())
+                >= 0);
+  }
+
+  private static QueryClient createClient(int bank) {
+    return new QueryClient(runtime, gateways.getGateway(bank));
+  }
+
+  private static List<EventFeed.Batch> readAmount(
+      QueryClient client, Wire.EventCursor cursor, long amount) throws InterruptedException {
+    return Gateways.readBatches(
+        client.watchEvents(cursor, true), read -> Gateways.listAmounts(read).contains(amount));
+  }
+
+  private static List<ReversalProof> readReversals(int bank) throws InterruptedException {
+    return listReversals(
+        Gateways.readBatches(
+            createClient(bank).watchEvents(Wire.EventCursor.getDefaultInstance(), false),
+            read -> !read.isEmpty() && !read.getLast().hasMoreReversals()));
+  }
+
+  private static List<Wire.DisplacedBlock> readRawReversals(
+      int bank, Wire.WatchEventsRequest.Builder request) throws Exception {
+    var channel =
+        RawStream.createChannel(cluster.network.banks().getFirst(), TlsIdentity.SERVER_NAME);
+    try {
+      var call =
+          RawStream.createStub(channel, cluster.network, 0, gateways.getGateway(bank))
+              .watchEvents(request.build());
+      List<Wire.DisplacedBlock> blocks = new ArrayList<>();
+      for (var batch = call.read(); batch.getCursor().getHeight() == 0; batch = call.read()) {
+        blocks.add(batch.getDisplaced());
+      }
+      return blocks;
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private static List<ReversalProof> listReversals(List<EventFeed.Batch> batches) {
+    return batches.stream().flatMap(batch -> batch.reversals().stream()).toList();
+  }
+
+  private static long getSequence(ReversalProof reversal) {
+    return reversal.displacedReceipt().content().sequence();
+  }
+}

@@ -1,0 +1,85 @@
+package org.zinnia.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.node.TestNetwork.waitUntil;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+
+@Timeout(120)
+class StaleReadTest {
+  @Test
+  void marksReadsWithoutAQuorumAndServesOnlyTheCheckpointInAConflict(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = new TestCluster(directory, 4);
+        var runtime = new ClientRuntime(cluster.network.genesis())) {
+      cluster.startAllNodes();
+      var host = cluster.getHost(0);
+      var credentials = new Gateways(cluster.network).getGateway(0);
+      var queries = new QueryClient(runtime, credentials);
+      int gatewayId = credentials.gatewayId();
+      long accountId = Ids.createAccountId(0, 1);
+      waitUntil("a checkpoint", () -> host.getHead().checkpoint() != null);
+      // Three of four replicas commit, but finalize nothing.
+      cluster.stopNode(3);
+      cluster.commitTransfer(0, 0);
+      assertThat(queries.getGateway(gatewayId).getGateways(0).getUsedSequencesList()).hasSize(1);
+
+      cluster.stopNode(1);
+      cluster.stopNode(2);
+      waitUntil("no quorum", () -> host.getStatus().state() == ReplicaState.NO_QUORUM);
+      assertThat(queries.getAccount(accountId).getView().getStale()).isTrue();
+      assertThat(queries.getProvenAccount(accountId).isStale()).isTrue();
+      assertThat(queries.getGateway(gatewayId).getView().getStale()).isTrue();
+      try (var feed = queries.watchEvents(Wire.EventCursor.getDefaultInstance(), true)) {
+        assertThat(feed.readBatch().isStale()).isTrue();
+      }
+
+      queries.atBank(0).submitProof(createEquivocation(cluster.network, 2, 3));
+      waitUntil("the conflict", () -> host.getStatus().state() == ReplicaState.CONFLICT);
+      var gateway = queries.getGateway(gatewayId);
+      assertThat(gateway.getView().getStale()).isTrue();
+      assertThat(gateway.getGateways(0).getUsedSequencesList()).isEmpty();
+      assertThat(queries.getAccount(accountId).getAccount().getBalance())
+          .isEqualTo(TestNetwork.OPENING_BALANCE);
+      assertThat(queries.atBank(0).getTransfer(gatewayId, 0)).isNull();
+    }
+  }
+
+  private static Proof createEquivocation(TestNetwork network, int... banks) {
+    Digest chainId = network.genesis().computeChainId();
+    List<Statement> statements =
+        Stream.of(chainId, Digest.ZERO)
+            .map(id -> BlockHeader.createRoot(id, 0, Instance.MAIN))
+            .map(header -> Statement.forBlock(StatementKind.PREPARE, header))
+            .toList();
+    List<Proof.Culprit> culprits = new ArrayList<>();
+    for (int bank : banks) {
+      var key = network.banks().get(bank).replicaKey();
+      culprits.add(
+          new Proof.Culprit(
+              key.getPublicKey(),
+              key.sign(statements.get(0).createSignedBytes(chainId)),
+              key.sign(statements.get(1).createSignedBytes(chainId))));
+    }
+    return new Proof(statements.get(0), statements.get(1), null, culprits);
+  }
+}
