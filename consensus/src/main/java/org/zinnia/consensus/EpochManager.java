@@ -193,7 +193,8 @@ final class EpochManager {
 
   private void assignKeys() {
     int bank = context.getPeers().getOwnBank();
-    List<PublicKey> changeKeys = change == null ? List.of() : change.getRule().getKeys(bank);
+    List<PublicKey> changeKeys =
+        change == null ? List.of() : parts.governance.listSigningKeys(bank);
     parts.signer.setKey(
         Instance.MAIN,
         bank,

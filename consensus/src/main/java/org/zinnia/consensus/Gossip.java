@@ -16,9 +16,7 @@ import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.Report;
-import org.zinnia.protocol.epoch.Waiver;
 
 /** Sends this replica's status, and sends a peer what its status shows that it lacks. */
 final class Gossip {
@@ -98,15 +96,15 @@ final class Gossip {
   }
 
   private void addMissingDocuments(GossipMessage.Status status, List<Message> messages) {
-    if (status.changeNumber() < getChangeNumber()) {
+    if (status.governanceFingerprint() != parts.governance.getFingerprint()) {
       parts
           .governance
           .getChanges()
           .forEach(change -> messages.add(new GossipMessage.CommitteeChangeMessage(change)));
-    }
-    Waiver waiver = parts.governance.getWaiver();
-    if (waiver != null && !status.hasWaiver()) {
-      messages.add(new GossipMessage.WaiverMessage(waiver));
+      parts
+          .governance
+          .getWaivers()
+          .forEach(waiver -> messages.add(new GossipMessage.WaiverMessage(waiver)));
     }
     EpochChange change = epochs.getChange();
     Report report = change == null ? null : change.getOwnReport();
@@ -144,15 +142,9 @@ final class Gossip {
         epochs.getProvenSeats(),
         parts.proofs.countMemberKeys(),
         change == null ? BankSet.EMPTY : parts.frozenSeats.markOwnSeat(change.getReporters()),
-        getChangeNumber(),
-        parts.governance.getWaiver() != null,
+        parts.governance.getFingerprint(),
         certificates.stream().filter(Objects::nonNull).toList(),
         receiverVotes);
-  }
-
-  private int getChangeNumber() {
-    CommitteeChange change = parts.governance.getHighestChange();
-    return change == null ? -1 : change.number();
   }
 
   private boolean tryRestart(Map<Peer, IntervalTimer> timers, Peer peer, int gossipIntervalCount) {

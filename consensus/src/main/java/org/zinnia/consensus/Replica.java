@@ -177,13 +177,13 @@ public final class Replica {
 
   /** Freezes the epoch. Throws {@link InvalidDataException} if the change is invalid. */
   public void submitCommitteeChange(CommitteeChange change) {
-    parts.governance.addChange(change);
+    parts.governance.submitChange(change);
     epochs.applyPendingChanges();
   }
 
   /** Throws {@link InvalidDataException} if the waiver is invalid. */
   public void submitWaiver(Waiver waiver) {
-    parts.governance.addWaiver(waiver);
+    parts.governance.submitWaiver(waiver, parts.proofs.getProvenSeats());
     epochs.applyPendingChanges();
   }
 

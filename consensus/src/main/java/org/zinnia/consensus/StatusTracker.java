@@ -1,6 +1,7 @@
 package org.zinnia.consensus;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ReplicaState;
@@ -8,6 +9,7 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.recovery.EpochChange;
+import org.zinnia.consensus.recovery.ReportShortage;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
@@ -197,6 +199,10 @@ final class StatusTracker {
                 + recovery.waitingFor()
                 + ". If they cannot return, propose fresh seats or a waiver."
             : "None. The replicas are deciding the next epoch.";
+    ReportShortage shortage = Objects.requireNonNull(epochs.getChange()).getShortage();
+    if (shortage != null) {
+      nextAction = shortage.describeNextAction();
+    }
     if (epochs.getConflict() == null
         && !epochs.hasProvenTooMany()
         && !parts.governance.getChanges().isEmpty()) {

@@ -6,10 +6,9 @@ import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.AdminExecutor;
 import org.zinnia.ledger.execution.BlockExecutor;
-import org.zinnia.ledger.replay.DisplacedBlocks;
-import org.zinnia.ledger.replay.Replay;
 import org.zinnia.ledger.replay.ReplayBlock;
 import org.zinnia.ledger.replay.ReplayQueue;
 import org.zinnia.ledger.signature.GatewayKeys;
@@ -21,6 +20,7 @@ import org.zinnia.ledger.state.BankRecord;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.GenesisLoader;
 import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
@@ -29,6 +29,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.hash.Digest;
 
 /**
@@ -43,7 +44,7 @@ public final class Ledger {
   private final GatewayKeys keys;
   private final AdminExecutor adminExecutor;
   private final BlockExecutor executor;
-  private final ReplayQueue replayQueue = new ReplayQueue();
+  private final ReplayQueue replayQueue;
   private int epoch;
   private long height;
 
@@ -60,7 +61,8 @@ public final class Ledger {
     lowestHeight = height;
     adminExecutor = new AdminExecutor(state, keys, verifier.signatureVerifier());
     executor = new BlockExecutor(state, adminExecutor);
-    keys.replaceKeys(state.collectValidKeys());
+    replayQueue = new ReplayQueue(state, executor);
+    keys.replaceKeys(state.collectValidKeys(), state.getBanks().size());
   }
 
   /**
@@ -97,8 +99,17 @@ public final class Ledger {
    * {@link #getReplayBatches}.
    */
   public byte[] execute(List<Batch> batches) {
+    return execute(batches, RuleVersion.CURRENT);
+  }
+
+  /**
+   * Executes a stored block with all signature checks. A replay has its own rules instead of {@code
+   * rules}.
+   */
+  public byte[] execute(List<Batch> batches, RuleVersion rules) {
     return executeBlock(
         batches,
+        rules,
         isReplaying()
             ? keys.createVerdicts(replayQueue.getNextBlock(epoch)::selectKey)
             : keys.createVerdicts());
@@ -109,8 +120,15 @@ public final class Ledger {
    * caller compares the result with them.
    */
   public byte[] executeCertified(List<Batch> batches, byte[] certifiedOutcomes) {
-    requireOutcomeCount(batches, certifiedOutcomes);
-    return executeBlock(batches, SignatureVerdicts.fromOutcomes(certifiedOutcomes));
+    return executeCertified(batches, certifiedOutcomes, RuleVersion.CURRENT);
+  }
+
+  /**
+   * Like {@link #executeCertified(List, byte[])}, under the rules that the block's header names.
+   */
+  public byte[] executeCertified(FullBlock block) {
+    return executeCertified(
+        block.batches(), block.getOutcomes(), RuleVersion.of(block.getHeader()));
   }
 
   /** Undoes the last block, given the outcomes that its execution returned. */
@@ -120,9 +138,9 @@ public final class Ledger {
           "cannot undo height=" + height + ": the epoch or the snapshot starts there");
     }
     requireOutcomeCount(batches, outcomes);
-    executor.undoBlock(batches, outcomes);
     height--;
     replayQueue.undoBlock(height - lowestHeight);
+    executor.undoBlock(batches, outcomes);
   }
 
   /**
@@ -131,14 +149,17 @@ public final class Ledger {
    * blocks}. This method and {@link #getReplayBatches} throw {@link MissingBlockException} if one
    * is not there.
    */
-  public void beginEpoch(Decision decision, BlockSource blocks) {
+  public void beginEpoch(EpochRecord record, BlockSource blocks) {
+    beginEpoch(record.decision(), RuleVersion.of(record.blockProof().header()), blocks);
+  }
+
+  /** {@code rules} are those of the epoch change's block at height 1. */
+  void beginEpoch(Decision decision, RuleVersion rules, BlockSource blocks) {
     if (decision.winner().height() != height) {
       throw new IllegalStateException(
           "height=" + height + " is not the winner's height " + decision.winner().height());
     }
-    DisplacedBlocks displaced = new DisplacedBlocks(decision, blocks);
-    replayQueue.beginEpoch(
-        displaced.getBlockCount() == 0 ? null : new Replay(displaced, state, executor));
+    replayQueue.beginEpoch(decision, rules, blocks);
     epoch++;
     lowestHeight = height;
   }
@@ -213,13 +234,20 @@ public final class Ledger {
         new SnapshotContent(chainId, epoch, height, banks, state.getAccounts().freezePages()));
   }
 
-  private byte[] executeBlock(List<Batch> batches, SignatureVerdicts verdicts) {
+  private byte[] executeCertified(
+      List<Batch> batches, byte[] certifiedOutcomes, RuleVersion rules) {
+    requireOutcomeCount(batches, certifiedOutcomes);
+    return executeBlock(batches, rules, SignatureVerdicts.fromOutcomes(certifiedOutcomes));
+  }
+
+  private byte[] executeBlock(List<Batch> batches, RuleVersion rules, SignatureVerdicts verdicts) {
     ReplayBlock replayBlock = isReplaying() ? replayQueue.getNextBlock(epoch) : null;
     if (replayBlock != null && !replayBlock.hasSameEntries(batches)) {
       throw new InvalidDataException(
           "the block at height " + (height + 1) + " is not the next replay block");
     }
-    adminExecutor.beginBlock(++height, replayBlock != null);
+    adminExecutor.beginBlock(
+        ++height, replayBlock == null ? rules : replayQueue.getRules(), replayBlock != null);
     return replayBlock == null
         ? executor.executeBlock(batches, epoch, verdicts)
         : replayQueue.executeBlock(replayBlock, verdicts);

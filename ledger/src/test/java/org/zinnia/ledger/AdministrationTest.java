@@ -25,7 +25,6 @@ import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_LIMIT_EXCEEDED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_NOT_AUTHORIZED;
-import static org.zinnia.protocol.entry.Outcome.REJECTED_UNKNOWN_GATEWAY;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_INVALID_SIGNATURE;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_GAP;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_UNKNOWN_KEY;
@@ -35,8 +34,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.FixedKeyVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
@@ -71,7 +72,10 @@ class AdministrationTest {
                 createEntry(ADMIN, 2, new Operation.RevokeGateway(ADMIN)),
                 createEntry(ADMIN, 3, new Operation.OpenAccount(PAYEE + 9, EUR)),
                 createRegistration(4, NEW_GATEWAY, FakeVerifier.INVALID_KEY),
-                createEntry(ADMIN, 5, new Operation.RotateAdminKey(FakeVerifier.INVALID_KEY)),
+                createEntry(
+                    Ids.createAdminId(1),
+                    5,
+                    new Operation.RotateAdminKey(FakeVerifier.INVALID_KEY)),
                 createEntry(ADMIN, 6, new Operation.OpenAccount(UNOPENED, 0)),
                 createEntry(ADMIN, 7, new Operation.ApproveFundingAccount(UNOPENED, EUR, -1)),
                 createEntry(ADMIN, 8, new Operation.ApproveFundingAccount(-1, EUR, 1)),
@@ -87,7 +91,7 @@ class AdministrationTest {
             REJECTED_MALFORMED,
             REJECTED_MALFORMED,
             REJECTED_MALFORMED,
-            REJECTED_UNKNOWN_GATEWAY,
+            SKIPPED_UNKNOWN_KEY,
             REJECTED_ALREADY_EXISTS);
   }
 
@@ -128,6 +132,10 @@ class AdministrationTest {
   @Test
   void limitsNewKeysInABlockAndGatewaysInABank() {
     int blockLimit = LedgerLimits.MAXIMUM_NEW_KEYS_PER_BANK_AND_BLOCK;
+    assertThat(chain.executeEntries(createRegistrations(2, blockLimit + 1)))
+        .endsWith(APPLIED, Outcome.SKIPPED_DEFERRED);
+    chain.rollBackTo(0);
+    chain.rules = RuleVersion.ORIGINAL;
     assertThat(chain.executeEntries(createRegistrations(2, blockLimit + 1)))
         .endsWith(APPLIED, REJECTED_LIMIT_EXCEEDED);
     chain.rollBackTo(0);
@@ -211,6 +219,41 @@ class AdministrationTest {
   private static List<Entry> createRegistrations(int firstId, int count) {
     return IntStream.range(firstId, firstId + count)
         .mapToObj(id -> createRegistration(id, id, getDefaultKey(id)))
+        .toList();
+  }
+
+  @Test
+  void rejectsARotationToTheAdminKeyOfAnotherBank() {
+
+    var rotation = new Operation.RotateAdminKey(getDefaultKey(Ids.createAdminId(2)));
+
+    chain.executeEntries(createEntry(ADMIN, 0, rotation));
+
+    assertThat(chain.ledger.getAdminKeys(1)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void givesAnotherBankKeyTablesAfterOneRegistersManyGateways() {
+    for (int start = 2; start < 2 + 8_192; start += 256) {
+      assertThat(chain.executeEntries(createBankRegistrations(3, start)))
+          .containsOnly(Outcome.APPLIED);
+    }
+    int tableCount = chain.verifier.registeredKeys.size();
+    chain.executeEntries(createBankRegistrations(0, 2));
+
+    assertThat(tableCount).isLessThan(FixedKeyVerifier.DEFAULT_KEY_CAPACITY / 2);
+    assertThat(chain.verifier.registeredKeys).hasSize(tableCount + 256);
+  }
+
+  private static List<Entry> createBankRegistrations(int bank, int firstIndex) {
+    return IntStream.range(firstIndex, firstIndex + 256)
+        .mapToObj(index -> Ids.createGatewayId(bank, index))
+        .map(
+            id ->
+                createEntry(
+                    Ids.createAdminId(bank),
+                    id,
+                    new Operation.RegisterGateway(id, getDefaultKey(id))))
         .toList();
   }
 

@@ -75,6 +75,6 @@ final class EntryGenerator {
   }
 
   private PublicKey generateKey() {
-    return FakeVerifier.createKey("key " + random.nextInt(3));
+    return FakeVerifier.createKey("key " + random.nextInt(8));
   }
 }

@@ -13,6 +13,7 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.zinnia.ledger.api.GatewayState;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Entry;
@@ -20,21 +21,28 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 
 class LedgerPropertyTest {
-  @Property(tries = 300)
-  void matchesTheModelAcrossForks(@ForAll long seed) {
+  @Property(tries = 1_000)
+  void matchesTheModelAcrossForks(
+      @ForAll long seed, @ForAll RuleVersion rules, @ForAll boolean isCommitted) {
     var random = new Random(seed);
     var chain = new TestChain();
-    var model = new ModelLedger(createGenesis());
+    var model = new ModelLedger(createGenesis(), rules);
+    chain.rules = rules;
     for (int epoch = 0; epoch < 2; epoch++) {
       executeInBoth(random, chain, model);
       long forkHeight = chain.ledger.getHeight();
+      var forkAuthority = model.copyAuthority();
       executeRandomBlocks(random, chain);
       var displacedResults = listResultsAbove(chain, forkHeight);
       var segment = chain.rollBackTo(forkHeight);
       executeInBoth(random, chain, model);
+      chain.attestTip();
+      var attestedAuthority = model.copyAuthority();
+      executeInBoth(random, chain, model);
       long winnerHeight = chain.ledger.getHeight();
-      chain.replaySegments(segment);
-      model.replayBranch(displacedResults);
+      chain.replaySegments(
+          new DisplacedSegment(segment.tip(), forkHeight, forkHeight, isCommitted));
+      model.replayBranch(displacedResults, forkAuthority, isCommitted ? attestedAuthority : null);
       for (var result : listResultsAbove(chain, winnerHeight)) {
         var content = result.entry().content();
         assertThat(result).isEqualTo(model.getResults(content.gatewayId()).get(content.sequence()));
@@ -71,6 +79,7 @@ class LedgerPropertyTest {
     executeRandomBlocks(random, chain);
     var follower = chain.restoreLedger(chain.ledger.takeSnapshot());
     for (int epoch = 0; epoch < 3; epoch++) {
+      chain.rules = epoch < Math.floorMod(seed, 3) ? RuleVersion.ORIGINAL : RuleVersion.CURRENT;
       long forkHeight = chain.ledger.getHeight();
       var segments = new DisplacedSegment[2];
       for (int index = 0; index < segments.length; index++) {
@@ -79,7 +88,7 @@ class LedgerPropertyTest {
       }
       executeRandomBlocks(random, chain);
       followChain(follower, chain);
-      follower.beginEpoch(chain.beginEpoch(segments), chain);
+      follower.beginEpoch(chain.beginEpoch(segments), chain.rules, chain);
     }
     chain.finishReplay();
     followChain(follower, chain);
@@ -112,8 +121,7 @@ class LedgerPropertyTest {
   private static void followChain(Ledger follower, TestChain chain) {
     while (follower.getHeight() < chain.ledger.getHeight()) {
       FullBlock block = chain.chain.get((int) follower.getHeight() + 1);
-      assertThat(follower.executeCertified(block.batches(), block.getOutcomes()))
-          .isEqualTo(block.getOutcomes());
+      assertThat(follower.executeCertified(block)).isEqualTo(block.getOutcomes());
     }
   }
 

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -41,15 +42,22 @@ import org.zinnia.protocol.entry.Outcome;
 final class ModelLedger {
   record Result(Entry entry, Outcome outcome) {}
 
+  record Authority(
+      Map<Integer, PublicKey> keys,
+      Set<Integer> revokedGateways,
+      Set<List<Object>> adminKeyHistory) {}
+
   final Map<Long, Account> accounts = new HashMap<>();
   final Map<Integer, PublicKey> keys = new HashMap<>();
   final Set<Integer> revokedGateways = new HashSet<>();
   final Map<Integer, Map<Long, Result>> results = new HashMap<>();
   private final Set<List<Object>> adminKeyHistory = new HashSet<>();
   private final Map<Operation, Set<Integer>> approvals = new HashMap<>();
+  private final boolean isCurrent;
   private int epoch;
 
-  ModelLedger(Genesis genesis) {
+  ModelLedger(Genesis genesis, RuleVersion rules) {
+    isCurrent = rules == RuleVersion.CURRENT;
     for (int bank = 0; bank < BANK_COUNT; bank++) {
       installAdminKey(Ids.createAdminId(bank), genesis.members().get(bank).adminKey());
     }
@@ -63,6 +71,11 @@ final class ModelLedger {
 
   Map<Long, Result> getResults(int gatewayId) {
     return results.computeIfAbsent(gatewayId, _ -> new HashMap<>());
+  }
+
+  Authority copyAuthority() {
+    return new Authority(
+        new HashMap<>(keys), new HashSet<>(revokedGateways), new HashSet<>(adminKeyHistory));
   }
 
   Outcome executeEntry(Entry entry) {
@@ -82,8 +95,11 @@ final class ModelLedger {
         : SKIPPED_INVALID_SIGNATURE;
   }
 
-  /** Starts the next epoch and replays the results of one displaced branch. */
-  void replayBranch(List<Result> displaced) {
+  /**
+   * Starts the next epoch and replays the results of one displaced branch. {@code attested} is null
+   * unless the branch has a commit certificate.
+   */
+  void replayBranch(List<Result> displaced, Authority branch, Authority attested) {
     epoch++;
     var paidPayments = new HashSet<List<Object>>();
     List<Result> queue = displaced;
@@ -92,7 +108,19 @@ final class ModelLedger {
       var deferred = new ArrayList<Result>();
       boolean hasProgress = false;
       for (Result result : queue) {
-        Outcome outcome = replayResult(result, pass == 0 ? paidPayments : new HashSet<>());
+        Outcome outcome =
+            pass == 0 || !isCurrent
+                ? replayResult(
+                    result,
+                    pass == 0 ? paidPayments : new HashSet<>(),
+                    branch,
+                    isCurrent ? attested : null)
+                : applyOperation(result.entry.content());
+        if (result.outcome == APPLIED
+            && result.entry.content().operation()
+                instanceof Operation.RotateAdminKey(PublicKey key)) {
+          branch.adminKeyHistory.add(List.of(result.entry.content().gatewayId(), key));
+        }
         if (outcome == REJECTED_INSUFFICIENT_FUNDS && result.outcome == APPLIED && !isFinalPass) {
           deferred.add(result);
         } else if (!outcome.isSkipped()) {
@@ -102,9 +130,13 @@ final class ModelLedger {
       queue = deferred;
       isFinalPass = !hasProgress || pass + 1 == LedgerLimits.MAXIMUM_RETRY_PASSES;
     }
+    if (isCurrent) {
+      approvals.clear();
+    }
   }
 
-  private Outcome replayResult(Result displaced, Set<List<Object>> paidPayments) {
+  private Outcome replayResult(
+      Result displaced, Set<List<Object>> paidPayments, Authority branch, Authority attested) {
     var content = displaced.entry.content();
     Result surviving = findResult(displaced.entry);
     if (surviving != null) {
@@ -116,16 +148,38 @@ final class ModelLedger {
         paidPayments.add(payment);
       }
       return SKIPPED_SEQUENCE_USED;
-    } else if (!keys.containsKey(content.gatewayId()) || !isSigned(displaced.entry)) {
+    } else if (!keys.containsKey(content.gatewayId())) {
+      return SKIPPED_UNKNOWN_KEY;
+    }
+    int sender = content.gatewayId();
+    boolean isDemoted = !isSigned(displaced.entry);
+    boolean isBackdated =
+        attested != null
+            && !branch.adminKeyHistory.contains(
+                List.of(sender, attested.keys.getOrDefault(sender, keys.get(sender))));
+    if (isDemoted
+        && (attested == null
+            || Ids.getGatewayIndex(sender) != 0
+            || content.operation() instanceof Operation.RotateAdminKey
+            || (isBackdated && content.operation() instanceof Operation.ApproveFundingAccount))) {
       return SKIPPED_INVALID_SIGNATURE;
     } else if (displaced.outcome != APPLIED) {
       return displaced.outcome;
-    } else if (revokedGateways.contains(content.gatewayId())) {
+    } else if ((attested == null ? revokedGateways : attested.revokedGateways).contains(sender)) {
       return REJECTED_GATEWAY_REVOKED;
+    } else if (paidPayments.contains(findPayment(displaced.entry))) {
+      return REJECTED_DUPLICATE_REPAYMENT;
     }
-    return paidPayments.contains(findPayment(displaced.entry))
-        ? REJECTED_DUPLICATE_REPAYMENT
-        : applyOperation(content);
+    Outcome outcome = applyOperation(content);
+    if (isDemoted
+        && outcome == APPLIED
+        && content.operation() instanceof Operation.RegisterGateway registration) {
+      revokedGateways.add(registration.gatewayId());
+      if (isBackdated) {
+        attested.revokedGateways.add(registration.gatewayId());
+      }
+    }
+    return outcome;
   }
 
   private Outcome applyOperation(EntryContent content) {
@@ -142,7 +196,7 @@ final class ModelLedger {
           keys.putIfAbsent(id, key) == null ? APPLIED : REJECTED_ALREADY_EXISTS;
       case Operation.RevokeGateway(int id)
           when isAdmin && id != sender && Ids.getGatewayBank(id) == bank ->
-          keys.containsKey(id) && revokedGateways.add(id) ? APPLIED : REJECTED_UNKNOWN_GATEWAY;
+          applyRevocation(id);
       case Operation.OpenAccount(long id, int currency)
           when isAdmin && Ids.getAccountBank(id) == bank ->
           accounts.putIfAbsent(id, new Account(id, currency, 0, 0)) == null
@@ -152,6 +206,13 @@ final class ModelLedger {
       case Operation.ApproveFundingAccount approval when isAdmin -> applyApproval(bank, approval);
       default -> REJECTED_NOT_AUTHORIZED;
     };
+  }
+
+  private Outcome applyRevocation(int gatewayId) {
+    if (!keys.containsKey(gatewayId)) {
+      return isCurrent ? SKIPPED_UNKNOWN_KEY : REJECTED_UNKNOWN_GATEWAY;
+    }
+    return revokedGateways.add(gatewayId) ? APPLIED : REJECTED_UNKNOWN_GATEWAY;
   }
 
   private Outcome applyTransfer(Operation.Transfer transfer) {
@@ -185,7 +246,8 @@ final class ModelLedger {
   }
 
   private Outcome installAdminKey(int adminId, PublicKey key) {
-    if (!adminKeyHistory.add(List.of(adminId, key))) {
+    if ((isCurrent && adminKeyHistory.stream().anyMatch(used -> used.contains(key)))
+        || !adminKeyHistory.add(List.of(adminId, key))) {
       return REJECTED_ALREADY_EXISTS;
     }
     keys.put(adminId, key);
@@ -198,8 +260,10 @@ final class ModelLedger {
   }
 
   private Outcome recordResult(Entry entry, Outcome outcome) {
-    getResults(entry.content().gatewayId())
-        .put(entry.content().sequence(), new Result(entry, outcome));
+    if (!outcome.isSkipped()) {
+      getResults(entry.content().gatewayId())
+          .put(entry.content().sequence(), new Result(entry, outcome));
+    }
     return outcome;
   }
 

@@ -32,12 +32,14 @@ import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_EPOCH;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.MissingBlockException;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
@@ -115,6 +117,18 @@ class ReplayTest {
     chain.blocks.clear();
     assertThat(Fixtures.decodeOutcomes(chain.ledger.execute(batches)))
         .containsExactly(APPLIED, SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsOneCommittedBlockForARejectionInAnOldBranch(boolean hasEntryIndex) {
+    chain.hasEntryIndex = hasEntryIndex;
+    var displaced = chain.displaceEntries(createPayment(0, 150, 7), createPayment(1, 50, 7));
+    IntStream.range(0, 50).forEach(_ -> chain.executeEntries());
+    chain.executeEntries(createPayment(0, 20, 7));
+    assertThat(chain.replaySegments(displaced))
+        .containsExactly(SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
+    assertThat(Set.copyOf(chain.committedReadHeights)).hasSize(hasEntryIndex ? 1 : 51);
   }
 
   @Test
@@ -251,7 +265,8 @@ class ReplayTest {
   }
 
   @Test
-  void rejectsEntriesOfAGatewayThatTheWinnerRevoked() {
+  void rejectsEntriesOfAGatewayThatTheWinnerRevokedUnderTheOriginalRules() {
+    chain.rules = RuleVersion.ORIGINAL;
     var displaced = chain.displaceEntries(createPayment(0, 5));
     chain.executeEntries(createEntry(ADMIN, 0, new Operation.RevokeGateway(GATEWAY)));
     assertThat(chain.replaySegments(displaced)).containsExactly(REJECTED_GATEWAY_REVOKED);
@@ -267,7 +282,8 @@ class ReplayTest {
   }
 
   @Test
-  void skipsAdminEntriesUnderAKeyWhoseRotationIsLost() {
+  void skipsAdminEntriesUnderAKeyWhoseRotationIsLostUnderTheOriginalRules() {
+    chain.rules = RuleVersion.ORIGINAL;
     var displaced =
         chain.displaceEntries(
             createEntry(ADMIN, 0, new Operation.RotateAdminKey(FIRST_KEY)),
@@ -327,7 +343,10 @@ class ReplayTest {
     var restarted = longChain.restoreLedger(snapshot);
     for (FullBlock block : longChain.chain.subList(1, longChain.chain.size())) {
       if (restarted.getEpoch() < block.getHeader().epoch()) {
-        restarted.beginEpoch(restarted.getEpoch() == 0 ? firstDecision : secondDecision, longChain);
+        restarted.beginEpoch(
+            restarted.getEpoch() == 0 ? firstDecision : secondDecision,
+            RuleVersion.CURRENT,
+            longChain);
       }
       assertThat(restarted.executeCertified(block.batches(), block.getOutcomes()))
           .isEqualTo(block.getOutcomes());

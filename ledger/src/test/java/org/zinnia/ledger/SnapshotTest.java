@@ -3,7 +3,6 @@ package org.zinnia.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.ledger.Fixtures.ADMIN;
-import static org.zinnia.ledger.Fixtures.BANK_COUNT;
 import static org.zinnia.ledger.Fixtures.CHAIN_ID;
 import static org.zinnia.ledger.Fixtures.EUR;
 import static org.zinnia.ledger.Fixtures.GATEWAY;
@@ -176,7 +175,7 @@ class SnapshotTest {
   void refillsTheGatewayKeysAndRefusesAnotherChain() {
     var snapshot = chain.ledger.takeSnapshot();
     var keys = chain.ledger.getGatewayKeys();
-    var genesisKeys = keys.listKeys();
+
     chain.executeEntries(
         createRegistration(0, NEW_GATEWAY, getDefaultKey(NEW_GATEWAY)),
         createEntry(ADMIN, 1, new Operation.RevokeGateway(GATEWAY)));
@@ -187,9 +186,8 @@ class SnapshotTest {
         .hasMessageContaining("snapshot is of chain");
     assertThat(Ledger.fromSnapshot(snapshot, chain.certificateVerifier, keys).getGatewayKeys())
         .isSameAs(keys);
-    assertThat(keys.listKeys())
-        .hasSize(2 * BANK_COUNT)
-        .containsExactlyInAnyOrderElementsOf(genesisKeys);
+    assertThat(keys.getKey(GATEWAY)).isEqualTo(getDefaultKey(GATEWAY));
+    assertThat(keys.getKey(NEW_GATEWAY)).isNull();
   }
 
   @Test

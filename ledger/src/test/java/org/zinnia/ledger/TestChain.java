@@ -5,22 +5,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.hash.Digest;
 
 /** A ledger with its chain and a block store, driven as a replica would drive them. */
@@ -33,6 +39,9 @@ final class TestChain implements BlockSource {
       new ArrayList<>(List.of(FullBlock.createGenesis(Fixtures.CHAIN_ID)));
   final Map<BlockId, FullBlock> blocks = new HashMap<>();
   final List<Long> committedReadHeights = new ArrayList<>();
+  RuleVersion rules = RuleVersion.CURRENT;
+  boolean hasEntryIndex = true;
+  private List<Report> reports = List.of();
 
   TestChain(Genesis genesis) {
     ledger = Ledger.fromGenesis(genesis, certificateVerifier);
@@ -51,7 +60,7 @@ final class TestChain implements BlockSource {
   }
 
   byte[] executeBatches(List<Batch> batches) {
-    byte[] outcomes = ledger.execute(batches);
+    byte[] outcomes = ledger.execute(batches, rules);
     appendBlock(batches, outcomes);
     return outcomes;
   }
@@ -79,7 +88,7 @@ final class TestChain implements BlockSource {
             Digest.ZERO,
             0,
             0,
-            0,
+            rules == RuleVersion.CURRENT ? BlockHeader.RULES_V2 : 0,
             0);
     var block =
         new FullBlock(new Block(header, new EntryPayload(List.of(), outcomes), null), batches);
@@ -103,11 +112,22 @@ final class TestChain implements BlockSource {
     return rollBackTo(ledger.getHeight() - 1);
   }
 
+  /** Makes the tip the next decision's highest attested block. */
+  void attestTip() {
+    var attested =
+        Certificate.of(
+            Statement.forAttestation(ledger.getEpoch(), getTipId(), Digest.ZERO),
+            BankSet.EMPTY,
+            _ -> null);
+    var body = new Report.Body(ledger.getEpoch(), BankSet.EMPTY, null, null, attested, List.of());
+    reports = List.of(new Report(body, 0, Signature.of(new byte[Signature.LENGTH])));
+  }
+
   Decision beginEpoch(DisplacedSegment... segments) {
     var decision =
         new Decision(
-            List.of(), List.of(), null, chain.getLast().getHeader(), List.of(segments), List.of());
-    ledger.beginEpoch(decision, this);
+            reports, List.of(), null, chain.getLast().getHeader(), List.of(segments), List.of());
+    ledger.beginEpoch(decision, rules, this);
     return decision;
   }
 
@@ -158,6 +178,20 @@ final class TestChain implements BlockSource {
   public BlockId getCommittedId(long height) {
     committedReadHeights.add(height);
     return chain.get((int) height).getHeader().computeId();
+  }
+
+  @Override
+  public long findEntryHeight(int gatewayId, long sequence) {
+    var heights = new ArrayList<Long>();
+    for (FullBlock block : chain) {
+      block.visitResults(
+          (batch, index, _, _) -> {
+            if (batch.getGatewayId(index) == gatewayId && batch.getSequence(index) == sequence) {
+              heights.add(block.getHeader().height());
+            }
+          });
+    }
+    return hasEntryIndex && !heights.isEmpty() ? heights.getFirst() : -1;
   }
 
   private BlockId getTipId() {

@@ -9,16 +9,15 @@ import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SigningKey;
-import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.AdminSignature;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.simulator.world.Cluster;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.FakeSignatures;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
@@ -63,28 +62,36 @@ public final class Governor {
     return createSeatChange(host, key, true, epoch);
   }
 
-  public void submitChange(int epoch, List<SeatChange> seats) {
+  /** Returns a change with a higher number than all before it. */
+  public CommitteeChange signChange(int epoch, List<SeatChange> seats) {
     int number = changeCount++;
     byte[] message =
         new CommitteeChange(epoch, number, seats, List.of())
             .createSignedBytes(cluster.getGenesisHistory().getChainId());
-    CommitteeChange change = new CommitteeChange(epoch, number, seats, signAsAllBanks(message));
+    return new CommitteeChange(epoch, number, seats, signAsAllBanks(epoch, message));
+  }
+
+  public void submitChange(int epoch, List<SeatChange> seats) {
+    submitChange(signChange(epoch, seats));
+  }
+
+  public void submitChange(CommitteeChange change) {
     cluster
         .getTrace()
         .recordEvent(
             "script",
             "change of epoch "
-                + epoch
+                + change.epoch()
                 + " for seats "
-                + seats.stream().map(SeatChange::bank).toList());
-    submitUntilClosed(epoch, replica -> replica.submitCommitteeChange(change));
+                + change.seats().stream().map(SeatChange::bank).toList());
+    submitUntilClosed(change.epoch(), replica -> replica.submitCommitteeChange(change));
   }
 
   public void submitWaiver(int epoch, BankSet seats) {
     byte[] message =
         new Waiver(epoch, seats, List.of())
             .createSignedBytes(cluster.getGenesisHistory().getChainId());
-    Waiver waiver = new Waiver(epoch, seats, signAsAllBanks(message));
+    Waiver waiver = new Waiver(epoch, seats, signAsAllBanks(epoch, message));
     cluster.getTrace().recordEvent("script", "waiver of epoch " + epoch + " for seats " + seats);
     submitUntilClosed(epoch, replica -> replica.submitWaiver(waiver));
   }
@@ -123,12 +130,13 @@ public final class Governor {
         host.getBank(), new SeatChange.Occupant(identity, isFresh, checkpoint, readiness));
   }
 
-  private List<AdminSignature> signAsAllBanks(byte[] message) {
-    return IntStream.range(0, cluster.getOptions().replicaCount())
+  private List<AdminSignature> signAsAllBanks(int epoch, byte[] message) {
+    List<PublicKey> adminKeys = cluster.getNewestHistory().getCommittee(epoch).getAdminKeys();
+    return IntStream.range(0, adminKeys.size())
         .mapToObj(
             bank ->
                 new AdminSignature(
-                    bank, Consortium.getGatewayKey(Ids.createAdminId(bank)).sign(message)))
+                    bank, FakeSignatures.toSigningKey(adminKeys.get(bank)).sign(message)))
         .toList();
   }
 

@@ -81,7 +81,7 @@ class HostileMessageCaseTest {
         LIAR,
         HONEST,
         new GossipMessage.Status(
-            0, 0, BankSet.EMPTY, 0, BankSet.EMPTY, -1, false, List.of(certificate), List.of()));
+            0, 0, BankSet.EMPTY, 0, BankSet.EMPTY, 0, List.of(certificate), List.of()));
 
     assertThat(simulation.finishRun()).isEmpty();
     assertThat(simulation.getStatus(0).view()).isLessThan(100);

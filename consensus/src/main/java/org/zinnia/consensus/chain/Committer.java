@@ -23,6 +23,7 @@ import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.hash.MerkleFrontier;
 
 /**
@@ -359,8 +360,8 @@ public final class Committer {
    */
   private boolean beginEpochs() {
     while (!isReconciled()) {
-      Decision decision =
-          context.getHistory().getRecords().get(executor.getLedger().getEpoch()).decision();
+      EpochRecord record = context.getHistory().getRecords().get(executor.getLedger().getEpoch());
+      Decision decision = record.decision();
       if (!decision.winner().equals(executor.getCommittedHeader())) {
         return true;
       }
@@ -368,7 +369,7 @@ public final class Committer {
       for (DisplacedSegment segment : decision.displaced()) {
         isComplete &= fetcher.getDownload(segment.tip(), BankSet.EMPTY).pollBlocks() != null;
       }
-      if (!isComplete || !executor.tryBeginEpoch(decision)) {
+      if (!isComplete || !executor.tryBeginEpoch(record)) {
         return false;
       }
     }

@@ -18,7 +18,7 @@ import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.hash.MerkleTree;
 
@@ -140,12 +140,12 @@ public final class Executor {
   }
 
   /**
-   * Starts the epoch after the committed tip, which is the winner of {@code decision}. Returns
-   * false while a block that the replay needs is being fetched.
+   * Starts the epoch after the committed tip, which is the winner of {@code record}. Returns false
+   * while a block that the replay needs is being fetched.
    */
-  boolean tryBeginEpoch(Decision decision) {
+  boolean tryBeginEpoch(EpochRecord record) {
     undoAbove(committedId.height());
-    return replayGuard.tryRunStep(() -> ledger.beginEpoch(decision, store));
+    return replayGuard.tryRunStep(() -> ledger.beginEpoch(record, store));
   }
 
   /**
@@ -189,7 +189,7 @@ public final class Executor {
       divergence = "the certified block at height " + id.height() + " has a wrong history root";
       return false;
     }
-    byte[] outcomes = ledger.executeCertified(block.batches(), block.getOutcomes());
+    byte[] outcomes = ledger.executeCertified(block);
     if (!Arrays.equals(outcomes, block.getOutcomes())) {
       ledger.undo(block.batches(), outcomes);
       divergence = "local execution disagrees with the certified block at height " + id.height();
@@ -253,7 +253,7 @@ public final class Executor {
     }
     undoAbove(committedId.height());
     loadSnapshot(checkpoint.snapshot(), target);
-    blocks.forEach(block -> ledger.executeCertified(block.batches(), block.getOutcomes()));
+    blocks.forEach(block -> ledger.executeCertified(block));
     snapshotHeight = start.height();
   }
 

@@ -61,7 +61,9 @@ public final class PeerTable {
           .applyTo(committee)
           .forEach(
               (bank, seat) -> {
-                if (!seat.equals(committee.getSeats().get(bank))) {
+                // A continued seat is the same replica, so its quarantine stays.
+                if (change.seats().stream()
+                    .anyMatch(next -> next.bank() == bank && next.hasFreshOccupant())) {
                   newestReplicaKeys.put(seat.transportKey(), seat.replicaKey());
                 }
                 if (committee.getBanks().contains(bank)) {

@@ -5,7 +5,6 @@ import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.SignerRule;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.ClosingRule;
-import org.zinnia.protocol.epoch.Waiver;
 
 /**
  * The thresholds of one consensus instance.
@@ -23,10 +22,10 @@ public record InstanceRules(SignerRule signerRule, BankSet activeSeats, int join
 
   public static InstanceRules forEpochChange(ClosingRule rule) {
     Committee committee = rule.committee();
-    Waiver waiver = rule.getEffectiveWaiver();
+    BankSet waiverSeats = rule.getWaiverSeats();
     // Every seat of a waiver must sign, so one that times out ends the view.
-    return waiver != null
-        ? new InstanceRules(rule, waiver.seats(), 1)
+    return !waiverSeats.isEmpty()
+        ? new InstanceRules(rule, waiverSeats, 1)
         : new InstanceRules(
             rule,
             committee.getBanks().subtract(rule.provenSeats()),

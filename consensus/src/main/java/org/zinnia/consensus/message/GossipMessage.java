@@ -51,7 +51,7 @@ public sealed interface GossipMessage extends Message {
    * @param proofCount how many keys the sender has proven over all epochs
    * @param reporters the other seats whose report the sender holds, and its own seat once its
    *     freeze is durable
-   * @param changeNumber the highest committee change that the sender holds, or -1
+   * @param governanceFingerprint identifies the committee changes and waivers that the sender holds
    * @param certificates the sender's highest certificates, and the cause of its freeze
    * @param receiverVotes in an answer, the newest votes of the receiver
    */
@@ -61,8 +61,7 @@ public sealed interface GossipMessage extends Message {
       BankSet provenSeats,
       int proofCount,
       BankSet reporters,
-      int changeNumber,
-      boolean hasWaiver,
+      long governanceFingerprint,
       List<Certificate> certificates,
       List<Vote> receiverVotes)
       implements GossipMessage {
@@ -75,8 +74,7 @@ public sealed interface GossipMessage extends Message {
           BankSet.read(reader),
           reader.readInt(),
           BankSet.read(reader),
-          reader.readInt(),
-          reader.readBoolean(),
+          reader.readLong(),
           reader.readList("certificates", MAXIMUM_ITEM_COUNT, Certificate::read),
           reader.readList("receiverVotes", MAXIMUM_ITEM_COUNT, Vote::read));
     }
@@ -89,8 +87,7 @@ public sealed interface GossipMessage extends Message {
           .write(provenSeats)
           .writeInt(proofCount)
           .write(reporters)
-          .writeInt(changeNumber)
-          .writeBoolean(hasWaiver)
+          .writeLong(governanceFingerprint)
           .writeList(certificates)
           .writeList(receiverVotes);
     }

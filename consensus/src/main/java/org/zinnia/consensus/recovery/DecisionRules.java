@@ -1,7 +1,10 @@
 package org.zinnia.consensus.recovery;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.chain.Executor;
@@ -90,8 +93,8 @@ final class DecisionRules {
         return null;
       }
     }
-    return deriveDecision(
-        usable, proofs.selectCurrentProofs(), governance.getHighestChange(), selection);
+    List<Proof> selectedProofs = proofs.selectCurrentProofs();
+    return deriveDecision(usable, selectedProofs, selectChange(usable, selectedProofs), selection);
   }
 
   /**
@@ -114,6 +117,9 @@ final class DecisionRules {
     }
     CommitteeChange change = decision.change();
     if (change != null) {
+      InvalidDataException.require(
+          change.isCompatibleWith(decision.proofs()),
+          "the decision has a proof, and a committee change with a seat that is not fresh");
       governance.addChange(change);
     }
     int previousBank = -1;
@@ -126,12 +132,15 @@ final class DecisionRules {
           provenSeats.containsAll(report.body().culprits()),
           "the decision lacks a proof that bank %d lists",
           report.bank());
-      CommitteeChange cited = report.body().change();
-      InvalidDataException.require(
-          cited == null || (change != null && change.number() >= cited.number()),
-          "the decision lacks the committee change that bank %d cites",
-          report.bank());
     }
+    reports.verifyFreshSeatLimit(decision.reports());
+    CommitteeChange cited = findHighestCitedChange(decision.reports());
+    InvalidDataException.require(
+        cited == null
+            || (change == null
+                ? !cited.isCompatibleWith(decision.proofs())
+                : change.number() >= cited.number()),
+        "the decision lacks the highest committee change that its reports cite");
     InvalidDataException.require(
         governance
             .createClosingRule(provenSeats)
@@ -160,6 +169,23 @@ final class DecisionRules {
         derived == null || derived.equals(decision),
         "the decision's result does not follow from its reports");
     return derived != null;
+  }
+
+  /** Voters require the reports' highest change, unless a higher one or a proof excludes it. */
+  private @Nullable CommitteeChange selectChange(
+      List<Report> selected, List<Proof> selectedProofs) {
+    return Stream.of(governance.getHighestChange(), findHighestCitedChange(selected))
+        .filter(change -> change != null && change.isCompatibleWith(selectedProofs))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable CommitteeChange findHighestCitedChange(List<Report> selected) {
+    return selected.stream()
+        .map(report -> report.body().change())
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingInt(CommitteeChange::number))
+        .orElse(null);
   }
 
   /** Returns null if a block of the winner is unreadable. */

@@ -32,10 +32,17 @@ import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
 
 /** Closes a frozen epoch: signs this replica's report, collects the others, and decides. */
 public final class EpochChange {
+  /**
+   * Missing blocks are reported as unavailable after this time without any progress of their
+   * download.
+   */
+  private static final long SHORTAGE_TIMEOUT_MILLIS = 10_000;
+
   private final ReplicaContext context;
   private final Signer signer;
   private final FrozenSeats frozenSeats;
@@ -51,6 +58,9 @@ public final class EpochChange {
   private ClosingRule rule;
   private boolean isReportSigned;
   private @Nullable Report ownReport;
+  private List<Object> reportProgress = List.of();
+  private long reportProgressMillis;
+  private @Nullable ReportShortage shortage;
 
   /** The parts of the replica that an epoch change uses. */
   public record Dependencies(
@@ -100,8 +110,16 @@ public final class EpochChange {
     return rule;
   }
 
+  /**
+   * Omits the seats of a {@link #getShortage shortage}, so that their other machines repeat their
+   * reports.
+   */
   public BankSet getReporters() {
-    return reports.getReporters();
+    return shortage == null ? reports.getReporters() : shortage.usableSeats();
+  }
+
+  public @Nullable ReportShortage getShortage() {
+    return shortage;
   }
 
   /** Returns this replica's report once it is durable. */
@@ -150,6 +168,7 @@ public final class EpochChange {
       signReport();
     }
     consensus.runTasks();
+    detectShortage();
     BlockProof proof = chain.pollDecisionProof();
     Block block = proof == null ? null : blocks.getBlock(proof.header().computeId());
     if (proof == null || block == null || !(block.payload() instanceof Decision decision)) {
@@ -160,12 +179,43 @@ public final class EpochChange {
         proofs.selectCurrentProofs().stream()
             .filter(held -> !decidedKeys.containsAll(Proof.collectKeys(List.of(held))))
             .toList();
-    return new EpochRecord(
-        decision, proof, countedProofs, governance.getChanges(), governance.getWaiver());
+    // A record has one waiver. Only an audit checks the reports, so the certificate's comes first.
+    Waiver waiver = rule.findWaiver(proof.certificate().signers());
+    if (waiver == null) {
+      BankSet decidedSeats = rule.committee().findBanks(decidedKeys);
+      waiver =
+          governance
+              .createClosingRule(decidedSeats)
+              .findWaiver(ReportPool.collectBanks(decision.reports()));
+    }
+    return new EpochRecord(decision, proof, countedProofs, governance.getChanges(), waiver);
   }
 
   private BankSet collectFrozenSeats() {
-    return frozenSeats.getSeats().union(getReporters());
+    return frozenSeats.getSeats().union(reports.getReporters());
+  }
+
+  private void detectShortage() {
+    BankSet reporters = reports.getReporters();
+    BankSet usable =
+        committer.isReconciled() && rule.isSufficient(reporters)
+            ? ReportPool.collectBanks(reports.pollUsableReports(rule.provenSeats()))
+            : null;
+    if (usable == null || rule.isSufficient(usable)) {
+      reportProgress = List.of();
+      shortage = null;
+      return;
+    }
+    List<Object> progress = List.of(usable, reports.countRemainingBlocks());
+    if (!progress.equals(reportProgress)) {
+      reportProgress = progress;
+      reportProgressMillis = context.getTimeMillis();
+    }
+    shortage =
+        context.getTimeMillis() - reportProgressMillis < SHORTAGE_TIMEOUT_MILLIS
+            ? null
+            : new ReportShortage(
+                rule, usable, reporters.subtract(usable).subtract(rule.provenSeats()));
   }
 
   private void signReport() {

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.recovery;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -7,23 +8,38 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Waiver;
+import org.zinnia.protocol.hash.Digest;
 
-/** The verified committee changes and waiver of the current epoch. */
+/**
+ * The verified committee changes and waivers of the current epoch.
+ *
+ * <p>The limits that span several documents apply only to a submission. A document that a peer
+ * holds is always accepted, or the sides of a partition would reject each other's reports for good.
+ * {@link ReportPool} then limits the fresh seats' reports.
+ */
 public final class Governance {
+  private static final int MAXIMUM_WAIVER_COUNT = 16;
   private static final String CHANGES_DOCUMENT = "committee-changes";
-  private static final String WAIVER_DOCUMENT = "waiver";
+  private static final String WAIVERS_DOCUMENT = "waivers";
+
+  /** The one waiver that an earlier version stored. */
+  private static final String SINGLE_WAIVER_DOCUMENT = "waiver";
 
   private final ReplicaContext context;
   private final Runnable onDocumentAdded;
   private List<CommitteeChange> changes;
-  private @Nullable Waiver waiver;
+  private List<Waiver> waivers;
+  private long fingerprint;
 
   public Governance(ReplicaContext context, Runnable onDocumentAdded) {
     this.context = context;
@@ -36,14 +52,22 @@ public final class Governance {
                     reader.readList(
                         "changes", EpochRecord.MAXIMUM_CHANGE_COUNT, CommitteeChange::read)),
             List.of());
-    waiver = context.loadDocument(WAIVER_DOCUMENT, Waiver::read);
+    waivers =
+        Objects.requireNonNullElseGet(
+            context.loadDocument(
+                WAIVERS_DOCUMENT,
+                reader -> reader.readList("waivers", MAXIMUM_WAIVER_COUNT, Waiver::read)),
+            () ->
+                Stream.ofNullable(context.loadDocument(SINGLE_WAIVER_DOCUMENT, Waiver::read))
+                    .toList());
     dropClosedDocuments();
   }
 
   /** Drops the documents of closed epochs. */
   public void dropClosedDocuments() {
     changes = changes.stream().filter(change -> change.epoch() == context.getEpoch()).toList();
-    waiver = waiver != null && waiver.epoch() == context.getEpoch() ? waiver : null;
+    waivers = waivers.stream().filter(waiver -> waiver.epoch() == context.getEpoch()).toList();
+    updateFingerprint();
   }
 
   /** Returns the changes in ascending order of number. */
@@ -55,12 +79,35 @@ public final class Governance {
     return changes.isEmpty() ? null : changes.getLast();
   }
 
-  public @Nullable Waiver getWaiver() {
-    return waiver;
+  public List<Waiver> getWaivers() {
+    return waivers;
+  }
+
+  /** Returns a value that two replicas share if they hold documents with the same content. */
+  public long getFingerprint() {
+    return fingerprint;
   }
 
   public ClosingRule createClosingRule(BankSet provenSeats) {
-    return new ClosingRule(context.getCommittee(), provenSeats, changes, waiver);
+    return ClosingRule.forReplica(context.getCommittee(), provenSeats, changes, waivers);
+  }
+
+  /**
+   * Returns the keys with which a replica of {@code bank} may sign the epoch change. If the changes
+   * have too many fresh seats, those of the higher numbers sign.
+   */
+  public List<PublicKey> listSigningKeys(int bank) {
+    Committee committee = context.getCommittee();
+    List<CommitteeChange> counted = new ArrayList<>();
+    BankSet freshSeats = BankSet.EMPTY;
+    for (CommitteeChange change : changes.reversed()) {
+      BankSet allSeats = freshSeats.union(change.findFreshSeats(committee));
+      if (allSeats.size() <= Thresholds.getMaximumFreshSeats(committee.getSize())) {
+        freshSeats = allSeats;
+        counted.addFirst(change);
+      }
+    }
+    return ClosingRule.forReplica(committee, BankSet.EMPTY, counted, List.of()).getKeys(bank);
   }
 
   /** Returns whether a held change gives {@code replicaKey} a seat. */
@@ -71,6 +118,30 @@ public final class Governance {
             seat ->
                 seat.occupant() != null
                     && seat.occupant().identity().replicaKey().equals(replicaKey));
+  }
+
+  /** Like {@link #addChange}, but throws if the epoch would have too many fresh seats. */
+  public void submitChange(CommitteeChange change) {
+    requireCurrentEpoch("committee change", change.epoch());
+    Committee committee = context.getCommittee();
+    BankSet heldSeats =
+        changes.stream()
+            .map(held -> held.findFreshSeats(committee))
+            .reduce(BankSet.EMPTY, BankSet::union);
+    if (!heldSeats.containsAll(change.findFreshSeats(committee))) {
+      change.verifyFreshSeatLimit(committee, heldSeats);
+    }
+    addChange(change);
+  }
+
+  /** Like {@link #addWaiver}, but throws if it shares too few seats with a held one. */
+  public void submitWaiver(Waiver waiver, BankSet provenSeats) {
+    requireCurrentEpoch("waiver", waiver.epoch());
+    if (!isHeld(waiver)) {
+      waivers.forEach(
+          held -> waiver.verifyOverlap(context.getCommittee(), held.seats(), provenSeats));
+    }
+    addWaiver(waiver);
   }
 
   /** Verifies, stores and gossips a change, unless it is already held. */
@@ -95,26 +166,44 @@ public final class Governance {
             .sorted(Comparator.comparingInt(CommitteeChange::number))
             .toList();
     context.saveDocument(CHANGES_DOCUMENT, writer -> writer.writeList(changes));
-    context.getPeers().broadcast(new GossipMessage.CommitteeChangeMessage(change));
-    onDocumentAdded.run();
+    announceDocument(new GossipMessage.CommitteeChangeMessage(change));
   }
 
   /** Verifies, stores and gossips a waiver, unless it is already held. */
-  public void addWaiver(Waiver newWaiver) {
-    requireCurrentEpoch("waiver", newWaiver.epoch());
-    if (waiver != null) {
-      InvalidDataException.require(
-          waiver.seats().equals(newWaiver.seats()),
-          "epoch %d already has a waiver for seats %s",
-          waiver.epoch(),
-          waiver.seats());
+  public void addWaiver(Waiver waiver) {
+    requireCurrentEpoch("waiver", waiver.epoch());
+    if (isHeld(waiver)) {
       return;
     }
-    newWaiver.verify(context.getHistory());
-    waiver = newWaiver;
-    context.saveDocument(WAIVER_DOCUMENT, newWaiver);
-    context.getPeers().broadcast(new GossipMessage.WaiverMessage(newWaiver));
+    waiver.verify(context.getHistory());
+    InvalidDataException.require(
+        waivers.size() < MAXIMUM_WAIVER_COUNT,
+        "epoch %d already has %d waivers",
+        waiver.epoch(),
+        waivers.size());
+    waivers = Stream.concat(waivers.stream(), Stream.of(waiver)).toList();
+    context.saveDocument(WAIVERS_DOCUMENT, writer -> writer.writeList(waivers));
+    announceDocument(new GossipMessage.WaiverMessage(waiver));
+  }
+
+  private boolean isHeld(Waiver waiver) {
+    return waivers.stream().anyMatch(held -> held.seats().equals(waiver.seats()));
+  }
+
+  private void announceDocument(Message message) {
+    updateFingerprint();
+    context.getPeers().broadcast(message);
     onDocumentAdded.run();
+  }
+
+  private void updateFingerprint() {
+    Digest chainId = context.getHistory().getChainId();
+    fingerprint =
+        Stream.concat(
+                changes.stream().map(change -> change.createSignedBytes(chainId)),
+                waivers.stream().map(waiver -> waiver.createSignedBytes(chainId)))
+            .mapToLong(bytes -> Digest.compute(bytes).word0())
+            .sum();
   }
 
   private void requireCurrentEpoch(String documentName, int epoch) {

@@ -1,26 +1,34 @@
 package org.zinnia.consensus.recovery;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.Report;
 
-/** One verified report for each seat, and the blocks that they cite. */
+/**
+ * The verified reports, and the blocks that they cite. A seat can have two: one under its present
+ * key and one from a fresh machine, which does not know what its predecessor voted for.
+ */
 final class ReportPool {
   private final ReplicaContext context;
   private final BlockFetcher fetcher;
   private final Governance governance;
   private final NavigableMap<Integer, Report> reports = new TreeMap<>();
+  private final NavigableMap<Integer, Report> freshReports = new TreeMap<>();
   private final BlockHeader start;
 
   ReportPool(ReplicaContext context, BlockFetcher fetcher, Governance governance) {
@@ -35,25 +43,38 @@ final class ReportPool {
   }
 
   BankSet getReporters() {
-    return collectBanks(reports.values());
+    return collectBanks(reports.values()).union(collectBanks(freshReports.values()));
   }
 
-  /** Keeps the first valid report of each seat, or a later one if the first is not usable. */
+  /** Keeps the first valid report of each kind, or a later fresh one if the first is not usable. */
   void addReport(Report report, BankSet provenSeats) {
-    Report held = reports.get(report.bank());
-    // A fresh seat must be able to replace what the thief of its old key reported.
-    if (held == null
-        || (!held.equals(report)
-            && report.body().change() != null
-            && !isUsable(held, provenSeats))) {
-      verifyReport(report);
-      reports.put(report.bank(), report);
+    Report heldFresh = freshReports.get(report.bank());
+    boolean acceptsFresh =
+        report.body().change() != null && (heldFresh == null || !isUsable(heldFresh, provenSeats));
+    if (isHeld(report) || (reports.containsKey(report.bank()) && !acceptsFresh)) {
+      return;
     }
+    verifyReport(report);
+    if (!isFresh(report)) {
+      reports.putIfAbsent(report.bank(), report);
+    } else if (heldFresh == null || acceptsFresh) {
+      freshReports.put(report.bank(), report);
+    }
+  }
+
+  /** Throws if too many of these verified reports are from fresh machines. */
+  void verifyFreshSeatLimit(List<Report> selected) {
+    long freshCount = selected.stream().filter(this::isFresh).count();
+    InvalidDataException.require(
+        freshCount <= getFreshLimit(),
+        "the decision has %d reports of fresh seats, at most %d allowed",
+        freshCount,
+        getFreshLimit());
   }
 
   /** Throws unless the report is valid. Adopts the committee change that it cites. */
   void verifyReport(Report report) {
-    if (!report.equals(reports.get(report.bank()))) {
+    if (!isHeld(report)) {
       CommitteeChange change = report.body().change();
       if (change != null) {
         governance.addChange(change);
@@ -64,10 +85,20 @@ final class ReportPool {
 
   /**
    * Returns the reports whose culprits are proven and whose blocks are held, and fetches the
-   * others' blocks.
+   * others' blocks. It has one for each seat, and no more from fresh machines than a decision may
+   * have.
    */
   List<Report> pollUsableReports(BankSet provenSeats) {
-    return reports.values().stream().filter(report -> isUsable(report, provenSeats)).toList();
+    NavigableMap<Integer, Report> usable = new TreeMap<>(reports);
+    usable.values().removeIf(report -> !isUsable(report, provenSeats));
+    freshReports.values().stream()
+        .filter(report -> !usable.containsKey(report.bank()) && isUsable(report, provenSeats))
+        // A proven seat counts without a report.
+        .sorted(Comparator.comparing(report -> provenSeats.contains(report.bank())))
+        .limit(getFreshLimit())
+        .toList()
+        .forEach(report -> usable.put(report.bank(), report));
+    return List.copyOf(usable.values());
   }
 
   /**
@@ -89,7 +120,7 @@ final class ReportPool {
   }
 
   long countRemainingBlocks() {
-    return reports.values().stream()
+    return Stream.concat(reports.values().stream(), freshReports.values().stream())
         .flatMap(report -> report.body().getCertificates().stream())
         .mapToLong(cited -> fetcher.getDownload(cited).getRemainingCount())
         .max()
@@ -107,6 +138,22 @@ final class ReportPool {
             id.equals(startId)
                 ? new Branch(fetcher, id.height(), List.of())
                 : Objects.requireNonNull(fetcher.getDownload(id, BankSet.EMPTY).pollHeaders()));
+  }
+
+  private boolean isHeld(Report report) {
+    return report.equals(reports.get(report.bank()))
+        || report.equals(freshReports.get(report.bank()));
+  }
+
+  /** {@code report} is verified. */
+  private boolean isFresh(Report report) {
+    return !governance.getChanges().isEmpty()
+        && !report.equals(reports.get(report.bank()))
+        && !context.getVerifier().isValidVote(report.toVote(), context.getCommittee());
+  }
+
+  private int getFreshLimit() {
+    return Thresholds.getMaximumFreshSeats(context.getCommittee().getSize());
   }
 
   private boolean isUsable(Report report, BankSet provenSeats) {

@@ -51,7 +51,7 @@ final class MessageSamples {
         new OrderingMessage.NewView(certificate, null),
         new GossipMessage.Hello(-5),
         new GossipMessage.Status(
-            7, 2, BankSet.of(1), 3, BankSet.of(100), -1, true, List.of(certificate), List.of(vote)),
+            7, 2, BankSet.of(1), 3, BankSet.of(100), -1, List.of(certificate), List.of(vote)),
         new GossipMessage.ProofMessage(decision.proofs().getFirst()),
         new GossipMessage.ReportMessage(decision.reports().getFirst()),
         new GossipMessage.EpochRecordMessage(record),

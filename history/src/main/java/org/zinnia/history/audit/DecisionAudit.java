@@ -71,7 +71,7 @@ final class DecisionAudit {
             .distinct()
             .toList();
     ClosingRule rule =
-        new ClosingRule(
+        ClosingRule.forRecord(
             history.getCommittee(record.getClosedEpoch()), provenSeats, changes, record.waiver());
     BankSet reporters = BankSet.EMPTY;
     for (Report report : decision.reports()) {
@@ -82,8 +82,11 @@ final class DecisionAudit {
           report.bank());
       reporters = reporters.add(report.bank());
     }
+    // The reports can rely on another waiver than the certificate, and a record holds only one.
+    boolean isWaived =
+        record.waiver() != null && rule.committee().isSufficient(reporters.union(provenSeats));
     InvalidDataException.require(
-        rule.isSufficient(reporters),
+        isWaived || rule.isSufficient(reporters),
         "the decision has only %d reports and %d proven keys",
         reporters.size(),
         provenSeats.size());

@@ -5,6 +5,7 @@ import java.util.function.LongConsumer;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -72,7 +73,9 @@ public final class LogVerifier {
     if (!ledger.isReplaying()) {
       block.batches().parallelStream().forEach(ledger.getGatewayKeys()::checkSignatures);
     }
-    int index = Arrays.mismatch(ledger.execute(block.batches()), block.getOutcomes());
+    int index =
+        Arrays.mismatch(
+            ledger.execute(block.batches(), RuleVersion.of(header)), block.getOutcomes());
     InvalidDataException.require(
         index < 0,
         "entry %d at height %d executes with another outcome than the block states",

@@ -23,7 +23,6 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
@@ -133,7 +132,7 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
     while (ledger.getHeight() < checkpoint.getRank().height()) {
       beginEpochs(ledger);
       FullBlock block = readCommittedBlock(ledger.getHeight() + 1);
-      ledger.executeCertified(block.batches(), block.getOutcomes());
+      ledger.executeCertified(block);
     }
     return new CertifiedSnapshot(checkpoint, ledger.takeSnapshot());
   }
@@ -141,11 +140,15 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
   /** Starts each epoch whose starting block is the last one that {@code ledger} executed. */
   void beginEpochs(Ledger ledger) {
     while (ledger.getEpoch() < history.getEpoch()) {
-      Decision decision = history.getRecords().get(ledger.getEpoch()).decision();
-      if (!decision.winner().computeId().equals(store.getCommittedId(ledger.getHeight()))) {
+      EpochRecord record = history.getRecords().get(ledger.getEpoch());
+      if (!record
+          .decision()
+          .winner()
+          .computeId()
+          .equals(store.getCommittedId(ledger.getHeight()))) {
         return;
       }
-      ledger.beginEpoch(decision, store);
+      ledger.beginEpoch(record, store);
     }
   }
 

@@ -27,6 +27,14 @@ public interface BlockSource {
     return 0;
   }
 
+  /**
+   * Returns the height of the committed block that consumed this sequence number, or -1 if there is
+   * none or it is not indexed.
+   */
+  default long findEntryHeight(int gatewayId, long sequence) {
+    return -1;
+  }
+
   /** Hints that {@link #getBlock} follows soon for {@code id}. It changes no result. */
   default void prefetchBlock(@Nullable BlockId id) {}
 

@@ -1,8 +1,8 @@
 package org.zinnia.ledger.execution;
 
 import java.util.Arrays;
-import java.util.List;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.state.AccountTable;
 import org.zinnia.ledger.state.AccountTerms;
@@ -25,7 +25,9 @@ import org.zinnia.protocol.entry.Outcome;
 
 /**
  * Applies and undoes administrative operations. One that would change nothing is rejected, so an
- * applied one can be undone from its own bytes.
+ * applied one can be undone from its own bytes. One that fails only because of its position in the
+ * log is skipped: anyone can copy it to another branch, where a rejection would consume its
+ * sequence number.
  */
 public final class AdminExecutor {
   private final LedgerState state;
@@ -34,6 +36,7 @@ public final class AdminExecutor {
   private final SignatureVerifier verifier;
   private final int[] remainingKeyCounts;
   private long height;
+  private RuleVersion rules = RuleVersion.CURRENT;
 
   public AdminExecutor(LedgerState state, GatewayKeys keys, SignatureVerifier verifier) {
     this.state = state;
@@ -44,8 +47,9 @@ public final class AdminExecutor {
   }
 
   /** A replay block merges many blocks that each kept the limit of new keys, so it has none. */
-  public void beginBlock(long blockHeight, boolean isReplay) {
+  public void beginBlock(long blockHeight, RuleVersion blockRules, boolean isReplay) {
     height = blockHeight;
+    rules = blockRules;
     Arrays.fill(
         remainingKeyCounts,
         isReplay ? Integer.MAX_VALUE : LedgerLimits.MAXIMUM_NEW_KEYS_PER_BANK_AND_BLOCK);
@@ -54,7 +58,7 @@ public final class AdminExecutor {
   Outcome applyOperation(Gateway admin, Operation operation) {
     return switch (operation) {
       case RegisterGateway(int gatewayId, PublicKey key) -> registerGateway(admin, gatewayId, key);
-      case RevokeGateway(int gatewayId) -> revokeGateway(admin, gatewayId);
+      case RevokeGateway(int gatewayId) -> applyRevocation(admin, gatewayId);
       case OpenAccount(long accountId, int currency) ->
           openAccount(admin, accountId, new AccountTerms(currency, 0));
       case RotateAdminKey(PublicKey key) -> rotateAdminKey(admin, key);
@@ -78,7 +82,7 @@ public final class AdminExecutor {
       }
       case OpenAccount opening -> accounts.removeAccount(opening.accountId());
       case RotateAdminKey _ -> {
-        bank.getAdminKeys().removeLast();
+        bank.removeLastAdminKey();
         installCurrentKey(admin);
       }
       case ApproveFundingAccount approval -> {
@@ -100,7 +104,7 @@ public final class AdminExecutor {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
     Outcome outcome =
-        bank.hasGatewayCapacity() ? admitKey(admin, key) : Outcome.REJECTED_LIMIT_EXCEEDED;
+        bank.hasGatewayCapacity() ? admitKey(gatewayId, key) : Outcome.REJECTED_LIMIT_EXCEEDED;
     if (outcome == Outcome.APPLIED) {
       bank.addGateway(GatewayRecord.createUnused(gatewayId, key, height));
       keys.putKey(gatewayId, key);
@@ -108,17 +112,24 @@ public final class AdminExecutor {
     return outcome;
   }
 
-  private Outcome revokeGateway(Gateway admin, int gatewayId) {
+  private Outcome applyRevocation(Gateway admin, int gatewayId) {
     if (!isOwnGateway(admin, gatewayId)) {
       return Outcome.REJECTED_NOT_AUTHORIZED;
     }
     Gateway gateway = state.findGateway(gatewayId);
+    if (gateway == null && rules == RuleVersion.CURRENT) {
+      return Outcome.SKIPPED_UNKNOWN_KEY;
+    }
     if (gateway == null || gateway.isRevoked()) {
       return Outcome.REJECTED_UNKNOWN_GATEWAY;
     }
-    gateway.setRevoked(true);
-    keys.removeKey(gatewayId);
+    revokeGateway(gateway);
     return Outcome.APPLIED;
+  }
+
+  void revokeGateway(Gateway gateway) {
+    gateway.setRevoked(true);
+    keys.removeKey(gateway.getId());
   }
 
   private Outcome openAccount(Gateway admin, long accountId, AccountTerms terms) {
@@ -133,17 +144,22 @@ public final class AdminExecutor {
   }
 
   private Outcome rotateAdminKey(Gateway admin, PublicKey key) {
-    List<AdminKey> history = admin.getBank().getAdminKeys();
-    // A returning key would make its old signatures valid again.
-    if (history.stream().anyMatch(earlier -> earlier.key().equals(key))) {
+    Bank bank = admin.getBank();
+    // A returning key would make its old signatures valid again, and documents identify a bank by
+    // its key.
+    boolean isUsed =
+        rules == RuleVersion.ORIGINAL
+            ? bank.hasUsedAdminKey(key)
+            : state.getBanks().stream().anyMatch(other -> other.hasUsedAdminKey(key));
+    if (isUsed) {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
     Outcome outcome =
-        history.size() < LedgerLimits.MAXIMUM_ADMIN_KEYS_PER_BANK
-            ? admitKey(admin, key)
+        bank.getAdminKeyCount() < LedgerLimits.MAXIMUM_ADMIN_KEYS_PER_BANK
+            ? admitKey(admin.getId(), key)
             : Outcome.REJECTED_LIMIT_EXCEEDED;
     if (outcome == Outcome.APPLIED) {
-      history.add(new AdminKey(height, key));
+      bank.addAdminKey(new AdminKey(height, key));
       installCurrentKey(admin);
     }
     return outcome;
@@ -184,19 +200,26 @@ public final class AdminExecutor {
     return accounts.hasCapacity(accountId) ? Outcome.APPLIED : Outcome.REJECTED_LIMIT_EXCEEDED;
   }
 
-  private Outcome admitKey(Gateway admin, PublicKey key) {
-    if (remainingKeyCounts[Ids.getGatewayBank(admin.getId())]-- <= 0) {
-      return Outcome.REJECTED_LIMIT_EXCEEDED;
+  private Outcome admitKey(int gatewayId, PublicKey key) {
+    int bank = Ids.getGatewayBank(gatewayId);
+    if (remainingKeyCounts[bank]-- <= 0) {
+      return rules == RuleVersion.CURRENT
+          ? Outcome.SKIPPED_DEFERRED
+          : Outcome.REJECTED_LIMIT_EXCEEDED;
     }
     if (!verifier.isValidKey(key)) {
+      // A bank has a bounded number of valid keys over all time, but any number of invalid ones.
+      if (rules == RuleVersion.CURRENT) {
+        remainingKeyCounts[bank] = 0;
+      }
       return Outcome.REJECTED_MALFORMED;
     }
-    verifier.registerKey(key);
+    keys.registerKey(gatewayId, key);
     return Outcome.APPLIED;
   }
 
   private void installCurrentKey(Gateway admin) {
-    admin.setKey(admin.getBank().getAdminKeys().getLast().key());
+    admin.setKey(admin.getBank().getAdminKey());
     keys.putKey(admin.getId(), admin.getKey());
   }
 

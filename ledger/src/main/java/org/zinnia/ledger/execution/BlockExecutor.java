@@ -52,8 +52,11 @@ public final class BlockExecutor {
             return skipReason;
           }
           Gateway gateway = state.getGateway(batch.getGatewayId(index));
-          gateway.consumeSequence(batch.getSequence(index));
-          return applyOperation(gateway, batch, index);
+          Outcome outcome = applyOperation(gateway, batch, index);
+          if (!outcome.isSkipped()) {
+            gateway.consumeSequence(batch.getSequence(index));
+          }
+          return outcome;
         });
   }
 
@@ -91,7 +94,10 @@ public final class BlockExecutor {
         : Outcome.SKIPPED_INVALID_SIGNATURE;
   }
 
-  /** Applies an authenticated entry's operation. The caller consumes the sequence number. */
+  /**
+   * Applies an authenticated entry's operation. Unless it is skipped, the caller consumes the
+   * sequence number.
+   */
   public Outcome applyOperation(Gateway gateway, Batch batch, int index) {
     if (batch.getOperationKind(index) != Operation.TRANSFER) {
       return applyDecodedOperation(gateway, batch.getEntry(index).content().operation());
@@ -118,6 +124,11 @@ public final class BlockExecutor {
         }
       }
     }
+  }
+
+  /** Revokes a gateway without an entry. Undoing its registration undoes this too. */
+  public void revokeGateway(Gateway gateway) {
+    adminExecutor.revokeGateway(gateway);
   }
 
   private Outcome applyDecodedOperation(Gateway gateway, Operation operation) {

@@ -1,8 +1,11 @@
 package org.zinnia.ledger.replay;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
@@ -15,24 +18,37 @@ import org.zinnia.protocol.epoch.DisplacedSegment;
 /**
  * The blocks that one decision displaced and that have a result, in replay order, read on demand.
  */
-public final class DisplacedBlocks {
-  private record Reference(BlockId id, long forkHeight) {}
+final class DisplacedBlocks {
+  static final int NO_BLOCK = -1;
+
+  /**
+   * @param index the segment's position in the decision
+   * @param parentBlockIndex the nearest displaced ancestor of its first block, or {@link #NO_BLOCK}
+   */
+  record Segment(int index, long forkHeight, boolean isCommitted, int parentBlockIndex) {}
+
+  private record Reference(BlockId id, Segment segment) {}
 
   private final BlockSource source;
   private final List<Reference> references = new ArrayList<>();
   private final long winnerHeight;
   private final long hashSeed;
+  private final long attestedHeight;
   private @Nullable BlockId lastTip;
   private boolean isSingleChain = true;
 
-  public DisplacedBlocks(Decision decision, BlockSource source) {
+  DisplacedBlocks(Decision decision, BlockSource source) {
     this.source = source;
     winnerHeight = decision.winner().height();
     hashSeed = decision.winner().computeId().hash().word0();
-    decision.displaced().forEach(this::addSegment);
+    attestedHeight = Math.min(decision.findAttestedHeight(), winnerHeight);
+    Map<BlockId, Integer> nearestBlockIndexes = new HashMap<>();
+    for (int index = 0; index < decision.displaced().size(); index++) {
+      addSegment(index, decision.displaced().get(index), nearestBlockIndexes);
+    }
   }
 
-  public int getBlockCount() {
+  int getBlockCount() {
     return references.size();
   }
 
@@ -50,12 +66,19 @@ public final class DisplacedBlocks {
     return winnerHeight;
   }
 
-  long getForkHeight(int blockIndex) {
-    return references.get(blockIndex).forkHeight;
+  long getAttestedHeight() {
+    return attestedHeight;
+  }
+
+  Segment getSegment(int blockIndex) {
+    return references.get(blockIndex).segment;
   }
 
   long getLowestForkHeight() {
-    return references.stream().mapToLong(Reference::forkHeight).min().orElse(winnerHeight);
+    return references.stream()
+        .mapToLong(reference -> reference.segment.forkHeight)
+        .min()
+        .orElse(winnerHeight);
   }
 
   /** Reads a block of a scan in ascending order. */
@@ -75,22 +98,46 @@ public final class DisplacedBlocks {
     if (height + BlockSource.PREFETCH_DISTANCE <= winnerHeight) {
       source.prefetchBlock(source.getCommittedId(height + BlockSource.PREFETCH_DISTANCE));
     }
+    return readCommittedBlock(height);
+  }
+
+  long findEntryHeight(int gatewayId, long sequence) {
+    return source.findEntryHeight(gatewayId, sequence);
+  }
+
+  FullBlock readCommittedBlock(long height) {
     return requireStored(source.getCommittedBlock(height), "committed block", height, null);
   }
 
-  private void addSegment(DisplacedSegment segment) {
-    int startIndex = references.size();
-    BlockId id = segment.tip();
-    while (id.height() > segment.parentHeight()) {
+  /**
+   * {@code nearestBlockIndexes} maps each displaced block to itself or its nearest ancestor with a
+   * result.
+   */
+  private void addSegment(
+      int index, DisplacedSegment displaced, Map<BlockId, Integer> nearestBlockIndexes) {
+    List<BlockId> descendingIds = new ArrayList<>();
+    Set<BlockId> emptyIds = new HashSet<>();
+    BlockId id = displaced.tip();
+    while (id.height() > displaced.parentHeight()) {
       BlockHeader header = requireStored(source.getHeader(id), "displaced header", id.height(), id);
-      if (header.resultCount() > 0) {
-        references.add(new Reference(id, segment.forkHeight()));
+      descendingIds.add(id);
+      if (header.resultCount() == 0) {
+        emptyIds.add(id);
       }
       id = header.getParentId();
     }
     isSingleChain &= lastTip == null || lastTip.equals(id);
-    lastTip = segment.tip();
-    Collections.reverse(references.subList(startIndex, references.size()));
+    lastTip = displaced.tip();
+    int nearestIndex = nearestBlockIndexes.getOrDefault(id, NO_BLOCK);
+    Segment segment =
+        new Segment(index, displaced.forkHeight(), displaced.isCommitted(), nearestIndex);
+    for (BlockId next : descendingIds.reversed()) {
+      if (!emptyIds.contains(next)) {
+        nearestIndex = references.size();
+        references.add(new Reference(next, segment));
+      }
+      nearestBlockIndexes.put(next, nearestIndex);
+    }
   }
 
   private static <T> T requireStored(

@@ -1,9 +1,9 @@
 package org.zinnia.ledger.replay;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
@@ -17,20 +17,32 @@ import org.zinnia.protocol.entry.Outcome;
  * executes first. The content depends only on stored blocks, not on when the index is built.
  */
 final class RepaymentIndex {
-  /** A block costs as much as this many entries. */
-  private static final int BLOCK_COST = 64;
+
+  /** Senders choose both parts. A hash table uses the order if their hash codes collide. */
+  private record EntryId(int gatewayId, long sequence) implements Comparable<EntryId> {
+    @Override
+    public int compareTo(EntryId other) {
+      int order = Integer.compare(gatewayId, other.gatewayId);
+      return order != 0 ? order : Long.compare(sequence, other.sequence);
+    }
+  }
 
   private final PaymentTable appliedPayments;
 
-  /** For each gateway, a bit mask for each 64 consecutive numbers. */
-  private final Int2ObjectMap<Long2LongMap> unresolvedSequences = new Int2ObjectOpenHashMap<>();
+  /**
+   * The numbers that a displaced block rejected or cancelled, and whose first result is not known
+   * yet.
+   */
+  private final Set<EntryId> unresolvedIds = new HashSet<>();
 
-  /** The unresolved numbers that are used, and so may be in the winner. */
-  private long usedUnresolvedCount;
+  /** Those of them that are used, and so may be in the winner. */
+  private final SequencedSet<EntryId> usedIds = new LinkedHashSet<>();
+
+  private boolean isEntryIndexUsable = true;
 
   private final DisplacedBlocks blocks;
   private final LedgerState state;
-  private int collectedBlockCount;
+
   private long resolvedWinnerHeight;
   private int resolvedBlockCount;
   private boolean isComplete;
@@ -48,21 +60,18 @@ final class RepaymentIndex {
     return isComplete;
   }
 
-  /**
-   * Reads blocks until the index is complete or they cost {@code entryCount} entries. After a
-   * {@link MissingBlockException}, the next call continues at that block.
-   */
-  void indexBlocks(long entryCount) {
-    for (long remainingCount = entryCount; remainingCount > 0 && !isComplete; ) {
-      FullBlock block = indexNextBlock();
-      if (block == null) {
-        unresolvedSequences.clear();
-        appliedPayments.buildIndexes();
-        isComplete = true;
-      } else {
-        remainingCount -= BLOCK_COST + block.getOutcomes().length;
-      }
-    }
+  /** Takes each displaced block once, before the first {@link #indexNextBlock}. */
+  void indexDisplacedBlock(FullBlock block) {
+    block.visitResults(
+        (batch, index, outcome, _) -> {
+          if (outcome != Outcome.APPLIED) {
+            EntryId id = new EntryId(batch.getGatewayId(index), batch.getSequence(index));
+            unresolvedIds.add(id);
+            if (state.isUsed(id.gatewayId, id.sequence)) {
+              usedIds.add(id);
+            }
+          }
+        });
   }
 
   /**
@@ -85,54 +94,55 @@ final class RepaymentIndex {
         : PaymentTable.ABSENT;
   }
 
-  /** Returns the block that it read, or null if none remains. */
-  private @Nullable FullBlock indexNextBlock() {
-    FullBlock block = null;
-    if (collectedBlockCount < blocks.getBlockCount()) {
-      block = blocks.scanBlock(collectedBlockCount);
-      collectedBlockCount++;
-      block.visitResults(
-          (batch, index, outcome, _) -> {
-            if (outcome != Outcome.APPLIED) {
-              addUnresolved(batch.getGatewayId(index), batch.getSequence(index));
-            }
-          });
-    } else if (usedUnresolvedCount > 0 && resolvedWinnerHeight < blocks.getWinnerHeight()) {
-      block = blocks.scanCommittedBlock(resolvedWinnerHeight + 1);
+  /**
+   * Returns the block that it read, or null. After a {@link MissingBlockException}, the next call
+   * continues at that block.
+   */
+  @Nullable FullBlock indexNextBlock() {
+    long unreadCount = blocks.getWinnerHeight() - resolvedWinnerHeight;
+    if (!usedIds.isEmpty() && unreadCount > 0) {
+      // One report can cite a block that forked at the start of the epoch.
+      if (isEntryIndexUsable && usedIds.size() < unreadCount) {
+        return resolveByEntryIndex(usedIds.getFirst());
+      }
+      FullBlock block = blocks.scanCommittedBlock(resolvedWinnerHeight + 1);
       resolvedWinnerHeight++;
-      resolveSequences(block);
-    } else if (resolvedBlockCount < blocks.getBlockCount()) {
-      block = blocks.scanBlock(resolvedBlockCount);
-      resolvedBlockCount++;
-      resolveSequences(block);
+      return resolveIds(block);
     }
+    if (resolvedBlockCount < blocks.getBlockCount() && !unresolvedIds.isEmpty()) {
+      FullBlock block = blocks.scanBlock(resolvedBlockCount);
+      resolvedBlockCount++;
+      return resolveIds(block);
+    }
+    unresolvedIds.clear();
+    usedIds.clear();
+    appliedPayments.buildIndexes();
+    isComplete = true;
+    return null;
+  }
+
+  /** If the store's index does not lead to {@code id}, the winner is scanned instead. */
+  private @Nullable FullBlock resolveByEntryIndex(EntryId id) {
+    long height = blocks.findEntryHeight(id.gatewayId, id.sequence);
+    FullBlock block =
+        height < 0 || height > blocks.getWinnerHeight()
+            ? null
+            : resolveIds(blocks.readCommittedBlock(height));
+    isEntryIndexUsable = !usedIds.contains(id);
     return block;
   }
 
-  private void addUnresolved(int gatewayId, long sequence) {
-    Long2LongMap masks =
-        unresolvedSequences.computeIfAbsent(gatewayId, (int _) -> new Long2LongOpenHashMap());
-    long mask = masks.get(sequence / Long.SIZE);
-    masks.put(sequence / Long.SIZE, mask | (1L << sequence));
-    if ((mask & (1L << sequence)) == 0 && state.isUsed(gatewayId, sequence)) {
-      usedUnresolvedCount++;
-    }
-  }
-
-  private void resolveSequences(FullBlock block) {
+  private FullBlock resolveIds(FullBlock block) {
     block.visitResults(
         (batch, index, outcome, _) -> {
-          long sequence = batch.getSequence(index);
-          Long2LongMap masks = unresolvedSequences.get(batch.getGatewayId(index));
-          long mask = masks == null ? 0 : masks.get(sequence / Long.SIZE);
-          if (masks == null || (mask & (1L << sequence)) == 0) {
-            return;
-          }
-          masks.put(sequence / Long.SIZE, mask & ~(1L << sequence));
-          usedUnresolvedCount--;
-          if (outcome == Outcome.APPLIED && batch.getOperationKind(index) == Operation.TRANSFER) {
-            appliedPayments.addTransfer(batch, index);
+          EntryId id = new EntryId(batch.getGatewayId(index), batch.getSequence(index));
+          if (unresolvedIds.remove(id)) {
+            usedIds.remove(id);
+            if (outcome == Outcome.APPLIED && batch.getOperationKind(index) == Operation.TRANSFER) {
+              appliedPayments.addTransfer(batch, index);
+            }
           }
         });
+    return block;
   }
 }

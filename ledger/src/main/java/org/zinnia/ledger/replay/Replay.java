@@ -5,18 +5,21 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.signature.SignatureVerdicts;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
 
 /**
  * The replay of one decision: a pass over its displaced blocks, then passes over deferred entries.
  */
-public final class Replay {
+final class Replay {
   /**
    * @param offset see {@link ReplayBlock#getNextOffset}
    * @param hasProgress whether this pass has applied an entry
@@ -30,6 +33,9 @@ public final class Replay {
       boolean isFinalPass,
       int deferredCount,
       boolean isFinished) {}
+
+  /** Reading a block costs as much as this many entries. */
+  private static final int BLOCK_COST = 64;
 
   private final DisplacedBlocks blocks;
   private final LedgerState state;
@@ -53,18 +59,42 @@ public final class Replay {
   private final DeferredEntryCache deferredEntries = new DeferredEntryCache();
   private final RepaymentIndex repaymentIndex;
 
-  public Replay(DisplacedBlocks blocks, LedgerState state, BlockExecutor executor) {
+  /**
+   * Null under {@link RuleVersion#ORIGINAL}, which checks every entry against the present state.
+   */
+  private final @Nullable ReplayAuthority authority;
+
+  private int indexedBlockCount;
+
+  /** {@code state} must be that of the winner. */
+  Replay(DisplacedBlocks blocks, RuleVersion rules, LedgerState state, BlockExecutor executor) {
     this.blocks = blocks;
     this.state = state;
     this.executor = executor;
     repaymentIndex = new RepaymentIndex(blocks, state);
+    authority = rules == RuleVersion.CURRENT ? new ReplayAuthority(blocks, state, executor) : null;
     for (int pass = 0; pass <= LedgerLimits.MAXIMUM_RETRY_PASSES; pass++) {
       deferredByPass.add(new LongArrayList());
     }
   }
 
-  RepaymentIndex getRepaymentIndex() {
-    return repaymentIndex;
+  RuleVersion getRules() {
+    return authority == null ? RuleVersion.ORIGINAL : RuleVersion.CURRENT;
+  }
+
+  boolean isPrepared() {
+    return repaymentIndex.isComplete();
+  }
+
+  /**
+   * Reads blocks until {@link #isPrepared} or they cost {@code entryCount} entries. After a {@link
+   * MissingBlockException}, the next call continues at that block.
+   */
+  void indexBlocks(long entryCount) {
+    for (long remainingCount = entryCount; remainingCount > 0 && !isPrepared(); ) {
+      FullBlock block = indexNextBlock();
+      remainingCount -= BLOCK_COST + (block == null ? 0 : block.getOutcomes().length);
+    }
   }
 
   boolean isFinished() {
@@ -82,7 +112,7 @@ public final class Replay {
 
   /** Reads every stored block that the result needs, so that its execution cannot fail halfway. */
   ReplayBlock createNextBlock(int epoch) {
-    repaymentIndex.indexBlocks(Long.MAX_VALUE);
+    indexBlocks(Long.MAX_VALUE);
     Cursor cursor = cursors.getLast();
     return cursor.pass == 0
         ? ReplayBlock.createForFirstPass(epoch, blocks, state, cursor.offset)
@@ -115,6 +145,21 @@ public final class Replay {
     }
   }
 
+  private @Nullable FullBlock indexNextBlock() {
+    if (indexedBlockCount < blocks.getBlockCount()) {
+      FullBlock block = blocks.scanBlock(indexedBlockCount);
+      repaymentIndex.indexDisplacedBlock(block);
+      if (authority != null) {
+        authority.indexDisplacedBlock(indexedBlockCount, block);
+      }
+      indexedBlockCount++;
+      return block;
+    }
+    return authority != null && !authority.isComplete()
+        ? authority.indexWinnerBlock()
+        : repaymentIndex.indexNextBlock();
+  }
+
   private Outcome replayEntry(
       ReplayBlock block, Batch batch, int index, int position, SignatureVerdicts verdicts) {
     Gateway gateway = state.findGateway(batch.getGatewayId(index));
@@ -129,30 +174,42 @@ public final class Replay {
       }
       return Outcome.SKIPPED_SEQUENCE_USED;
     }
-    if (block.needsSignatureCheck(gateway, position)
-        && !verdicts.isSigned(batch, index, position, gateway.getKey())) {
+    long address = block.getAddress(position);
+    boolean isAuthorized =
+        authority != null
+            ? authority.isAuthorized(gateway, batch, index, address)
+            : !block.needsSignatureCheck(gateway, position)
+                || verdicts.isSigned(batch, index, position, gateway.getKey());
+    if (!isAuthorized) {
       return Outcome.SKIPPED_INVALID_SIGNATURE;
     }
     // A rejected or cancelled entry keeps its outcome, because its sender may have paid again.
-    Outcome outcome = original == Outcome.APPLIED ? reapplyEntry(gateway, batch, index) : original;
+    Outcome outcome =
+        original == Outcome.APPLIED ? reapplyEntry(gateway, batch, index, address) : original;
     if (outcome == Outcome.SKIPPED_DEFERRED) {
-      deferredEntries.addEntry(block.getAddress(position), batch, index);
-    } else {
+      deferredEntries.addEntry(address, batch, index);
+    } else if (!outcome.isSkipped()) {
       gateway.consumeSequence(sequence);
     }
     return outcome;
   }
 
-  private Outcome reapplyEntry(Gateway gateway, Batch batch, int index) {
-    if (gateway.isRevoked()) {
+  private Outcome reapplyEntry(Gateway gateway, Batch batch, int index, long address) {
+    Cursor cursor = cursors.getLast();
+    // A deferred transfer preceded the revocations that the first pass replayed after it.
+    if (authority == null
+        ? gateway.isRevoked()
+        : cursor.pass == 0 && authority.isRevoked(gateway, address)) {
       return Outcome.REJECTED_GATEWAY_REVOKED;
     }
-    Cursor cursor = cursors.getLast();
     // The rule concerns transfers after the rejection, and a deferred one has already passed it.
     if (cursor.pass == 0 && isPaid(repaymentIndex.findPayment(batch, index))) {
       return Outcome.REJECTED_DUPLICATE_REPAYMENT;
     }
     Outcome outcome = executor.applyOperation(gateway, batch, index);
+    if (authority != null && gateway.isAdmin() && outcome == Outcome.APPLIED) {
+      authority.restrictGrant(gateway, batch.getEntry(index).content().operation(), address);
+    }
     return outcome == Outcome.REJECTED_INSUFFICIENT_FUNDS && !cursor.isFinalPass
         ? Outcome.SKIPPED_DEFERRED
         : outcome;

@@ -53,7 +53,7 @@ public final class ReplayBlock {
         result.addEntry(scanner, address++);
       }
       if ((int) address == scanner.outcomes.length) {
-        address = (getBlockIndex(address) + 1L) << Integer.SIZE;
+        address = createAddress(getBlockIndex(address) + 1, 0);
       }
     }
     return result.finishBlock(address, getBlockIndex(address) == blocks.getBlockCount());
@@ -89,6 +89,10 @@ public final class ReplayBlock {
     return result.finishBlock(index, index == deferred.size());
   }
 
+  static long createAddress(int blockIndex, int position) {
+    return ((long) blockIndex << Integer.SIZE) | position;
+  }
+
   static int getBlockIndex(long address) {
     return (int) (address >>> Integer.SIZE);
   }
@@ -114,14 +118,15 @@ public final class ReplayBlock {
   }
 
   /**
-   * A gateway registered at or below the fork has the same key on both branches, and the displaced
-   * block is certified. An admin key may have been rotated on either branch.
+   * Only {@link RuleVersion#ORIGINAL} checks signatures. A gateway registered at or below the fork
+   * has the same key on both branches, and the displaced block is certified. An admin key may have
+   * been rotated on either branch.
    */
   boolean needsSignatureCheck(Gateway gateway, int position) {
     return gateway.isAdmin()
         || (gateway.getRegistrationHeight() > 0
             && gateway.getRegistrationHeight()
-                > blocks.getForkHeight(getBlockIndex(getAddress(position))));
+                > blocks.getSegment(getBlockIndex(getAddress(position))).forkHeight());
   }
 
   /** Selects keys for the entries of {@link #getBatches} that need a signature check. */

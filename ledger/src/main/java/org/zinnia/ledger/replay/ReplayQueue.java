@@ -1,30 +1,63 @@
 package org.zinnia.ledger.replay;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.signature.SignatureVerdicts;
+import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.protocol.epoch.Decision;
 
 /**
  * The replays of successive decisions. Each one finishes, retry passes included, before the next
  * starts. A replay block that a later epoch change displaces is therefore derived again with the
  * same outcomes.
+ *
+ * <p>The funding approvals of a closed epoch expire when its replay has finished, so that displaced
+ * approvals still count together with the winner's.
  */
 public final class ReplayQueue {
+  /** {@code restoreApprovals} is null unless the block ended their epoch's replay. */
+  private record ExecutedBlock(Replay replay, @Nullable Runnable restoreApprovals) {}
+
+  private final LedgerState state;
+  private final BlockExecutor executor;
+
   /** Finished replays stay until the next epoch, because their blocks can be undone. */
   private final List<Replay> replays = new ArrayList<>();
 
-  /** The replay of each replay block of this epoch. They are the epoch's first blocks. */
-  private final List<Replay> replayByBlock = new ArrayList<>();
+  private final Set<Replay> approvalExpiringReplays = new HashSet<>();
+
+  /** The replay blocks of this epoch. They are the epoch's first blocks. */
+  private final List<ExecutedBlock> executedBlocks = new ArrayList<>();
 
   private @Nullable ReplayBlock nextBlock;
 
-  public void beginEpoch(@Nullable Replay replay) {
+  public ReplayQueue(LedgerState state, BlockExecutor executor) {
+    this.state = state;
+    this.executor = executor;
+  }
+
+  /**
+   * Throws {@link MissingBlockException}, and changes nothing, if a displaced header is missing.
+   */
+  public void beginEpoch(Decision decision, RuleVersion rules, BlockSource source) {
+    DisplacedBlocks displaced = new DisplacedBlocks(decision, source);
     replays.removeIf(Replay::isFinished);
-    replayByBlock.clear();
+    approvalExpiringReplays.retainAll(replays);
+    executedBlocks.clear();
     nextBlock = null;
-    if (replay != null) {
-      replays.add(replay);
+    if (displaced.getBlockCount() > 0) {
+      replays.add(new Replay(displaced, rules, state, executor));
+    }
+    if (rules == RuleVersion.CURRENT && replays.isEmpty()) {
+      state.expireApprovals();
+    } else if (rules == RuleVersion.CURRENT) {
+      approvalExpiringReplays.add(replays.getLast());
     }
   }
 
@@ -36,12 +69,17 @@ public final class ReplayQueue {
     return replays.stream().mapToLong(Replay::getBlocksRemaining).sum();
   }
 
+  /** Returns the rules of the next replay block. */
+  public RuleVersion getRules() {
+    return getCurrentReplay().getRules();
+  }
+
   public boolean isPrepared() {
-    return isEmpty() || getCurrentReplay().getRepaymentIndex().isComplete();
+    return isEmpty() || getCurrentReplay().isPrepared();
   }
 
   public void prepareReplay(int entryCount) {
-    getCurrentReplay().getRepaymentIndex().indexBlocks(entryCount);
+    getCurrentReplay().indexBlocks(entryCount);
   }
 
   public ReplayBlock getNextBlock(int epoch) {
@@ -54,15 +92,22 @@ public final class ReplayQueue {
   public byte[] executeBlock(ReplayBlock block, SignatureVerdicts verdicts) {
     Replay replay = getCurrentReplay();
     nextBlock = null;
-    replayByBlock.add(replay);
-    return replay.executeBlock(block, verdicts);
+    byte[] outcomes = replay.executeBlock(block, verdicts);
+    boolean expiresApprovals = replay.isFinished() && approvalExpiringReplays.contains(replay);
+    executedBlocks.add(
+        new ExecutedBlock(replay, expiresApprovals ? state.expireApprovals() : null));
+    return outcomes;
   }
 
-  /** Rewinds the cursor if the undone block, {@code blockIndex} of its epoch, is a replay block. */
+  /** Call this before undoing the entries of block {@code blockIndex} of the epoch. */
   public void undoBlock(long blockIndex) {
     nextBlock = null;
-    if (blockIndex < replayByBlock.size()) {
-      replayByBlock.removeLast().rewindCursor();
+    if (blockIndex < executedBlocks.size()) {
+      ExecutedBlock block = executedBlocks.removeLast();
+      block.replay.rewindCursor();
+      if (block.restoreApprovals != null) {
+        block.restoreApprovals.run();
+      }
     }
   }
 

@@ -1,43 +1,54 @@
 package org.zinnia.ledger.signature;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Ids;
 
 /**
  * The valid gateway and admin keys after the last executed block, for any thread. A reader may see
  * a stale or speculative key; execution uses a verdict only if its key is the right one.
  */
 public final class GatewayKeys {
-  private final Int2ObjectOpenHashMap<PublicKey> keys = new Int2ObjectOpenHashMap<>();
   private final EntryVerifier verifier;
+  private final SignatureVerifier signatureVerifier;
+  private final KeyTableQuota tableQuota = new KeyTableQuota();
 
-  /** An unchanging copy of {@link #keys} for reads without a lock; null after a change. */
-  private volatile @Nullable Int2ObjectMap<PublicKey> publishedKeys;
+  /** Banks choose the ids. This map keeps colliding ones in a tree. */
+  private volatile Map<Integer, PublicKey> keys = new ConcurrentHashMap<>();
+
+  private volatile int bankCount = 1;
 
   /** Creates an empty set for {@link Ledger#fromSnapshot} to fill. */
   public GatewayKeys(CertificateVerifier verifier) {
     this.verifier = new EntryVerifier(verifier);
+    signatureVerifier = verifier.signatureVerifier();
   }
 
   /** Returns null for an unknown or revoked gateway. */
   public @Nullable PublicKey getKey(int gatewayId) {
-    Int2ObjectMap<PublicKey> current = publishedKeys;
-    return (current != null ? current : publishKeys()).get(gatewayId);
+    return keys.get(gatewayId);
   }
 
   /**
-   * Returns all keys, in no particular order. The ledger passes only keys that it installs by
-   * execution to {@link SignatureVerifier#registerKey}; the host registers these after loading.
+   * Builds the verifier's tables for the current keys, within each bank's quota. Execution does
+   * that for the keys that it installs, and the host calls this after loading a state.
    */
-  public synchronized List<PublicKey> listKeys() {
-    return List.copyOf(keys.values());
+  public void registerKeys() {
+    keys.entrySet().parallelStream()
+        .forEach(entry -> registerKey(entry.getKey(), entry.getValue()));
+  }
+
+  /** Builds the verifier's table for a valid key, unless that exceeds its bank's quota. */
+  public void registerKey(int gatewayId, PublicKey key) {
+    if (tableQuota.admitKey(Ids.getGatewayBank(gatewayId), bankCount, key)) {
+      signatureVerifier.registerKey(key);
+    }
   }
 
   /** Records a verdict for each entry with a known key, unless the batch has verdicts already. */
@@ -60,26 +71,17 @@ public final class GatewayKeys {
     return new ComputedVerdicts(verifier, selector);
   }
 
-  public synchronized void putKey(int gatewayId, PublicKey key) {
-    publishedKeys = null;
+  public void putKey(int gatewayId, PublicKey key) {
     keys.put(gatewayId, key);
   }
 
-  public synchronized void removeKey(int gatewayId) {
-    publishedKeys = null;
+  public void removeKey(int gatewayId) {
     keys.remove(gatewayId);
   }
 
-  public synchronized void replaceKeys(Map<Integer, PublicKey> validKeys) {
-    publishedKeys = null;
-    keys.clear();
-    keys.putAll(validKeys);
-  }
-
-  private synchronized Int2ObjectMap<PublicKey> publishKeys() {
-    Int2ObjectMap<PublicKey> current = Objects.requireNonNullElseGet(publishedKeys, keys::clone);
-    publishedKeys = current;
-    return current;
+  public void replaceKeys(Map<Integer, PublicKey> validKeys, int newBankCount) {
+    bankCount = newBankCount;
+    keys = new ConcurrentHashMap<>(validKeys);
   }
 
   private @Nullable PublicKey selectKey(Batch batch, int index) {

@@ -10,7 +10,7 @@ public interface SignatureVerdicts {
   /** {@code position} is the entry's index within the whole block. */
   boolean isSigned(Batch batch, int index, int position, PublicKey key);
 
-  /** Execution checks the signature after every other reason to skip, so the outcome implies it. */
+  /** An entry that reaches the signature check has this one outcome if the check fails. */
   static SignatureVerdicts fromOutcomes(byte[] certifiedOutcomes) {
     byte invalidCode = Outcome.SKIPPED_INVALID_SIGNATURE.getCode();
     return (_, _, position, _) -> certifiedOutcomes[position] != invalidCode;

@@ -1,9 +1,11 @@
 package org.zinnia.ledger.state;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.state.BankRecord.AdminKey;
@@ -15,11 +17,13 @@ import org.zinnia.protocol.entry.Operation.ApproveFundingAccount;
 public final class Bank {
   private final SparseArray<Gateway> gateways = new SparseArray<>();
   private final List<AdminKey> adminKeys;
+  private final Set<PublicKey> usedAdminKeys = new TreeSet<>();
   private final Set<ApproveFundingAccount> approvals;
   private int intervalCount;
 
   Bank(BankRecord record) {
-    adminKeys = new ArrayList<>(record.adminKeys());
+    adminKeys = new ArrayList<>();
+    record.adminKeys().forEach(this::addAdminKey);
     approvals = new LinkedHashSet<>(record.approvals());
     record.gateways().forEach(this::addGateway);
   }
@@ -29,7 +33,7 @@ public final class Bank {
     return gateways.get(Ids.getGatewayIndex(gatewayId));
   }
 
-  List<Gateway> listGateways() {
+  public List<Gateway> listGateways() {
     return gateways.listValues();
   }
 
@@ -48,20 +52,39 @@ public final class Bank {
     gateways.put(Ids.getGatewayIndex(gatewayId), null);
   }
 
-  /** Returns the live key history; the last element is the current key. */
-  public List<AdminKey> getAdminKeys() {
-    return adminKeys;
+  public int getAdminKeyCount() {
+    return adminKeys.size();
   }
 
+  public boolean hasUsedAdminKey(PublicKey key) {
+    return usedAdminKeys.contains(key);
+  }
+
+  public void addAdminKey(AdminKey key) {
+    adminKeys.add(key);
+    usedAdminKeys.add(key.key());
+  }
+
+  public void removeLastAdminKey() {
+    usedAdminKeys.remove(adminKeys.removeLast().key());
+  }
+
+  public PublicKey getAdminKey() {
+    return adminKeys.getLast().key();
+  }
+
+  /** Returns the admin key after the block at {@code height}. */
   public PublicKey getAdminKey(long height) {
-    return adminKeys.reversed().stream()
-        .filter(key -> key.height() <= height)
-        .findFirst()
-        .orElseThrow()
-        .key();
+    int firstLaterIndex =
+        -1
+            - Collections.binarySearch(
+                adminKeys,
+                new AdminKey(height, getAdminKey()),
+                (element, target) -> element.height() <= target.height() ? -1 : 1);
+    return adminKeys.get(firstLaterIndex - 1).key();
   }
 
-  /** Returns the live set of this bank's approvals, which outlast the opening of their accounts. */
+  /** Returns the live set of this bank's approvals. They outlast the opening of their accounts. */
   public Set<ApproveFundingAccount> getApprovals() {
     return approvals;
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation.ApproveFundingAccount;
 
 /** The banks and their accounts. */
 public final class LedgerState {
@@ -45,6 +46,18 @@ public final class LedgerState {
   public boolean isUsed(int gatewayId, long sequence) {
     Gateway gateway = findGateway(gatewayId);
     return gateway != null && gateway.isUsed(sequence);
+  }
+
+  /** Removes all funding approvals, and returns the action that restores them. */
+  public Runnable expireApprovals() {
+    List<List<ApproveFundingAccount>> expired =
+        getBanks().stream().map(bank -> List.copyOf(bank.getApprovals())).toList();
+    getBanks().forEach(bank -> bank.getApprovals().clear());
+    return () -> {
+      for (int bank = 0; bank < banks.length; bank++) {
+        banks[bank].getApprovals().addAll(expired.get(bank));
+      }
+    };
   }
 
   /** Returns the key of each gateway and admin identity that is not revoked. */

@@ -1,31 +1,32 @@
 package org.zinnia.ledger.state;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.zinnia.ledger.api.GatewayState.Interval;
 
-/** A set of numbers from 0 to {@code Long.MAX_VALUE - 1}, stored as maximal intervals. */
+/**
+ * A set of numbers from 0 to {@code Long.MAX_VALUE - 1}, stored as maximal intervals. Each
+ * operation takes logarithmic time for any order of numbers, and constant time for consecutive
+ * ones.
+ */
 public final class SequenceSet {
-  private static final long[] NO_BOUNDS = {};
-
   /** The set contains every lower number and not this one. */
   private long firstUnused;
 
-  /**
-   * The start and exclusive end of each interval above {@link #firstUnused}; strictly ascending.
-   */
-  private long[] bounds = NO_BOUNDS;
-
-  private int boundCount;
+  /** The exclusive end of each interval above {@link #firstUnused}, by its start. */
+  private final NavigableMap<Long, Long> endsByStart = new TreeMap<>();
 
   public SequenceSet(List<Interval> intervals) {
     for (Interval interval : intervals) {
       if (interval.start() == 0) {
         firstUnused = interval.end();
       } else {
-        insertBounds(boundCount, interval.start(), interval.end());
+        endsByStart.put(interval.start(), interval.end());
       }
     }
   }
@@ -36,89 +37,54 @@ public final class SequenceSet {
 
   /** Returns the number of intervals that have an unused number below them. */
   int getDetachedIntervalCount() {
-    return boundCount / 2;
+    return endsByStart.size();
   }
 
   public boolean contains(long sequence) {
-    return sequence <= firstUnused
-        ? sequence >= 0 && sequence < firstUnused
-        : countBoundsUpTo(sequence) % 2 == 1;
+    if (sequence <= firstUnused) {
+      return sequence >= 0 && sequence < firstUnused;
+    }
+    Map.Entry<Long, Long> interval = endsByStart.floorEntry(sequence);
+    return interval != null && sequence < interval.getValue();
   }
 
   /** {@code sequence} must be absent. */
   public void add(long sequence) {
-    if (sequence != firstUnused) {
-      toggleNumber(sequence);
-    } else if (boundCount > 0 && bounds[0] == sequence + 1) {
-      firstUnused = bounds[1];
-      removeBounds(0);
-    } else {
-      firstUnused++;
+    Long upperEnd = endsByStart.isEmpty() ? null : endsByStart.remove(sequence + 1);
+    long end = upperEnd == null ? sequence + 1 : upperEnd;
+    if (sequence == firstUnused) {
+      firstUnused = end;
+      return;
     }
+    Map.Entry<Long, Long> lower = endsByStart.floorEntry(sequence);
+    endsByStart.put(lower != null && lower.getValue() == sequence ? lower.getKey() : sequence, end);
   }
 
   /** {@code sequence} must be present. */
   public void remove(long sequence) {
-    if (sequence > firstUnused) {
-      toggleNumber(sequence);
-      return;
+    long end = firstUnused;
+    if (sequence < firstUnused) {
+      firstUnused = sequence;
+    } else {
+      Map.Entry<Long, Long> interval = Objects.requireNonNull(endsByStart.floorEntry(sequence));
+      end = interval.getValue();
+      if (interval.getKey() == sequence) {
+        endsByStart.remove(sequence);
+      } else {
+        endsByStart.put(interval.getKey(), sequence);
+      }
     }
-    if (sequence + 1 < firstUnused) {
-      insertBounds(0, sequence + 1, firstUnused);
+    if (sequence + 1 < end) {
+      endsByStart.put(sequence + 1, end);
     }
-    firstUnused = sequence;
   }
 
   public List<Interval> listIntervals() {
-    List<Interval> intervals = new ArrayList<>(boundCount / 2 + 1);
+    List<Interval> intervals = new ArrayList<>(endsByStart.size() + 1);
     if (firstUnused > 0) {
       intervals.add(new Interval(0, firstUnused));
     }
-    for (int index = 0; index < boundCount; index += 2) {
-      intervals.add(new Interval(bounds[index], bounds[index + 1]));
-    }
+    endsByStart.forEach((start, end) -> intervals.add(new Interval(start, end)));
     return Collections.unmodifiableList(intervals);
-  }
-
-  /**
-   * A bound marks a change of membership, so toggling a number toggles the bounds on both sides.
-   */
-  private void toggleNumber(long sequence) {
-    int index = countBoundsUpTo(sequence);
-    boolean hasLowerBound = index > 0 && bounds[index - 1] == sequence;
-    boolean hasUpperBound = index < boundCount && bounds[index] == sequence + 1;
-    if (hasLowerBound && hasUpperBound) {
-      removeBounds(index - 1);
-    } else if (hasLowerBound) {
-      bounds[index - 1]++;
-    } else if (hasUpperBound) {
-      bounds[index]--;
-    } else {
-      insertBounds(index, sequence, sequence + 1);
-    }
-  }
-
-  private int countBoundsUpTo(long sequence) {
-    int index = Arrays.binarySearch(bounds, 0, boundCount, sequence);
-    return index >= 0 ? index + 1 : -index - 1;
-  }
-
-  private void insertBounds(int index, long first, long second) {
-    if (boundCount == bounds.length) {
-      bounds = Arrays.copyOf(bounds, Math.max(4, 2 * boundCount));
-    }
-    System.arraycopy(bounds, index, bounds, index + 2, boundCount - index);
-    bounds[index] = first;
-    bounds[index + 1] = second;
-    boundCount += 2;
-  }
-
-  private void removeBounds(int index) {
-    boundCount -= 2;
-    System.arraycopy(bounds, index + 2, bounds, index, boundCount - index);
-    // Without shrinking, filling and closing gaps on each gateway in turn would evade the limit.
-    if (bounds.length > 64 && boundCount < bounds.length / 4) {
-      bounds = Arrays.copyOf(bounds, bounds.length / 2);
-    }
   }
 }

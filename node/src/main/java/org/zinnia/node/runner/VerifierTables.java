@@ -46,6 +46,6 @@ public final class VerifierTables {
         .getSeats()
         .values()
         .forEach(seat -> verifier.registerKey(seat.replicaKey()));
-    runner.getGatewayKeys().listKeys().parallelStream().forEach(verifier::registerKey);
+    runner.getGatewayKeys().registerKeys();
   }
 }

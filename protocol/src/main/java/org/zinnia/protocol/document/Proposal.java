@@ -89,13 +89,16 @@ public sealed interface Proposal {
   record OpenFundingAccount(int epoch, long accountId, int currency, long creditLimit)
       implements Proposal {
     /**
-     * The sequence number is a 61-bit hash of the terms. An offline signer therefore needs no
-     * state, and a bank that approves the same terms again repeats the same entry.
+     * The sequence number is a 61-bit hash of the terms, plus the epoch, because approvals expire.
+     * An offline signer therefore needs no state, and a bank that approves the same terms again in
+     * one epoch repeats the same entry.
      */
     public EntryContent createContent(int bank) {
       Operation approval = new Operation.ApproveFundingAccount(accountId, currency, creditLimit);
       return new EntryContent(
-          Ids.createAdminId(bank), Digest.compute(approval.encode()).word0() >>> 3, approval);
+          Ids.createAdminId(bank),
+          (Digest.compute(approval.encode()).word0() >>> 3) + epoch,
+          approval);
     }
 
     @Override

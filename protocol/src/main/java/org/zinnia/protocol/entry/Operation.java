@@ -2,6 +2,7 @@ package org.zinnia.protocol.entry;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.UUID;
 import org.zinnia.protocol.codec.ByteReader;
@@ -38,7 +39,18 @@ public sealed interface Operation extends Encodable {
 
   /** One bank's approval. The account opens when an admin quorum has approved the same values. */
   record ApproveFundingAccount(long accountId, int currency, long creditLimit)
-      implements Operation {}
+      implements Operation, Comparable<ApproveFundingAccount> {
+    private static final Comparator<ApproveFundingAccount> ORDER =
+        Comparator.comparingLong(ApproveFundingAccount::accountId)
+            .thenComparingInt(ApproveFundingAccount::currency)
+            .thenComparingLong(ApproveFundingAccount::creditLimit);
+
+    /** A hash table uses this order if a bank chooses values with equal hash codes. */
+    @Override
+    public int compareTo(ApproveFundingAccount other) {
+      return ORDER.compare(this, other);
+    }
+  }
 
   /** Bytes that are no operation. Such an entry is rejected, so it can still have a receipt. */
   record Malformed(String hex) implements Operation {}

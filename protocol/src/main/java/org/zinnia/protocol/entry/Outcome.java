@@ -23,14 +23,14 @@ public enum Outcome implements Encodable {
   REJECTED_LIMIT_EXCEEDED,
   /** Replay only: the payment that this one repeats is applied in the surviving history. */
   REJECTED_DUPLICATE_REPAYMENT,
-  /** Replay only: the gateway is revoked in the surviving history. */
+  /** Replay only: a revocation in the surviving history takes precedence over the entry. */
   REJECTED_GATEWAY_REVOKED,
   SKIPPED_WRONG_EPOCH,
   SKIPPED_SEQUENCE_GAP,
   SKIPPED_SEQUENCE_USED,
   SKIPPED_UNKNOWN_KEY,
   SKIPPED_INVALID_SIGNATURE,
-  /** Replay only: the entry lacks funds and is retried in a later pass. */
+  /** In a replay the entry lacks funds for now. Otherwise it exceeds the block's limit of keys. */
   SKIPPED_DEFERRED;
 
   private static final Outcome[] CONSTANTS = values();

@@ -14,7 +14,9 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 
 /** A governance document that closes {@code epoch} and changes seats. The highest number wins. */
@@ -57,8 +59,67 @@ public record CommitteeChange(
     return result;
   }
 
-  /** Throws unless this change is valid for its epoch, which {@code history} must contain. */
+  /**
+   * Returns the seats of {@code committee} that get a clean machine. A readmitted bank has none.
+   */
+  public BankSet findFreshSeats(Committee committee) {
+    return BankSet.of(
+            seats.stream()
+                .filter(SeatChange::hasFreshOccupant)
+                .mapToInt(SeatChange::bank)
+                .toArray())
+        .intersect(committee.getBanks());
+  }
+
+  /**
+   * Returns whether a decision with {@code proofs} may carry this change. A culprit must not
+   * continue under a new key.
+   */
+  public boolean isCompatibleWith(List<Proof> proofs) {
+    return proofs.isEmpty() || seats.stream().allMatch(SeatChange::hasFreshOccupant);
+  }
+
+  /**
+   * Throws if this change and {@code earlierSeats}, of other changes of its epoch, have too many
+   * fresh seats.
+   */
+  public void verifyFreshSeatLimit(Committee committee, BankSet earlierSeats) {
+    int freshCount = findFreshSeats(committee).union(earlierSeats).size();
+    int freshLimit = Thresholds.getMaximumFreshSeats(committee.getSize());
+    InvalidDataException.require(
+        freshCount <= freshLimit,
+        "%d fresh seats, at most %d allowed%s",
+        freshCount,
+        freshLimit,
+        earlierSeats.isEmpty()
+            ? ""
+            : " in an epoch; other changes have the fresh seats " + earlierSeats);
+  }
+
+  /** Throws if anyone could sign under a new transport key. */
+  public void verifyTransportKeys(EpochHistory history) {
+    for (SeatChange seat : seats) {
+      if (seat.occupant() != null) {
+        PublicKey key = seat.occupant().identity().transportKey();
+        InvalidDataException.require(
+            history.getVerifier().signatureVerifier().isValidKey(key),
+            "the transport key for seat %d is invalid",
+            seat.bank());
+      }
+    }
+  }
+
+  /** Throws unless this new change is valid for its epoch, which {@code history} must contain. */
   public void verify(EpochHistory history) {
+    verifyDecided(history);
+    verifyTransportKeys(history);
+  }
+
+  /**
+   * Like {@link #verify}, but for a change in an epoch record. Older ones can have any transport
+   * key.
+   */
+  public void verifyDecided(EpochHistory history) {
     Committee committee = history.getCommittee(epoch);
     CertificateVerifier verifier = history.getVerifier();
     BankSet signers =
@@ -80,7 +141,7 @@ public record CommitteeChange(
   public void verifySeats(EpochHistory history) {
     Committee committee = history.getCommittee(epoch);
     BankSet changedBanks = BankSet.EMPTY;
-    int freshCount = 0;
+
     for (SeatChange seat : seats) {
       int bank = seat.bank();
       InvalidDataException.require(
@@ -89,12 +150,9 @@ public record CommitteeChange(
       changedBanks = changedBanks.add(bank);
       if (seat.occupant() != null) {
         verifyOccupant(history, bank, seat.occupant());
-        freshCount += seat.occupant().isFresh() && committee.getBanks().contains(bank) ? 1 : 0;
       }
     }
-    int freshLimit = Thresholds.getMaximumFreshSeats(committee.getSize());
-    InvalidDataException.require(
-        freshCount <= freshLimit, "%d fresh seats, at most %d allowed", freshCount, freshLimit);
+    verifyFreshSeatLimit(committee, BankSet.EMPTY);
     Collection<ReplicaIdentity> result = applyTo(committee).values();
     InvalidDataException.require(!result.isEmpty(), "the change leaves no seat");
     InvalidDataException.require(

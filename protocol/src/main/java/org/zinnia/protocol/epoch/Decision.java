@@ -2,11 +2,14 @@ package org.zinnia.protocol.epoch;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Payload;
+import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.Committee;
@@ -59,6 +62,16 @@ public record Decision(
   @Override
   public int getType() {
     return DECISION;
+  }
+
+  /** Returns the height of the highest block with a reported ATTEST certificate, or 0. */
+  public long findAttestedHeight() {
+    return reports.stream()
+        .map(report -> report.body().attested())
+        .filter(Objects::nonNull)
+        .map(Certificate::getRank)
+        .reduce(Rank.ZERO, Rank::max)
+        .height();
   }
 
   /** Returns {@code closing} with the committee change applied and the proven keys removed. */

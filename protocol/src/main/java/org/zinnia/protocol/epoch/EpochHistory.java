@@ -111,7 +111,7 @@ public final class EpochHistory {
     }
     Committee committee = getCommittee(epoch);
     BankSet provenSeats = committee.findBanks(Proof.collectKeys(record.getAllProofs()));
-    return new ClosingRule(committee, provenSeats, record.countedChanges(), waiver);
+    return ClosingRule.forRecord(committee, provenSeats, record.countedChanges(), waiver);
   }
 
   /** Throws unless {@code proof} commits a main-chain block under its own epoch's committee. */
@@ -226,7 +226,7 @@ public final class EpochHistory {
         "record has a change of epoch %d, expected %d",
         change.epoch(),
         epoch);
-    change.verify(this);
+    change.verifyDecided(this);
   }
 
   private static <T> List<T> appendElement(List<T> list, T element) {

@@ -110,7 +110,7 @@ public record Report(Body body, int bank, Signature signature) implements Encoda
     if (body.change != null) {
       InvalidDataException.require(
           body.change.epoch() == body.epoch, "report cites a change of another epoch");
-      body.change.verify(history);
+      body.change.verifyDecided(history);
     }
     verifyCited(body.committedTip, StatementKind.COMMIT, committee, verifier);
     verifyCited(body.attested, StatementKind.ATTEST, committee, verifier);

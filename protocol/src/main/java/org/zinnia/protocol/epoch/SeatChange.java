@@ -66,6 +66,10 @@ public record SeatChange(int bank, @Nullable Occupant occupant) implements Encod
     }
   }
 
+  public boolean hasFreshOccupant() {
+    return occupant != null && occupant.isFresh;
+  }
+
   public static SeatChange read(ByteReader reader) {
     return new SeatChange(BankSet.readBank(reader), reader.readOptional(Occupant::read));
   }

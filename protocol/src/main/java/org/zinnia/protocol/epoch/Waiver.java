@@ -8,6 +8,7 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.hash.Digest;
 
 /**
@@ -34,6 +35,21 @@ public record Waiver(int epoch, BankSet seats, List<AdminSignature> signatures)
         !seats.isEmpty() && committee.getBanks().containsAll(seats),
         "waiver seats %s are not a non-empty part of the committee",
         seats);
+  }
+
+  /**
+   * Throws unless this waiver and an earlier one of its epoch share so many seats, named or proven,
+   * that the epoch has one successor with as many faulty seats as after a single waiver.
+   */
+  public void verifyOverlap(Committee committee, BankSet earlierSeats, BankSet provenSeats) {
+    int sharedCount = seats.intersect(earlierSeats).union(provenSeats).size();
+    int requiredCount = Thresholds.getMaximumFreshSeats(committee.getSize()) + 1;
+    InvalidDataException.require(
+        seats.equals(earlierSeats) || sharedCount >= requiredCount,
+        "the waiver shares %d named or proven seats with the earlier waiver for seats %s, expected at least %d",
+        sharedCount,
+        earlierSeats,
+        requiredCount);
   }
 
   /** Throws unless this waiver is valid for its epoch, which {@code history} must contain. */

@@ -71,7 +71,8 @@ record Format<T extends Encodable>(
             Report::read,
             (report, history) ->
                 report.verify(
-                    history, new ClosingRule(history.getCommittee(0), CULPRITS, List.of(), null))),
+                    history,
+                    ClosingRule.forRecord(history.getCommittee(0), CULPRITS, List.of(), null))),
         new Format<>(
             RECORDS.get(2), EpochRecord::read, (record, history) -> history.appendRecord(record)),
         new Format<>(createReversal(1, null), ReversalProof::read, ReversalProof::verify));

@@ -25,7 +25,7 @@ import org.zinnia.protocol.fixture.Keys;
 class ReportTest {
   private static final EpochHistory HISTORY = createHistory(2);
   private static final ClosingRule RULE =
-      new ClosingRule(HISTORY.getCommittee(0), BankSet.EMPTY, List.of(), null);
+      ClosingRule.forRecord(HISTORY.getCommittee(0), BankSet.EMPTY, List.of(), null);
   private static final Certificate PREPARED =
       CONSORTIUM.createCertificate(WINNER.getPrepare(), QUORUM);
   private static final String WRONG_CERTIFICATE = "cites a certificate that is not";

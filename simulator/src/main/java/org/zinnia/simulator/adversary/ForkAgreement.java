@@ -124,8 +124,7 @@ final class ForkAgreement {
             BankSet.EMPTY,
             0,
             BankSet.EMPTY,
-            -1,
-            false,
+            0,
             commonPrepare == null ? List.of() : List.of(commonPrepare),
             List.of()));
   }

@@ -254,8 +254,7 @@ final class SecondSideSigner {
               status.provenSeats(),
               status.proofCount(),
               status.reporters(),
-              status.changeNumber(),
-              status.hasWaiver(),
+              status.governanceFingerprint(),
               status.certificates(),
               List.of()));
     }

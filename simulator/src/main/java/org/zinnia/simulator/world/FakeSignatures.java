@@ -39,6 +39,11 @@ public final class FakeSignatures implements SignatureVerifier {
         PublicKey.of(Digest.compute(name.getBytes(StandardCharsets.UTF_8)).encode()));
   }
 
+  /** Only for a party that holds this key. */
+  public static SigningKey toSigningKey(PublicKey key) {
+    return new FakeKey(key);
+  }
+
   @Override
   public boolean verify(PublicKey key, byte[] message, Signature signature) {
     Signature first = new FakeKey(key).sign(message);

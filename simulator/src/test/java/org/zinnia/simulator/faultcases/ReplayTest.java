@@ -71,7 +71,7 @@ class ReplayTest {
   }
 
   @Test
-  void replaysNothingUnderAReplacedOrRevokedGatewayKey() {
+  void replaysNothingUnderAReplacedKeyButKeepsATransferAgainstARevocationThatIsNotFinal() {
     int contestedId = Ids.createGatewayId(0, 9);
     int revokedId = Ids.createGatewayId(0, 2);
     TwinFork fork = TwinFork.startFork(script);
@@ -96,8 +96,11 @@ class ReplayTest {
     fork.recoverCluster();
 
     assertThat(Entries.awaitReversalProof(script, TwinFork.WINNER, contested).current()).isNull();
-    assertReverted(revoked, Outcome.REJECTED_GATEWAY_REVOKED);
-    assertCreditedAmount(1, 0);
+    assertThat(Entries.awaitReversalProof(script, TwinFork.WINNER, revoked).getDisposition())
+        .isEqualTo(Disposition.REPLAYED);
+    assertThat(script.getHost(TwinFork.WINNER).getReplica().getGatewayKeys().getKey(revokedId))
+        .isNull();
+    assertCreditedAmount(1, 20);
   }
 
   @ParameterizedTest

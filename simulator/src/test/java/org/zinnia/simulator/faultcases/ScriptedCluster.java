@@ -103,7 +103,7 @@ final class ScriptedCluster {
   static GossipMessage.Status createStatus(
       long nonce, List<Certificate> certificates, List<Vote> votes) {
     return new GossipMessage.Status(
-        nonce, 0, BankSet.EMPTY, 0, BankSet.EMPTY, -1, false, certificates, votes);
+        nonce, 0, BankSet.EMPTY, 0, BankSet.EMPTY, 0, certificates, votes);
   }
 
   /** Call this first. For the epoch change, commits a few blocks and then freezes epoch 0. */

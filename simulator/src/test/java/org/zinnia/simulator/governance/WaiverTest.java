@@ -79,7 +79,7 @@ class WaiverTest {
   }
 
   @Test
-  void ignoresAWaiverBelowTheQuorumAndRefusesASecondOne() {
+  void ignoresAWaiverBelowTheQuorumAndRefusesOneThatSharesTooFewSeats() {
     var simulation = startStalledCluster(1);
     var ceremonies = new Ceremonies(simulation);
 
@@ -87,8 +87,10 @@ class WaiverTest {
 
     simulation.runFor(10_000);
     assertThat(simulation.getMonitor().getEpochChangeCount()).isZero();
-    assertThatThrownBy(() -> submitWaiver(simulation, 1, ceremonies.signWaiver(0, REMAINING)))
-        .hasMessageContaining("already has a waiver");
+    assertThatThrownBy(
+            () ->
+                submitWaiver(simulation, 1, ceremonies.signWaiver(0, Ceremonies.createRange(2, 9))))
+        .hasMessageContaining("shares 4 named or proven seats");
   }
 
   /** Returns a cluster that a retirement of the silent seats has frozen. */

@@ -1,0 +1,105 @@
+package org.zinnia.ledger.replay;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.state.Bank;
+import org.zinnia.ledger.state.Gateway;
+import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Operation;
+
+/**
+ * The key under which each displaced entry executed on its own branch. The branch's certified
+ * outcomes determine it, so a replay needs no signature.
+ */
+final class BranchKeys {
+  /**
+   * @param lacksAttestedChange whether the winner changed the admin key, at or below its attested
+   *     block, to one that the branch has not had so far
+   */
+  record BranchKey(PublicKey key, boolean lacksAttestedChange) {}
+
+  private record Scope(int segmentIndex, int gatewayId) implements Comparable<Scope> {
+    @Override
+    public int compareTo(Scope other) {
+      int order = Integer.compare(segmentIndex, other.segmentIndex);
+      return order != 0 ? order : Integer.compare(gatewayId, other.gatewayId);
+    }
+  }
+
+  private final DisplacedBlocks blocks;
+  private final LedgerState state;
+
+  /** The applied registrations and rotations, by their {@link ReplayBlock} address. */
+  private final Map<Scope, NavigableMap<Long, BranchKey>> changes = new TreeMap<>();
+
+  BranchKeys(DisplacedBlocks blocks, LedgerState state) {
+    this.blocks = blocks;
+    this.state = state;
+  }
+
+  /** Takes the applied entries of admin identities in ascending order of address. */
+  void addOperation(long address, int adminId, Operation operation) {
+    if (operation instanceof Operation.RegisterGateway(int gatewayId, PublicKey key)) {
+      addChange(address, gatewayId, new BranchKey(key, false));
+    } else if (operation instanceof Operation.RotateAdminKey(PublicKey key)) {
+      Gateway admin = state.getGateway(adminId);
+      PublicKey attestedKey = admin.getBank().getAdminKey(blocks.getAttestedHeight());
+      boolean lacksAttestedChange =
+          findAdminKey(admin, address).lacksAttestedChange && !key.equals(attestedKey);
+      addChange(address, adminId, new BranchKey(key, lacksAttestedChange));
+    }
+  }
+
+  BranchKey findAdminKey(Gateway admin, long address) {
+    BranchKey change = findChange(admin.getId(), address);
+    if (change != null) {
+      return change;
+    }
+    long forkHeight = getSegment(address).forkHeight();
+    Bank bank = admin.getBank();
+    PublicKey key = bank.getAdminKey(forkHeight);
+    return new BranchKey(
+        key, !key.equals(bank.getAdminKey(Math.max(forkHeight, blocks.getAttestedHeight()))));
+  }
+
+  /**
+   * Returns whether the branch bound the id of a gateway, which is no admin, to its present key.
+   */
+  boolean hasSameKey(Gateway gateway, long address) {
+    if (gateway.getRegistrationHeight() <= getSegment(address).forkHeight()) {
+      return true;
+    }
+    BranchKey change = findChange(gateway.getId(), address);
+    return change != null && change.key.equals(gateway.getKey());
+  }
+
+  private void addChange(long address, int gatewayId, BranchKey key) {
+    changes
+        .computeIfAbsent(new Scope(getSegment(address).index(), gatewayId), _ -> new TreeMap<>())
+        .put(address, key);
+  }
+
+  /** Returns the last change that precedes {@code address} on its branch, or null. */
+  private @Nullable BranchKey findChange(int gatewayId, long address) {
+    long limit = address;
+    while (ReplayBlock.getBlockIndex(limit) != DisplacedBlocks.NO_BLOCK) {
+      DisplacedBlocks.Segment segment = getSegment(limit);
+      NavigableMap<Long, BranchKey> segmentChanges =
+          changes.get(new Scope(segment.index(), gatewayId));
+      Map.Entry<Long, BranchKey> change =
+          segmentChanges == null ? null : segmentChanges.lowerEntry(limit);
+      if (change != null) {
+        return change.getValue();
+      }
+      limit = ReplayBlock.createAddress(segment.parentBlockIndex(), Integer.MAX_VALUE);
+    }
+    return null;
+  }
+
+  private DisplacedBlocks.Segment getSegment(long address) {
+    return blocks.getSegment(ReplayBlock.getBlockIndex(address));
+  }
+}

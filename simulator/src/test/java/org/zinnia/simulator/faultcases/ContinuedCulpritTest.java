@@ -1,0 +1,54 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.SeatChange;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.simulator.Clusters;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.ForkMode;
+
+/** A continued seat is the same machine, so a proof against its old key must remove it. */
+class ContinuedCulpritTest {
+  @Test
+  void excludesCulpritsThatSubmitARoutineKeyChangeAfterTheirFork() {
+    var script = new ScriptedCluster(31, Clusters.FOURTEEN);
+    BankSet honest = script.cluster.getHonestBanks();
+    // All banks sign this change before the fork. Whoever holds it chooses when to submit it.
+    List<SeatChange> seats =
+        script.cluster.getHosts(script.getBanks()).stream()
+            .map(host -> script.simulation.getGovernor().rekeyReplica(host, 0))
+            .toList();
+    script.runUnderLoad(5);
+    script.simulation.startFork(
+        new AdversaryCommand.Fork(
+            ForkMode.SAME_VIEW,
+            Clusters.FOURTEEN,
+            Clusters.NINE_HONEST,
+            Clusters.EIGHT_HONEST,
+            BankSet.EMPTY));
+    script.runUntil(script.simulation.getMonitor()::hasForked);
+    script.simulation.runFor(2_000);
+
+    script.simulation.getGovernor().submitChange(0, seats);
+    script.healNetwork();
+    script.runUntilAll(honest, status -> status.epoch() >= 1);
+    script.simulation.tryRunUntil(() -> script.getStatus(0).isWritable(), 60_000);
+
+    BankSet provenBanks =
+        script
+            .cluster
+            .getGenesisHistory()
+            .getCommittee()
+            .findBanks(Proof.collectKeys(script.getDecision(0).proofs()));
+    assertThat(provenBanks.size()).isGreaterThanOrEqualTo(11);
+    assertThat(script.getStatus(0).committee().getBanks().intersect(provenBanks))
+        .as(
+            "proven banks that have a seat, with state=%s and provenFaulty=%s",
+            script.getStatus(0).state(), script.getStatus(0).provenFaulty())
+        .isEqualTo(BankSet.EMPTY);
+  }
+}
