@@ -23,6 +23,7 @@
   <modules>
     <module>protocol</module>
     <module>io</module>
+    <module>transport</module>
     <module>ledger</module>
     <module>consensus</module>
     <module>storage</module>
@@ -138,6 +139,11 @@
       <dependency>
         <groupId>org.zinnia</groupId>
         <artifactId>zinnia-io</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia</groupId>
+        <artifactId>zinnia-transport</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

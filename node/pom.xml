@@ -9,12 +9,16 @@
   </parent>
 
   <artifactId>zinnia-node</artifactId>
-  <description>Threads, wiring, peer transport, and the gateway and operator APIs.</description>
+  <description>Threads, wiring, and the gateway and operator APIs.</description>
 
   <dependencies>
     <dependency>
       <groupId>org.zinnia</groupId>
       <artifactId>zinnia-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-transport</artifactId>
     </dependency>
     <dependency>
       <groupId>org.zinnia</groupId>

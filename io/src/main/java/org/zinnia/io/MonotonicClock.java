@@ -14,10 +14,8 @@ public final class MonotonicClock {
     return Math.floorDiv(System.nanoTime(), NANOS_PER_MILLI);
   }
 
-  /** Returns the millisecond that is nearest to {@code delayMicros} from now. */
-  public static long computeDeadline(long delayMicros) {
-    return Math.floorDiv(
-        System.nanoTime() + delayMicros * 1000 + NANOS_PER_MILLI / 2, NANOS_PER_MILLI);
+  public static long getMicros() {
+    return Math.floorDiv(System.nanoTime(), 1000);
   }
 
   /** Runs {@code task} when that millisecond starts, and not before the loop has polled for I/O. */

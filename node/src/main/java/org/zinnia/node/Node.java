@@ -156,8 +156,7 @@ public final class Node implements AutoCloseable {
   }
 
   private List<Route> createOperatorRoutes(NodeKeys keys) {
-    NodeMetrics metrics =
-        new NodeMetrics(runner, runner.link.counters, () -> runner.getStore().getMetrics());
+    NodeMetrics metrics = new NodeMetrics(runner, () -> runner.getStore().getMetrics());
     IncidentService incidents = new IncidentService(runner, () -> runner.getStore().sync());
     servers.add(incidents);
     TimeSeries series = new TimeSeries(runner);

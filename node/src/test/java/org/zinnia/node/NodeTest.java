@@ -24,7 +24,6 @@ import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.node.config.NodeConfig;
-import org.zinnia.node.hook.LinkShaper;
 import org.zinnia.node.hook.MessageInterceptor;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.hook.PeerAccess;
@@ -44,6 +43,7 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.transport.api.SocketHook;
 
 class NodeTest {
   @TempDir Path directory;
@@ -93,7 +93,7 @@ class NodeTest {
           }
         };
 
-    cluster.startNode(0, Map.of(), new NodeHooks(LinkShaper.NONE, interceptor, false));
+    cluster.startNode(0, Map.of(), new NodeHooks(SocketHook.NONE, interceptor, false));
 
     assertThat(statusCodes).containsExactly(200, 503, 503);
     assertThat(cluster.sendRequest(0, "/v1/status", null).statusCode()).isEqualTo(200);
@@ -304,7 +304,7 @@ class NodeTest {
         0,
         Map.of(),
         new NodeHooks(
-            LinkShaper.NONE,
+            SocketHook.NONE,
             new MessageInterceptor() {
               @Override
               public Message interceptInbound(PublicKey peer, Message message) {
@@ -317,7 +317,7 @@ class NodeTest {
         1,
         Map.of(),
         new NodeHooks(
-            LinkShaper.NONE,
+            SocketHook.NONE,
             new MessageInterceptor() {
               private PeerAccess access;
 

@@ -30,6 +30,11 @@ public sealed interface DisseminationMessage extends Message {
     }
 
     @Override
+    public Priority getPriority() {
+      return Priority.BATCH;
+    }
+
+    @Override
     public boolean isBulk() {
       return true;
     }

@@ -16,4 +16,8 @@ public sealed interface Message extends Encodable
   default boolean isBulk() {
     return false;
   }
+
+  default Priority getPriority() {
+    return isBulk() ? Priority.BULK : Priority.CONTROL;
+  }
 }

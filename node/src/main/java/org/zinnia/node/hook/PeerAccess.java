@@ -11,7 +11,7 @@ public interface PeerAccess {
 
   List<PublicKey> getConnectedPeers();
 
-  /** Sends through the link shaper, bypassing the interceptor. */
+  /** Sends, bypassing the interceptor. */
   void sendMessage(List<PublicKey> peers, Message message);
 
   /** Gives the replica a message from {@code peer} in a later task, bypassing the interceptor. */

@@ -17,6 +17,7 @@ import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.transport.api.TransportStatus;
 
 /**
  * The running replica, as the gateway and operator APIs see it. Every method is thread-safe.
@@ -81,6 +82,8 @@ public interface ReplicaHost {
   }
 
   NodeConfig getConfig();
+
+  TransportStatus getTransport();
 
   /** Returns the key that authenticates this node's TLS connections. */
   SigningKey getTransportKey();

@@ -19,11 +19,11 @@ import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.node.host.ReplicaHost;
-import org.zinnia.node.transport.TransportCounters;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.storage.disk.StorageMetrics;
+import org.zinnia.transport.api.TransportCounters;
 
 /** The Prometheus metrics. Values are read at each scrape, so the core thread only counts. */
 public final class NodeMetrics implements ReplicaListener {
@@ -42,11 +42,11 @@ public final class NodeMetrics implements ReplicaListener {
           .classicUpperBounds(0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 2, 5, 10)
           .register(registry);
 
-  public NodeMetrics(
-      ReplicaHost host, TransportCounters counters, Supplier<StorageMetrics> storage) {
+  public NodeMetrics(ReplicaHost host, Supplier<StorageMetrics> storage) {
     this.host = host;
     addStatusMetrics();
-    addTransportMetrics(counters);
+    addTransportMetrics(host.getTransport().getCounters());
+    new LinkMetrics(registry, host.getTransport()).registerMetrics();
     addStorageMetrics(storage);
     addCounter("committed_blocks", "Blocks committed.", committedBlocks::sum);
     addCounter(
@@ -151,16 +151,13 @@ public final class NodeMetrics implements ReplicaListener {
 
   private void addTransportMetrics(TransportCounters counters) {
     addCounter("peer_sent_frames", "Messages sent to peers.", counters.sentFrames::sum);
-    addCounter("peer_sent_bytes", "Bytes sent to peers, before TLS.", counters.sentBytes::sum);
+    addCounter("peer_sent_bytes", "Bytes of those messages.", counters.sentBytes::sum);
     addCounter("peer_socket_writes", "Writes to peer sockets.", counters.socketWrites::sum);
     addCounter(
         "peer_dropped_frames", "Messages dropped at a send limit.", counters.droppedFrames::sum);
     addCounter(
         "peer_received_frames", "Messages received from peers.", counters.receivedFrames::sum);
-    addCounter(
-        "peer_received_bytes",
-        "Bytes received from peers, after TLS.",
-        counters.receivedBytes::sum);
+    addCounter("peer_received_bytes", "Bytes of those messages.", counters.receivedBytes::sum);
     addCounter(
         "peer_receive_rounds",
         "Groups of messages passed to the core thread.",

@@ -55,6 +55,7 @@ final class StatusJson {
     json.set(
         "recovery",
         status.recovery() == null ? NODES.nullNode() : describeRecovery(status.recovery()));
+    NetworkJson.addNetworkStatus(json, host.getTransport(), status.isWritable());
     return json.put("disk_free_bytes", host.getDiskFreeBytes())
         .put("chain_id", host.getHead().history().getChainId().toHex())
         .put("bank", bank)

@@ -2,6 +2,7 @@ package org.zinnia.node.runner;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.Replica;
@@ -9,31 +10,39 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.MessageCodec;
+import org.zinnia.io.ThrottledLog;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.hook.PeerAccess;
 import org.zinnia.node.host.ReplicaHost;
-import org.zinnia.node.transport.PeerDirectory;
-import org.zinnia.node.transport.PeerTransport;
-import org.zinnia.node.transport.TransportCounters;
-import org.zinnia.node.transport.TransportListener;
-import org.zinnia.node.transport.TransportSetup;
+import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.transport.PeerTransport;
+import org.zinnia.transport.api.FrameDecoder;
+import org.zinnia.transport.api.Lane;
+import org.zinnia.transport.api.PeerDirectory;
+import org.zinnia.transport.api.TransportCounters;
+import org.zinnia.transport.api.TransportListener;
+import org.zinnia.transport.api.TransportSetup;
 
 /** Joins the peer transport to the replica, with the hooks in between. Core thread only. */
-public final class PeerLink implements TransportListener, PeerAccess, ReplicaListener {
+public final class PeerLink implements TransportListener<Message>, PeerAccess, ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+  private static final ThrottledLog SEND_LOG = new ThrottledLog(PeerLink.class);
 
   public final PeerTransport transport;
-  public final TransportCounters counters = new TransportCounters();
 
   private final ReplicaRunner runner;
   private final NodeHooks hooks;
   private final SignatureCheckBudget signatureBudget = new SignatureCheckBudget();
   private final DeferredSignatureChecks deferredChecks;
+  private final ByteWriter writer = new ByteWriter(64 << 10);
+  private @Nullable Message encodedMessage;
+  private byte[] encodedFrame = new byte[0];
   private EpochHistory history;
   private List<CommitteeChange> changes = List.of();
 
@@ -53,11 +62,11 @@ public final class PeerLink implements TransportListener, PeerAccess, ReplicaLis
                 keys.memberStatement(),
                 config.congestionControl(),
                 config.peerTimeoutMillis(),
-                hooks.linkShaper(),
+                hooks.socketHook(),
                 runner.getCoreLoop(),
                 runner.getIoGroup(),
-                this,
-                counters),
+                new TransportCounters()),
+            this,
             new PeerDirectory(genesisHistory, List.of()));
   }
 
@@ -65,13 +74,45 @@ public final class PeerLink implements TransportListener, PeerAccess, ReplicaLis
     for (PublicKey peer : peers) {
       Message intercepted = hooks.interceptor().interceptOutbound(peer, message);
       if (intercepted != null) {
-        transport.sendMessage(peer, intercepted);
+        stageMessage(peer, intercepted);
       }
     }
   }
 
   void flushMessages() {
-    transport.flushMessages();
+    transport.flushFrames();
+  }
+
+  /** Consecutive calls with the same message encode it once. */
+  private void stageMessage(PublicKey peer, Message message) {
+    if (message != encodedMessage) {
+      encodedFrame = MessageCodec.writeMessage(writer.clear(), message).toBytes();
+      encodedMessage = message;
+      if (encodedFrame.length > Message.MAXIMUM_LENGTH) {
+        SEND_LOG
+            .atWarn()
+            .addKeyValue("type", message.getClass().getSimpleName())
+            .addKeyValue("length", encodedFrame.length)
+            .log("dropping an oversized message");
+      }
+    }
+    Lane lane = selectLane(message);
+    transport.sendFrame(
+        peer, encodedFrame.length > lane.limitBytes ? Lane.REQUIRED : lane, encodedFrame);
+  }
+
+  private static Lane selectLane(Message message) {
+    return switch (message.getPriority()) {
+      case CONTROL -> Lane.CONTROL;
+      case REQUIRED -> Lane.REQUIRED;
+      case BATCH -> Lane.BATCH;
+      case BULK -> Lane.BULK;
+    };
+  }
+
+  @Override
+  public FrameDecoder<Message> createDecoder() {
+    return new MessageDecoder(signatureBudget, this::checkSignatures);
   }
 
   @Override
@@ -127,18 +168,12 @@ public final class PeerLink implements TransportListener, PeerAccess, ReplicaLis
   }
 
   @Override
-  public boolean hasSignatureBudget(PublicKey peer) {
-    return signatureBudget.hasBudget(peer, System.nanoTime());
-  }
-
-  @Override
   public boolean isReadingPaused(PublicKey peer) {
     return runner.isThrottled(peer)
         || (!hooks.readsQuarantinedPeers() && runner.isQuarantined(peer));
   }
 
-  @Override
-  public void checkSignatures(List<Batch> batches) {
+  private void checkSignatures(List<Batch> batches) {
     if (runner.getCoreLoop().inEventLoop()) {
       deferredChecks.addBatches(batches);
     } else {
@@ -159,7 +194,7 @@ public final class PeerLink implements TransportListener, PeerAccess, ReplicaLis
   @Override
   public void sendMessage(List<PublicKey> peers, Message message) {
     // The event ends with a flush.
-    runner.handleEvent(_ -> peers.forEach(peer -> transport.sendMessage(peer, message)));
+    runner.handleEvent(_ -> peers.forEach(peer -> stageMessage(peer, message)));
   }
 
   @Override

@@ -29,6 +29,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.storage.FileChainStore;
+import org.zinnia.transport.api.TransportStatus;
 
 /**
  * Keeps a replica loaded. A failure leaves the replica's memory and files in an unknown state, so
@@ -167,6 +168,11 @@ public final class ReplicaRunner implements ReplicaHost {
   @Override
   public NodeConfig getConfig() {
     return config;
+  }
+
+  @Override
+  public TransportStatus getTransport() {
+    return link.transport;
   }
 
   @Override

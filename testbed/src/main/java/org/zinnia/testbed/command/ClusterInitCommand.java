@@ -61,7 +61,7 @@ final class ClusterInitCommand extends BaseCommand {
   @Option(
       names = "--wan",
       paramLabel = "PROFILE",
-      description = "The emulated network: none, reference, harsh or a file.")
+      description = "The emulated network: none, reference, heavy-loss, harsh or a file.")
   private String wan = "none";
 
   @Option(

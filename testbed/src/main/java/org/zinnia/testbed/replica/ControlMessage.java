@@ -1,10 +1,12 @@
 package org.zinnia.testbed.replica;
 
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.testbed.wan.NetworkState;
 
@@ -12,20 +14,29 @@ import org.zinnia.testbed.wan.NetworkState;
  * One line on a replica's standard input. An honest replica gets link conditions only.
  *
  * @param unreachablePeers cut in both directions, so that the connections time out
- * @param blockedPeers the peers to which outbound frames are dropped
+ * @param blockedSenders cut in one direction: their messages are discarded on arrival
  */
 public record ControlMessage(
     BankSet unreachablePeers,
-    BankSet blockedPeers,
+    BankSet blockedSenders,
+    BankSet udpBlockedReplicas,
     int extraDelayMillis,
     @Nullable AdversaryCommand attack) {
 
   public static ControlMessage create(
       NetworkState network, int replica, @Nullable AdversaryCommand attack) {
-    BankSet blocked = network.findBlockedPeers(replica);
+    BankSet senders =
+        BankSet.of(
+            IntStream.range(0, Ids.MAXIMUM_BANK_COUNT)
+                .filter(sender -> network.findBlockedPeers(sender).contains(replica))
+                .toArray());
+    BankSet unreachable = senders.intersect(network.findBlockedPeers(replica));
     return new ControlMessage(
-        blocked.filter(peer -> network.findBlockedPeers(peer).contains(replica)), blocked,
-        network.getExtraDelayMillis(replica), attack);
+        unreachable,
+        senders.filter(sender -> !unreachable.contains(sender)),
+        network.udpBlockedReplicas(),
+        network.getExtraDelayMillis(replica),
+        attack);
   }
 
   static ControlMessage parseLine(String line) {

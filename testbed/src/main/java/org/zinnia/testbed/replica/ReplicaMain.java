@@ -52,7 +52,8 @@ public final class ReplicaMain {
             ? ControlMessage.create(NetworkState.INITIAL, replica, null)
             : readControlMessage();
     NodeConfig config = NodeConfig.read(cluster.getConfigFile(replica));
-    WanShaper shaper = new WanShaper(cluster.readSpecification(), replica, first);
+    EmulatedNetwork network =
+        new EmulatedNetwork(cluster.readSpecification(), replica, first, role != Role.DETACHED);
     AdversaryInterceptor adversary =
         role == Role.MALICIOUS
             ? new AdversaryInterceptor(
@@ -64,8 +65,9 @@ public final class ReplicaMain {
         Node.start(
             config,
             new NodeHooks(
-                shaper,
-                adversary == null ? MessageInterceptor.NONE : adversary,
+                network,
+                network.addOneWayPartitions(
+                    adversary == null ? MessageInterceptor.NONE : adversary),
                 adversary != null));
     Runtime.getRuntime().addShutdownHook(new Thread(node::close));
     StatusSampler sampler =
@@ -75,7 +77,7 @@ public final class ReplicaMain {
             cluster.getRecords().getStatusFile(replica));
     Thread.ofPlatform().name("status-sampler").start(() -> runOrHalt(sampler::runForever));
     for (ControlMessage message = first; role != Role.DETACHED; message = readControlMessage()) {
-      shaper.setConditions(message);
+      network.setConditions(message);
       if (adversary != null && message.attack() != null) {
         adversary.executeCommand(message.attack());
       }

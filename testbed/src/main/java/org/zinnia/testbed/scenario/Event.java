@@ -28,6 +28,9 @@ public sealed interface Event {
 
   record Heal() implements Event {}
 
+  /** Drops the UDP packets to and from {@code replicas}, until a {@link Heal}. */
+  record BlockUdp(BankSet replicas) implements Event {}
+
   /** Adds {@code delayMillis} to everything that {@code replicas} send. */
   record Delay(BankSet replicas, int delayMillis) implements Event {}
 
@@ -62,6 +65,7 @@ public sealed interface Event {
       case Partition partition ->
           (partition.isOneWay ? "one-way partition " : "partition ") + partition.sides;
       case Heal _ -> "heal";
+      case BlockUdp block -> "block-udp " + block.replicas;
       case Delay delay -> "delay " + delay.replicas + " by " + delay.delayMillis + " ms";
       case Fork fork -> formatName(fork.mode) + " fork by " + fork.malicious;
       case ChangeSeats change -> formatName(change.action) + " " + change.replicas;

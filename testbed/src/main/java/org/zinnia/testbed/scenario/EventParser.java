@@ -21,6 +21,7 @@ record EventParser(ClusterShape shape) {
     PARTITION,
     HEAL,
     DELAY,
+    BLOCK_UDP,
     FORK,
     REVEAL,
     MISBEHAVE,
@@ -79,6 +80,10 @@ record EventParser(ClusterShape shape) {
         yield new Event.Delay(
             readReplicas(field.getField("replicas")),
             field.getField("delay_ms").readInt(0, 600_000));
+      }
+      case BLOCK_UDP -> {
+        field.requireKeys("at_s", "action", "replicas");
+        yield new Event.BlockUdp(readReplicas(field.getField("replicas")));
       }
       case READMIT, REPLACE -> readSeatChange(field);
       case FORK -> readFork(field);

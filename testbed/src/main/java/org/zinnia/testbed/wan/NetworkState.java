@@ -11,25 +11,31 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.testbed.scenario.Event;
 
 /**
- * The partitions and extra delays that the events so far have left. Every process derives it from
- * the same events, so machines need no channel between them.
+ * The partitions, firewalls and extra delays that the events so far have left. Every process
+ * derives it from the same events, so machines need no channel between them.
  */
 public record NetworkState(
     Event.@Nullable Partition partition,
     Event.@Nullable Fork fork,
-    Map<Integer, Integer> delayMillisByReplica) {
-  public static final NetworkState INITIAL = new NetworkState(null, null, Map.of());
+    Map<Integer, Integer> delayMillisByReplica,
+    BankSet udpBlockedReplicas) {
+  public static final NetworkState INITIAL = new NetworkState(null, null, Map.of(), BankSet.EMPTY);
 
   public NetworkState applyEvent(Event event) {
     return switch (event) {
-      case Event.Partition next -> new NetworkState(next, fork, delayMillisByReplica);
-      case Event.Fork next -> new NetworkState(partition, next, delayMillisByReplica);
-      case Event.Heal _ -> new NetworkState(null, null, delayMillisByReplica);
+      case Event.Partition next ->
+          new NetworkState(next, fork, delayMillisByReplica, udpBlockedReplicas);
+      case Event.Fork next ->
+          new NetworkState(partition, next, delayMillisByReplica, udpBlockedReplicas);
+      case Event.Heal _ -> new NetworkState(null, null, delayMillisByReplica, BankSet.EMPTY);
+      case Event.BlockUdp block ->
+          new NetworkState(
+              partition, fork, delayMillisByReplica, udpBlockedReplicas.union(block.replicas()));
       case Event.Delay delay -> {
         Map<Integer, Integer> delays = new HashMap<>(delayMillisByReplica);
         Arrays.stream(delay.replicas().toArray())
             .forEach(replica -> delays.put(replica, delay.delayMillis()));
-        yield new NetworkState(partition, fork, Map.copyOf(delays));
+        yield new NetworkState(partition, fork, Map.copyOf(delays), udpBlockedReplicas);
       }
       case Event.ProcessFault _, Event.Reveal _, Event.Misbehave _, Event.ChangeSeats _ -> this;
     };

@@ -5,9 +5,9 @@ import java.util.random.RandomGenerator;
 import org.zinnia.testbed.scenario.WanProfile;
 
 /**
- * The delay of a message on a reliable stream. A lost packet is not dropped: it arrives one round
- * trip later for each loss, as after a fast retransmission. The transports keep each stream in
- * order, so that stall also holds back everything behind it. There is no congestion window.
+ * The delay of a message between a gateway and a replica. A lost packet is not dropped: it arrives
+ * one round trip later for each loss, as after a fast retransmission. The client keeps each stream
+ * in order, so that stall also holds back everything behind it. There is no congestion window.
  */
 public final class WanModel {
   public static final int PACKET_BYTES = 1448;

@@ -1,4 +1,4 @@
-/** The emulated wide-area network: delay, jitter, loss and partitions. */
+/** The emulated wide-area network: delay, jitter, loss, bandwidth and partitions. */
 @NullMarked
 package org.zinnia.testbed.wan;
 

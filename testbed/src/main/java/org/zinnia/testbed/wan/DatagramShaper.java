@@ -1,0 +1,66 @@
+package org.zinnia.testbed.wan;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.unix.SegmentedDatagramPacket;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.io.MonotonicClock;
+import org.zinnia.transport.DatagramWriter;
+
+/** Drops or delays each outbound datagram of one UDP channel, after its encryption. */
+public final class DatagramShaper extends ChannelOutboundHandlerAdapter {
+  private final PacketPath path;
+  private final LinkConditions conditions;
+  private @Nullable DelayLine<byte[]> delayLine;
+
+  public DatagramShaper(PacketPath path, LinkConditions conditions) {
+    this.path = path;
+    this.conditions = conditions;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    // The surviving datagrams are joined again, so that one machine can carry a whole cluster.
+    DatagramWriter writer = new DatagramWriter(context.channel(), context);
+    delayLine =
+        new DelayLine<>(
+            context.channel().eventLoop(),
+            datagram -> writer.writeDatagram(datagram, datagram.length, true),
+            writer::flushDatagrams);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    Objects.requireNonNull(delayLine).discardItems();
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    if (message instanceof SegmentedDatagramPacket group) {
+      shapeDatagrams(group.content(), group.segmentSize());
+    } else {
+      shapeDatagrams((ByteBuf) message, Integer.MAX_VALUE);
+    }
+    promise.trySuccess();
+  }
+
+  private void shapeDatagrams(ByteBuf datagrams, int segmentLength) {
+    long nowMicros = MonotonicClock.getMicros();
+    while (datagrams.isReadable() && !conditions.isCut() && !conditions.isUdpBlocked()) {
+      int length = Math.min(segmentLength, datagrams.readableBytes());
+      long arrivalMicros = path.sampleArrivalMicros(length, nowMicros);
+      if (arrivalMicros != PacketPath.LOST) {
+        Objects.requireNonNull(delayLine)
+            .addItem(
+                ByteBufUtil.getBytes(datagrams, datagrams.readerIndex(), length),
+                arrivalMicros + conditions.getExtraDelayMicros());
+      }
+      datagrams.skipBytes(length);
+    }
+    datagrams.release();
+  }
+}

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.zinnia</groupId>
+    <artifactId>zinnia-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>zinnia-transport</artifactId>
+  <description>Reliable messages between replicas, over authenticated UDP or TLS.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-io</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,42 @@
+package org.zinnia.transport;
+
+import java.util.concurrent.ThreadLocalRandom;
+import org.zinnia.io.MonotonicClock;
+
+/** The schedule for dialing one transport key. Core thread only. */
+final class DialSchedule {
+  private static final long MINIMUM_BACKOFF_MILLIS = 50;
+  private static final long MAXIMUM_BACKOFF_MILLIS = 1_000;
+
+  /** How long the side with the higher key leaves dialing to the other side. */
+  private static final long GRACE_MILLIS = 2_000;
+
+  private boolean isDialing;
+  private long backoffMillis;
+  private long nextDialMillis;
+
+  DialSchedule(boolean defersToPeer) {
+    resetBackoff(defersToPeer);
+  }
+
+  void resetBackoff(boolean defersToPeer) {
+    backoffMillis = MINIMUM_BACKOFF_MILLIS;
+    nextDialMillis = MonotonicClock.getMillis() + (defersToPeer ? GRACE_MILLIS : 0);
+  }
+
+  /** Returns whether to dial now. If so, no other attempt starts before {@link #endAttempt}. */
+  boolean startAttempt() {
+    long now = MonotonicClock.getMillis();
+    if (isDialing || now < nextDialMillis) {
+      return false;
+    }
+    isDialing = true;
+    backoffMillis = Math.clamp(2 * backoffMillis, MINIMUM_BACKOFF_MILLIS, MAXIMUM_BACKOFF_MILLIS);
+    nextDialMillis = now + ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
+    return true;
+  }
+
+  void endAttempt() {
+    isDialing = false;
+  }
+}

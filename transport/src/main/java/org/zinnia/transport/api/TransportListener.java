@@ -1,0 +1,21 @@
+package org.zinnia.transport.api;
+
+import org.zinnia.protocol.crypto.PublicKey;
+
+/** The consumer of a transport. Called on the core thread unless stated otherwise. */
+public interface TransportListener<MessageT> {
+  /** Called once for each event loop, while the transport is constructed. */
+  FrameDecoder<MessageT> createDecoder();
+
+  void onPeerConnected(PublicKey peer);
+
+  void onPeerDisconnected(PublicKey peer);
+
+  /** Reports whether messages to a connected peer travel over UDP. A connection starts on TCP. */
+  default void onDatagramPathChanged(PublicKey peer, boolean isUp) {}
+
+  void onMessage(PublicKey peer, MessageT message);
+
+  /** Returns whether to stop decoding the messages of {@code peer}. Called on any thread. */
+  boolean isReadingPaused(PublicKey peer);
+}

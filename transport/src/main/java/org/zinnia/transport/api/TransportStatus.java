@@ -1,0 +1,18 @@
+package org.zinnia.transport.api;
+
+import java.util.List;
+import java.util.Map;
+
+/** What an operator can observe of a transport. Thread-safe. */
+public interface TransportStatus {
+  /** The version of the peer protocol. Nodes with different versions refuse each other. */
+  int PROTOCOL_VERSION = 2;
+
+  TransportCounters getCounters();
+
+  /** Returns the connections in order of their banks. */
+  List<PeerConnection> listConnections();
+
+  /** Returns the protocol version of each bank that was recently refused because of it. */
+  Map<Integer, Integer> getIncompatibleVersions();
+}

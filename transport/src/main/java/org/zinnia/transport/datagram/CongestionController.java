@@ -1,0 +1,188 @@
+package org.zinnia.transport.datagram;
+
+import org.zinnia.transport.api.Lane;
+import org.zinnia.transport.stream.Frames;
+
+/**
+ * Separates random loss from congestion by the queueing delay. Loss without a queue sets the
+ * redundancy. Additional loss with a queue, or heavy loss without one, reduces the window. Bulk
+ * data has a second window inside the first, which a queue alone reduces. The constants are
+ * explained in journal/datagram-transport.md.
+ */
+final class CongestionController {
+  private static final int INITIAL_WINDOW_BYTES = 256 << 10;
+  private static final int INITIAL_BULK_WINDOW_BYTES = 128 << 10;
+  private static final double BULK_SHARE = 0.1;
+
+  /** The control lane may exceed the window and the pacing by this much. */
+  private static final int CONTROL_ALLOWANCE_BYTES = 6 * Frames.MAXIMUM_PACKET_LENGTH;
+
+  private static final double REDUCTION_FACTOR = 0.7;
+  private static final int MINIMUM_ROUND_PACKET_COUNT = 64;
+  private static final double QUEUED_LOSS_MARGIN = 0.02;
+  private static final double HEAVY_LOSS_RATE = 0.15;
+
+  /** For this many rounds after a reduction, a window grows by an eighth instead of doubling. */
+  private static final int SLOW_GROWTH_ROUND_COUNT = 16;
+
+  private static final long REDUNDANCY_PAUSE_MICROS = 5_000_000;
+  private static final double INITIAL_LOSS_RATE = 0.01;
+  private static final double MAXIMUM_LOSS_RATE = 0.08;
+  private static final int INITIAL_LOSS_WEIGHT = 256;
+  private static final int MAXIMUM_LOSS_WEIGHT = 4096;
+
+  /**
+   * What one acknowledgement newly covers.
+   *
+   * @param lostCount negative if reordered packets were counted as lost before
+   */
+  record Progress(long largestNumber, int packetCount, int lostCount, long bytes, long bulkBytes) {}
+
+  private final RoundTripEstimator roundTrip;
+  private final PacedWindow window;
+  private final PacedWindow bulkWindow;
+  private double randomLossRate = INITIAL_LOSS_RATE;
+  private int lossWeight = INITIAL_LOSS_WEIGHT;
+  private long nextPacketNumber;
+  private long roundEndNumber;
+  private long roundPacketCount;
+  private long roundLostCount;
+  private long roundQueuedCount;
+
+  /** Packets below this number were sent before the last reduction, and cause no further one. */
+  private long reductionNumber;
+
+  private int slowRoundCount;
+  private int slowBulkRoundCount;
+  private long redundancyResumeMicros = Long.MIN_VALUE;
+
+  CongestionController(RoundTripEstimator roundTrip, long nowMicros) {
+    this.roundTrip = roundTrip;
+    window = new PacedWindow(INITIAL_WINDOW_BYTES, nowMicros);
+    bulkWindow = new PacedWindow(INITIAL_BULK_WINDOW_BYTES, nowMicros);
+  }
+
+  void refillTokens(long nowMicros) {
+    window.refillTokens(roundTrip.getSmoothedMicros(), nowMicros);
+    bulkWindow.refillTokens(roundTrip.getSmoothedMicros(), nowMicros);
+  }
+
+  /** A lane may send one more frame while the result is positive. */
+  long getAvailableBytes(Lane lane) {
+    return switch (lane) {
+      case CONTROL -> window.getAvailableBytes() + CONTROL_ALLOWANCE_BYTES;
+      case REQUIRED, BATCH -> window.getAvailableBytes();
+      case BULK -> Math.min(window.getAvailableBytes(), bulkWindow.getAvailableBytes());
+    };
+  }
+
+  /** Returns when pacing lets {@code lane} send, or {@link Long#MAX_VALUE} if a window is full. */
+  long getReleaseMicros(Lane lane) {
+    return lane == Lane.BULK
+        ? Math.max(window.getReleaseMicros(), bulkWindow.getReleaseMicros())
+        : window.getReleaseMicros();
+  }
+
+  /** Returns whether bulk data has less than its share in flight, and so precedes other data. */
+  boolean isBulkStarved() {
+    return bulkWindow.getInFlightBytes() < BULK_SHARE * window.getSize();
+  }
+
+  /**
+   * Returns the loss rate that redundancy must hide. It is zero if the path is overloaded or the
+   * lane has a backlog, because redundancy would then displace data.
+   */
+  double getProtectedLossRate(Lane lane, long queuedBytes, long nowMicros) {
+    double windowBytes = (lane == Lane.BULK ? bulkWindow : window).getSize();
+    return nowMicros < redundancyResumeMicros || queuedBytes > windowBytes / 2
+        ? 0
+        : getRandomLossRate();
+  }
+
+  double getRandomLossRate() {
+    return Math.max(0, randomLossRate);
+  }
+
+  long getWindowBytes() {
+    return (long) window.getSize();
+  }
+
+  long getBulkWindowBytes() {
+    return (long) bulkWindow.getSize();
+  }
+
+  void recordPacket(long packetNumber, int byteCount, int bulkByteCount) {
+    nextPacketNumber = packetNumber + 1;
+    window.addBytes(byteCount);
+    bulkWindow.addBytes(bulkByteCount);
+  }
+
+  /** Returns whether the window was reduced. */
+  boolean recordProgress(Progress progress, long nowMicros) {
+    window.removeBytes(progress.bytes);
+    bulkWindow.removeBytes(progress.bulkBytes);
+    if (progress.largestNumber < reductionNumber) {
+      return false;
+    }
+    long excessMicros = roundTrip.getExcessDelayMicros();
+    if (excessMicros > 0) {
+      roundQueuedCount += progress.packetCount;
+      window.growSize(2.0 * Frames.MAXIMUM_PACKET_LENGTH * progress.bytes / window.getSize());
+    } else {
+      window.growSize(progress.bytes / (slowRoundCount > 0 ? 8.0 : 1.0));
+    }
+    updateBulkWindow(progress.bulkBytes, excessMicros);
+    roundPacketCount += progress.packetCount;
+    roundLostCount += progress.lostCount;
+    return progress.largestNumber >= roundEndNumber
+        && roundPacketCount >= MINIMUM_ROUND_PACKET_COUNT
+        && finishRound(nowMicros);
+  }
+
+  /** In one round trip, a queue removes about the bytes that wait in it. */
+  private void updateBulkWindow(long acknowledgedBytes, long excessMicros) {
+    if (excessMicros <= 0) {
+      bulkWindow.growSize(acknowledgedBytes / (slowBulkRoundCount > 0 ? 8.0 : 1.0));
+    } else if (acknowledgedBytes > 0) {
+      double queuedFraction = Math.min(0.5, (double) excessMicros / roundTrip.getSmoothedMicros());
+      double usedBytes = Math.min(bulkWindow.getSize(), 1.1 * bulkWindow.getPeakBytes());
+      bulkWindow.setSize(usedBytes - queuedFraction * acknowledgedBytes);
+      slowBulkRoundCount = SLOW_GROWTH_ROUND_COUNT;
+    }
+    bulkWindow.setSize(
+        Math.clamp(bulkWindow.getSize(), BULK_SHARE * window.getSize(), window.getSize()));
+  }
+
+  private boolean finishRound(long nowMicros) {
+    double lossRate = (double) roundLostCount / roundPacketCount;
+    boolean hasQueue = 2 * roundQueuedCount > roundPacketCount;
+    boolean isOverloaded = hasQueue && lossRate > 1.5 * getRandomLossRate() + QUEUED_LOSS_MARGIN;
+    boolean isReduced = isOverloaded || lossRate > HEAVY_LOSS_RATE;
+    if (!hasQueue) {
+      lossWeight = (int) Math.min(lossWeight + roundPacketCount, MAXIMUM_LOSS_WEIGHT);
+      double weight = Math.min(0.5, (double) roundPacketCount / lossWeight);
+      randomLossRate =
+          Math.min(MAXIMUM_LOSS_RATE, randomLossRate + weight * (lossRate - randomLossRate));
+    }
+    slowRoundCount = Math.max(0, slowRoundCount - 1);
+    slowBulkRoundCount = Math.max(0, slowBulkRoundCount - 1);
+    if (isReduced) {
+      // An unused window first loses only its reserve.
+      double reserveFactor = hasQueue ? 1.5 : 3;
+      window.setSize(
+          REDUCTION_FACTOR * Math.min(window.getSize(), reserveFactor * window.getPeakBytes()));
+      reductionNumber = nextPacketNumber;
+      slowRoundCount = SLOW_GROWTH_ROUND_COUNT;
+    }
+    if (isOverloaded) {
+      redundancyResumeMicros = nowMicros + REDUNDANCY_PAUSE_MICROS;
+    }
+    window.startRound();
+    bulkWindow.startRound();
+    roundEndNumber = nextPacketNumber;
+    roundPacketCount = 0;
+    roundLostCount = 0;
+    roundQueuedCount = 0;
+    return isReduced;
+  }
+}

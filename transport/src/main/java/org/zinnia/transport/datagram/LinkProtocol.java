@@ -1,0 +1,333 @@
+package org.zinnia.transport.datagram;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.transport.api.Lane;
+import org.zinnia.transport.api.LinkStatistics;
+import org.zinnia.transport.stream.Frames;
+import org.zinnia.transport.stream.ReceiveStream;
+import org.zinnia.transport.stream.SendStream;
+
+/**
+ * One end of a connection, as a deterministic state machine. The same numbered segments travel over
+ * UDP while that works, and otherwise over the TLS connection, so a change of path neither loses
+ * nor duplicates a message. The owner calls {@link #sendPackets} after any other call, and at the
+ * time that it returned. Confined to one thread.
+ */
+public final class LinkProtocol {
+  public static final int MAXIMUM_DATAGRAM_LENGTH =
+      PacketCipher.HEADER_LENGTH + Frames.MAXIMUM_PACKET_LENGTH + PacketCipher.TAG_LENGTH;
+
+  /** A path that loses one segment this often passes only short packets, or is far overloaded. */
+  private static final int MAXIMUM_LOSS_COUNT = 10;
+
+  private static final long LOSSY_PATH_PAUSE_MICROS = 5_000_000;
+  private static final List<Lane> LANES = List.of(Lane.values());
+  private static final List<Lane> LANES_WITH_BULK_FIRST =
+      List.of(Lane.CONTROL, Lane.BULK, Lane.REQUIRED, Lane.BATCH);
+
+  /** Over TCP, bulk data has the first claim to one frame in this many. */
+  private static final int STREAM_BULK_PERIOD = 10;
+
+  private final List<SendStream> sendStreams = LANES.stream().map(SendStream::new).toList();
+  private final List<ReceiveStream> receiveStreams =
+      LANES.stream().map(ReceiveStream::new).toList();
+  private final Acknowledger acknowledger = new Acknowledger(receiveStreams);
+  private final byte[] receivedPacket = new byte[Frames.MAXIMUM_PACKET_LENGTH];
+  private final PacketCipher receiveCipher;
+  private final DatagramPath path;
+  private final PacketWriter writer;
+  private final LinkOutput output;
+  private long streamFrameCount;
+  private long invalidCount;
+  private long replayedCount;
+  private long fallbackCount;
+
+  /** Each secret must be random, and used for one direction of one connection only. */
+  public LinkProtocol(byte[] sendSecret, byte[] receiveSecret, LinkOutput output, long nowMicros) {
+    this(sendSecret, receiveSecret, output, 0, nowMicros);
+  }
+
+  LinkProtocol(
+      byte[] sendSecret,
+      byte[] receiveSecret,
+      LinkOutput output,
+      long firstPacketNumber,
+      long nowMicros) {
+    this.output = output;
+    receiveCipher = new PacketCipher(receiveSecret);
+    path = new DatagramPath(firstPacketNumber, nowMicros);
+    writer = new PacketWriter(path, new PacketCipher(sendSecret), output);
+  }
+
+  /** Returns false if the message is too long or the lane is full. The array must not change. */
+  public boolean addMessage(Lane lane, byte[] message) {
+    return getSendStream(lane).addMessage(message);
+  }
+
+  public boolean hasMessage(Lane lane) {
+    return receiveStreams.get(lane.ordinal()).hasMessage();
+  }
+
+  /** Returns whether {@link #takeMessage} has opened a window for which the peer may be waiting. */
+  public boolean hasWindowUpdate(Lane lane) {
+    return receiveStreams.get(lane.ordinal()).hasWindowUpdate();
+  }
+
+  /** Removes the next message, which must exist. Returns null if its record is malformed. */
+  public @Nullable ByteBuffer takeMessage(Lane lane) {
+    try {
+      return receiveStreams.get(lane.ordinal()).takeMessage();
+    } catch (InvalidDataException _) {
+      invalidCount++;
+      return null;
+    }
+  }
+
+  /** Returns whether the datagram was authentic and new. Any other is dropped and counted. */
+  public boolean receiveDatagram(byte[] datagram, int length, long nowMicros) {
+    boolean hasValidLength =
+        length >= PacketCipher.HEADER_LENGTH + PacketCipher.TAG_LENGTH
+            && length <= MAXIMUM_DATAGRAM_LENGTH;
+    long number = hasValidLength ? ByteBuffer.wrap(datagram).getLong() : -1;
+    if (number >= 0 && !acknowledger.replayWindow.isNew(number)) {
+      replayedCount++;
+      return false;
+    }
+    int packetLength =
+        number < 0 ? -1 : receiveCipher.decryptPacket(number, datagram, length, receivedPacket);
+    if (packetLength < 0) {
+      invalidCount++;
+      return false;
+    }
+    acknowledger.recordDatagram(number, nowMicros);
+    readPacket(ByteBuffer.wrap(receivedPacket, 0, packetLength), true, nowMicros);
+    return true;
+  }
+
+  public void receiveStreamPacket(ByteBuffer packet, long nowMicros) {
+    readPacket(packet, false, nowMicros);
+  }
+
+  /** Sends what is due and allowed, and returns the time of the next call. */
+  public long sendPackets(long nowMicros) {
+    writer.setTime(nowMicros);
+    detectPathFailure(nowMicros);
+    for (ReceiveStream stream : receiveStreams) {
+      if (stream.hasWindowUpdate()) {
+        acknowledger.recordWindowUpdate(nowMicros);
+      }
+    }
+    long deadlineMicros = path.isUsable() ? sendDatagrams(nowMicros) : sendStreamPackets(nowMicros);
+    return Math.min(deadlineMicros, getPingMicros());
+  }
+
+  public boolean usesDatagrams() {
+    return path.isUsable();
+  }
+
+  public LinkStatistics createStatistics() {
+    CongestionController controller = path.getController();
+    return new LinkStatistics(
+        path.isUsable(),
+        path.roundTrip.getSmoothedMicros(),
+        path.roundTrip.getMinimumMicros(),
+        controller.getWindowBytes(),
+        controller.getBulkWindowBytes(),
+        controller.getRandomLossRate(),
+        sumSendStreams(SendStream::getQueuedBytes),
+        writer.getSentCount(),
+        writer.getSentByteCount(),
+        Math.max(0, path.getLostPacketCount()),
+        acknowledger.getReceivedCount(),
+        sumSendStreams(SendStream::getRedundantFrameCount),
+        receiveStreams.stream().mapToLong(ReceiveStream::getRecoveredCount).sum(),
+        sumSendStreams(SendStream::getRetransmissionCount),
+        path.getReductionCount(),
+        invalidCount,
+        replayedCount,
+        fallbackCount);
+  }
+
+  private SendStream getSendStream(Lane lane) {
+    return sendStreams.get(lane.ordinal());
+  }
+
+  private long sumSendStreams(ToLongFunction<SendStream> value) {
+    return sendStreams.stream().mapToLong(value).sum();
+  }
+
+  private void readPacket(ByteBuffer packet, boolean isDatagram, long nowMicros) {
+    boolean isEliciting = false;
+    try {
+      while (packet.hasRemaining()) {
+        byte type = packet.get();
+        switch (type) {
+          case Frames.PADDING -> packet.position(packet.limit());
+          case Frames.PING -> {}
+          case Frames.ACKNOWLEDGEMENT -> readAcknowledgement(packet, isDatagram, nowMicros);
+          case Frames.SEGMENT -> readLane(packet).readSegment(packet);
+          case Frames.PARITY -> readLane(packet).readParity(packet);
+          default -> throw new InvalidDataException("unknown frame type=" + type);
+        }
+        isEliciting |= type != Frames.PADDING && type != Frames.ACKNOWLEDGEMENT;
+        if (type == Frames.ACKNOWLEDGEMENT) {
+          // A packet ends with its acknowledgement, so it cannot demand that work repeatedly.
+          break;
+        }
+      }
+    } catch (InvalidDataException | BufferUnderflowException _) {
+      invalidCount++;
+    }
+    if (isEliciting) {
+      acknowledger.recordElicitingPacket(isDatagram, nowMicros);
+    }
+  }
+
+  private ReceiveStream readLane(ByteBuffer packet) {
+    int ordinal = Byte.toUnsignedInt(packet.get());
+    if (ordinal >= LANES.size()) {
+      throw new InvalidDataException("unknown lane=" + ordinal);
+    }
+    return receiveStreams.get(ordinal);
+  }
+
+  /** Over TCP the packet fields are ignored: they would not show that UDP works both ways. */
+  private void readAcknowledgement(ByteBuffer packet, boolean isDatagram, long nowMicros) {
+    long largestNumber = packet.getLong();
+    int receivedCount = packet.getInt();
+    long delayMicros = Integer.toUnsignedLong(packet.getInt());
+    long lossThresholdMicros = DatagramPath.NO_LOSS_THRESHOLD;
+    if (isDatagram) {
+      boolean wasUsable = path.isUsable();
+      lossThresholdMicros =
+          path.recordAcknowledgement(largestNumber, receivedCount, delayMicros, nowMicros);
+      if (path.isUsable() && !wasUsable) {
+        sendStreams.forEach(SendStream::restartTransmission);
+      }
+    }
+    for (SendStream stream : sendStreams) {
+      stream.readAcknowledgement(packet, lossThresholdMicros);
+    }
+  }
+
+  private void detectPathFailure(long nowMicros) {
+    if (!path.isUsable()) {
+      return;
+    }
+    boolean isLossy = false;
+    for (SendStream stream : sendStreams) {
+      isLossy |= stream.getMaximumLossCount() >= MAXIMUM_LOSS_COUNT;
+    }
+    if (path.updateSilence(nowMicros) || isLossy) {
+      path.abandonPath(nowMicros + (isLossy ? LOSSY_PATH_PAUSE_MICROS : 0));
+      sendStreams.forEach(SendStream::restartTransmission);
+      // The last acknowledgement over UDP may have been lost, and with it a window update.
+      acknowledger.recordWindowUpdate(nowMicros);
+      fallbackCount++;
+    }
+  }
+
+  private long getPingMicros() {
+    boolean hasUnacknowledgedData = false;
+    for (SendStream stream : sendStreams) {
+      hasUnacknowledgedData |= stream.hasUnacknowledgedSegments();
+    }
+    return path.getPingMicros(hasUnacknowledgedData);
+  }
+
+  private void writePing() {
+    writer.writeSignal(ByteBuffer.wrap(new byte[] {Frames.PING}), true);
+  }
+
+  private long sendStreamPackets(long nowMicros) {
+    boolean isAcknowledgementDue = acknowledger.getDeadlineMicros() <= nowMicros;
+    if (getPingMicros() <= nowMicros) {
+      writePing();
+    }
+    if (isAcknowledgementDue && acknowledger.hasUnacknowledgedDatagram()) {
+      writer.writeSignal(acknowledger.createFrame(nowMicros), false);
+    }
+    writer.finishProbe();
+    if (isAcknowledgementDue) {
+      if (output.isStreamWritable()) {
+        writer.writeSignal(acknowledger.createFrame(nowMicros), false);
+        writer.finishPacket();
+        acknowledger.confirmFrame(nowMicros);
+      } else {
+        acknowledger.postponeFrame(nowMicros);
+      }
+    }
+    while (output.isStreamWritable()) {
+      Lane lane = selectLane(streamFrameCount % STREAM_BULK_PERIOD == 0, false);
+      if (lane == null) {
+        break;
+      }
+      streamFrameCount++;
+      getSendStream(lane).writeFrame(writer.selectLane(lane), 0, nowMicros);
+    }
+    writer.finishPacket();
+    return acknowledger.getDeadlineMicros();
+  }
+
+  private long sendDatagrams(long nowMicros) {
+    CongestionController controller = path.getController();
+    controller.refillTokens(nowMicros);
+    while (output.isDatagramWritable()) {
+      Lane lane = selectLane(controller.isBulkStarved(), true);
+      if (lane == null) {
+        break;
+      }
+      SendStream stream = getSendStream(lane);
+      double lossRate = controller.getProtectedLossRate(lane, stream.getQueuedBytes(), nowMicros);
+      stream.writeFrame(writer.selectLane(lane), lossRate, nowMicros);
+    }
+    SendStream control = getSendStream(Lane.CONTROL);
+    boolean isAcknowledgementDue = acknowledger.getDeadlineMicros() <= nowMicros;
+    if (writer.hasOpenPacket()
+        || isAcknowledgementDue
+        || control.getRepeatDeadline() <= nowMicros) {
+      control.writeRepeats(
+          writer.selectLane(Lane.CONTROL), controller.getAvailableBytes(Lane.CONTROL), nowMicros);
+    }
+    if (!writer.hasData() && getPingMicros() <= nowMicros) {
+      writePing();
+    }
+    if (isAcknowledgementDue || (writer.hasOpenPacket() && acknowledger.canJoinPacket(nowMicros))) {
+      ByteBuffer frame = acknowledger.createFrame(nowMicros);
+      if (isAcknowledgementDue || frame.remaining() <= writer.getSpareLength()) {
+        writer.writeSignal(frame, false);
+        acknowledger.confirmFrame(nowMicros);
+      }
+    }
+    writer.finishPacket();
+    return Math.min(
+        computePacingDeadline(),
+        Math.min(acknowledger.getDeadlineMicros(), control.getRepeatDeadline()));
+  }
+
+  /** Returns the first lane by priority that has a frame and may send it, or null. */
+  private @Nullable Lane selectLane(boolean prefersBulk, boolean isWindowed) {
+    for (Lane lane : prefersBulk ? LANES_WITH_BULK_FIRST : LANES) {
+      if (getSendStream(lane).hasFrame()
+          && (!isWindowed || path.getController().getAvailableBytes(lane) > 0)) {
+        return lane;
+      }
+    }
+    return null;
+  }
+
+  private long computePacingDeadline() {
+    long deadlineMicros = Long.MAX_VALUE;
+    for (Lane lane : LANES) {
+      if (output.isDatagramWritable() && getSendStream(lane).hasFrame()) {
+        deadlineMicros = Math.min(deadlineMicros, path.getController().getReleaseMicros(lane));
+      }
+    }
+    return deadlineMicros;
+  }
+}

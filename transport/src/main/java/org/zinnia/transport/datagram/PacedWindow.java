@@ -1,0 +1,91 @@
+package org.zinnia.transport.datagram;
+
+import org.zinnia.transport.stream.Frames;
+
+/** A limit on the bytes in flight, with a token bucket that spreads them over the round trip. */
+final class PacedWindow {
+  static final int MINIMUM_BYTES = 8 * Frames.MAXIMUM_PACKET_LENGTH;
+
+  private static final int MAXIMUM_BYTES = 64 << 20;
+  private static final double PACING_GAIN = 1.5;
+
+  /** A batch with its parity leaves at once. */
+  private static final int MINIMUM_BURST_BYTES = 24 * Frames.MAXIMUM_PACKET_LENGTH;
+
+  /** A socket with the stock buffer limit holds 185 packets. */
+  private static final int MAXIMUM_BURST_BYTES = 96 * Frames.MAXIMUM_PACKET_LENGTH;
+
+  /** A burst covers the granularity of timers. */
+  private static final int BURST_MICROS = 2_000;
+
+  private double sizeBytes;
+  private long inFlightBytes;
+  private long peakBytes;
+  private long previousPeakBytes;
+  private double tokenBytes = MINIMUM_BURST_BYTES;
+  private double bytesPerMicro = 1;
+  private long refillMicros;
+
+  PacedWindow(int sizeBytes, long nowMicros) {
+    this.sizeBytes = sizeBytes;
+    refillMicros = nowMicros;
+  }
+
+  double getSize() {
+    return sizeBytes;
+  }
+
+  void setSize(double newSizeBytes) {
+    sizeBytes = Math.clamp(newSizeBytes, MINIMUM_BYTES, MAXIMUM_BYTES);
+  }
+
+  long getInFlightBytes() {
+    return inFlightBytes;
+  }
+
+  /** Returns the most bytes that were in flight in this round or the previous one. */
+  long getPeakBytes() {
+    return Math.max(peakBytes, previousPeakBytes);
+  }
+
+  void startRound() {
+    previousPeakBytes = peakBytes;
+    peakBytes = inFlightBytes;
+  }
+
+  /** Grows the window to at most three times its use, which leaves room for a rise in load. */
+  void growSize(double incrementBytes) {
+    setSize(Math.max(sizeBytes, Math.min(sizeBytes + incrementBytes, 3.0 * getPeakBytes())));
+  }
+
+  void refillTokens(long roundTripMicros, long nowMicros) {
+    bytesPerMicro = PACING_GAIN * sizeBytes / Math.max(1, roundTripMicros);
+    double burstBytes =
+        Math.clamp(bytesPerMicro * BURST_MICROS, MINIMUM_BURST_BYTES, MAXIMUM_BURST_BYTES);
+    tokenBytes = Math.min(burstBytes, tokenBytes + bytesPerMicro * (nowMicros - refillMicros));
+    refillMicros = nowMicros;
+  }
+
+  /** Returns how many bytes both the window and the pacing allow, which may be negative. */
+  long getAvailableBytes() {
+    return (long) Math.min(sizeBytes - inFlightBytes, tokenBytes);
+  }
+
+  /** Returns when pacing allows more bytes, or {@link Long#MAX_VALUE} if the window is full. */
+  long getReleaseMicros() {
+    if (sizeBytes - inFlightBytes < 1) {
+      return Long.MAX_VALUE;
+    }
+    return refillMicros + (long) Math.ceil(Math.max(0, 1 - tokenBytes) / bytesPerMicro);
+  }
+
+  void addBytes(int byteCount) {
+    inFlightBytes += byteCount;
+    tokenBytes -= byteCount;
+    peakBytes = Math.max(peakBytes, inFlightBytes);
+  }
+
+  void removeBytes(long byteCount) {
+    inFlightBytes -= byteCount;
+  }
+}

@@ -1,0 +1,92 @@
+package org.zinnia.transport.datagram;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.KDF;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.HKDFParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * AES-128-GCM for one direction of one connection. A datagram is the packet number, which is the
+ * nonce, then the ciphertext and the tag. The high bits of the number select a key that is derived
+ * from the direction's secret, so keys rotate without a message.
+ */
+public final class PacketCipher {
+  public static final int SECRET_LENGTH = 32;
+
+  static final int HEADER_LENGTH = Long.BYTES;
+  static final int TAG_LENGTH = 16;
+
+  /** A key protects 2^22 packets, which is half of the limit of RFC 9001 for AES-GCM. */
+  static final int KEY_PHASE_SHIFT = 22;
+
+  private static final int KEY_LENGTH = 16;
+  private static final int NONCE_LENGTH = 12;
+  private static final byte[] KEY_LABEL = "zinnia datagram key".getBytes(StandardCharsets.US_ASCII);
+
+  private final SecretKey secret;
+  private final Cipher cipher;
+  private final ByteBuffer nonce = ByteBuffer.allocate(NONCE_LENGTH);
+  private long cachedPhase;
+  private @Nullable SecretKey cachedKey;
+
+  PacketCipher(byte[] secret) {
+    this.secret = new SecretKeySpec(secret, "Generic");
+    try {
+      cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("the JDK lacks AES-GCM", exception);
+    }
+  }
+
+  /** Returns the length of the datagram. A packet number must be used only once. */
+  int encryptPacket(long packetNumber, byte[] packet, int length, byte[] datagram) {
+    ByteBuffer.wrap(datagram).putLong(packetNumber);
+    try {
+      cacheKey(packetNumber, initializeCipher(Cipher.ENCRYPT_MODE, packetNumber));
+      return HEADER_LENGTH + cipher.doFinal(packet, 0, length, datagram, HEADER_LENGTH);
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("cannot encrypt a packet of length=" + length, exception);
+    }
+  }
+
+  /** Returns the length of the packet, or -1 if the datagram is not authentic. */
+  int decryptPacket(long packetNumber, byte[] datagram, int length, byte[] packet) {
+    try {
+      SecretKey key = initializeCipher(Cipher.DECRYPT_MODE, packetNumber);
+      int packetLength = cipher.doFinal(datagram, HEADER_LENGTH, length - HEADER_LENGTH, packet, 0);
+      cacheKey(packetNumber, key);
+      return packetLength;
+    } catch (AEADBadTagException _) {
+      return -1;
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("cannot decrypt a datagram of length=" + length, exception);
+    }
+  }
+
+  private void cacheKey(long packetNumber, SecretKey key) {
+    cachedPhase = packetNumber >>> KEY_PHASE_SHIFT;
+    cachedKey = key;
+  }
+
+  private SecretKey initializeCipher(int mode, long packetNumber) throws GeneralSecurityException {
+    long phase = packetNumber >>> KEY_PHASE_SHIFT;
+    SecretKey key = cachedKey != null && phase == cachedPhase ? cachedKey : deriveKey(phase);
+    nonce.putLong(NONCE_LENGTH - Long.BYTES, packetNumber);
+    cipher.init(mode, key, new GCMParameterSpec(Byte.SIZE * TAG_LENGTH, nonce.array()));
+    return key;
+  }
+
+  private SecretKey deriveKey(long phase) throws GeneralSecurityException {
+    byte[] info =
+        ByteBuffer.allocate(KEY_LABEL.length + Long.BYTES).put(KEY_LABEL).putLong(phase).array();
+    return KDF.getInstance("HKDF-SHA256")
+        .deriveKey("AES", HKDFParameterSpec.expandOnly(secret, info, KEY_LENGTH));
+  }
+}

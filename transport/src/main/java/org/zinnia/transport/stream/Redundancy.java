@@ -1,0 +1,47 @@
+package org.zinnia.transport.stream;
+
+/** How much redundancy a rate of packet loss calls for. */
+final class Redundancy {
+  /** Below this loss rate, a link sends no redundancy. */
+  private static final double NEGLIGIBLE_LOSS_RATE = 0.0001;
+
+  private static final double SINGLE_REPEAT_LOSS_RATE = 0.007;
+
+  /** The accepted probability that a group loses more packets than it has parity symbols. */
+  private static final double GROUP_FAILURE_PROBABILITY = 0.002;
+
+  private Redundancy() {}
+
+  /** Returns how many more times a segment of the control lane is sent. */
+  static int computeRepeatCount(double lossRate) {
+    if (lossRate < NEGLIGIBLE_LOSS_RATE) {
+      return 0;
+    }
+    return lossRate < SINGLE_REPEAT_LOSS_RATE ? 1 : 2;
+  }
+
+  /** Returns the number of parity symbols for a group of {@code segmentCount} segments. */
+  static int computeParityCount(int segmentCount, double lossRate) {
+    if (lossRate < NEGLIGIBLE_LOSS_RATE) {
+      return 0;
+    }
+    int parityCount = 1;
+    while (parityCount <= segmentCount
+        && computeBinomialTail(segmentCount + parityCount, parityCount, lossRate)
+            > GROUP_FAILURE_PROBABILITY) {
+      parityCount++;
+    }
+    return parityCount;
+  }
+
+  /** Returns the probability that more than {@code lossCount} of {@code packetCount} are lost. */
+  private static double computeBinomialTail(int packetCount, int lossCount, double lossRate) {
+    double term = StrictMath.pow(1 - lossRate, packetCount);
+    double tail = 1;
+    for (int count = 0; count <= lossCount; count++) {
+      tail -= term;
+      term *= (packetCount - count) * lossRate / ((count + 1) * (1 - lossRate));
+    }
+    return tail;
+  }
+}

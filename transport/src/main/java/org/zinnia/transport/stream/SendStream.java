@@ -1,0 +1,304 @@
+package org.zinnia.transport.stream;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.transport.api.Lane;
+
+/**
+ * The sending end of one lane. It keeps each segment until all up to it are acknowledged, so the
+ * stream survives a change of path. The control lane hides loss by repeating segments in later
+ * packets, and the other lanes by parity after each group of segments.
+ */
+public final class SendStream {
+  private static final int MAXIMUM_GROUP_LENGTH = 32;
+
+  /** The last parity symbol of a group also covers this many earlier segments. */
+  private static final int PARITY_OVERLAP = 16;
+
+  /**
+   * Each repeat joins the first packet after its minimum delay, or is sent alone at its maximum.
+   * The second is late enough to outlast most bursts of loss.
+   */
+  private static final long[] MINIMUM_REPEAT_DELAYS_MICROS = {2_000, 30_000};
+
+  private static final long[] MAXIMUM_REPEAT_DELAYS_MICROS = {12_000, 45_000};
+
+  private static final class Segment {
+    final long sequence;
+    final byte[] symbol;
+    long sentMicros;
+    int lossCount;
+    boolean isQueued;
+
+    Segment(long sequence, byte[] symbol) {
+      this.sequence = sequence;
+      this.symbol = symbol;
+    }
+  }
+
+  private record Repeat(Segment segment, long firstSentMicros) {}
+
+  private final Lane lane;
+  private final MessageQueue queue = new MessageQueue();
+  private final @Nullable Segment[] segments;
+  private final ArrayDeque<Segment> retransmissions = new ArrayDeque<>();
+  private final ArrayDeque<Repeat> firstRepeats = new ArrayDeque<>();
+  private final ArrayDeque<Repeat> secondRepeats = new ArrayDeque<>();
+  private long firstUnacknowledged;
+  private long nextSequence;
+  private long limitSequence;
+  private long groupStart;
+  private int pendingParityCount;
+  private int parityIndex;
+  private int maximumLossCount;
+  private long redundantFrameCount;
+  private long retransmissionCount;
+
+  public SendStream(Lane lane) {
+    this.lane = lane;
+    segments = new Segment[Symbols.getRingCapacity(lane)];
+    limitSequence = Symbols.getWindowLength(lane);
+  }
+
+  /** Returns false if the message is too long or the queue is full. The array must not change. */
+  public boolean addMessage(byte[] message) {
+    if (message.length > lane.limitBytes || queue.getQueuedBytes() >= lane.limitBytes) {
+      return false;
+    }
+    queue.addMessage(message);
+    return true;
+  }
+
+  /** Returns whether {@link #writeFrame} has anything to write. */
+  public boolean hasFrame() {
+    while (!retransmissions.isEmpty() && isAcknowledged(retransmissions.element())) {
+      retransmissions.remove();
+    }
+    return pendingParityCount > 0 || !retransmissions.isEmpty() || hasNewSegment();
+  }
+
+  /**
+   * Writes one frame, and plans the redundancy for {@code lossRate}. Requires {@link #hasFrame}.
+   */
+  public void writeFrame(FrameSink sink, double lossRate, long nowMicros) {
+    if (pendingParityCount > 0) {
+      writeParity(sink);
+      return;
+    }
+    Segment segment = retransmissions.poll();
+    if (segment == null) {
+      segment = new Segment(nextSequence, queue.takeSymbol());
+      segments[getSlot(nextSequence++)] = segment;
+      if (lane != Lane.CONTROL) {
+        planParity(lossRate);
+      }
+    } else {
+      segment.isQueued = false;
+      retransmissionCount++;
+    }
+    writeSegment(sink, segment, nowMicros);
+    if (lane == Lane.CONTROL) {
+      for (int index = 0; index < Redundancy.computeRepeatCount(lossRate); index++) {
+        getRepeats(index).add(new Repeat(segment, nowMicros));
+      }
+    }
+  }
+
+  /** Returns when a repeat must be sent even if no other frame is. */
+  public long getRepeatDeadline() {
+    long deadline = Long.MAX_VALUE;
+    for (int index = 0; index < MAXIMUM_REPEAT_DELAYS_MICROS.length; index++) {
+      Repeat repeat = peekRepeat(index);
+      if (repeat != null) {
+        deadline = Math.min(deadline, repeat.firstSentMicros + MAXIMUM_REPEAT_DELAYS_MICROS[index]);
+      }
+    }
+    return deadline;
+  }
+
+  /** Removes the repeats whose minimum delay has passed, and writes those within the budget. */
+  public void writeRepeats(FrameSink sink, long budgetBytes, long nowMicros) {
+    long remainingBytes = budgetBytes;
+    for (int index = 0; index < MINIMUM_REPEAT_DELAYS_MICROS.length; index++) {
+      long latestMicros = nowMicros - MINIMUM_REPEAT_DELAYS_MICROS[index];
+      for (Repeat repeat = peekRepeat(index);
+          repeat != null && repeat.firstSentMicros <= latestMicros;
+          repeat = peekRepeat(index)) {
+        getRepeats(index).remove();
+        remainingBytes -= repeat.segment.symbol.length;
+        if (remainingBytes >= 0) {
+          redundantFrameCount++;
+          writeSegment(sink, repeat.segment, nowMicros);
+        }
+      }
+    }
+  }
+
+  /**
+   * Reads what {@link ReceiveStream#writeAcknowledgement} wrote. A segment that it lacks is lost if
+   * it was last sent before {@code lossThresholdMicros}.
+   */
+  public void readAcknowledgement(ByteBuffer input, long lossThresholdMicros) {
+    long firstMissing = Symbols.expandSequence(input.getInt(), firstUnacknowledged);
+    int windowLength = Short.toUnsignedInt(input.getShort());
+    int countField = Short.toUnsignedInt(input.getShort());
+    if (firstMissing > nextSequence || windowLength > Symbols.getWindowLength(lane)) {
+      throw new InvalidDataException(
+          "acknowledgement of unsent segment=" + firstMissing + ", or window=" + windowLength);
+    }
+    for (; firstUnacknowledged < firstMissing; firstUnacknowledged++) {
+      segments[getSlot(firstUnacknowledged)] = null;
+    }
+    limitSequence = Math.max(limitSequence, firstMissing + windowLength);
+    long sequence = firstMissing;
+    for (int pair = 0; pair < (countField & ~Frames.TRUNCATED); pair++) {
+      long missingEnd = sequence + Byte.toUnsignedInt(input.get());
+      sequence = Math.max(sequence, firstUnacknowledged);
+      for (; sequence < Math.min(missingEnd, nextSequence); sequence++) {
+        detectLoss(getSegment(sequence), lossThresholdMicros);
+      }
+      sequence = missingEnd + Byte.toUnsignedInt(input.get());
+    }
+    if ((countField & Frames.TRUNCATED) == 0) {
+      detectTailLoss(Math.max(sequence, firstUnacknowledged), lossThresholdMicros);
+    }
+  }
+
+  /** Queues every unacknowledged segment again, for another path. */
+  public void restartTransmission() {
+    retransmissions.clear();
+    firstRepeats.clear();
+    secondRepeats.clear();
+    pendingParityCount = 0;
+    groupStart = nextSequence;
+    maximumLossCount = 0;
+    for (long sequence = firstUnacknowledged; sequence < nextSequence; sequence++) {
+      Segment segment = getSegment(sequence);
+      segment.lossCount = 0;
+      segment.isQueued = true;
+      retransmissions.add(segment);
+    }
+  }
+
+  public boolean hasUnacknowledgedSegments() {
+    return firstUnacknowledged < nextSequence;
+  }
+
+  /** Returns the most times that one segment was lost since {@link #restartTransmission}. */
+  public int getMaximumLossCount() {
+    return maximumLossCount;
+  }
+
+  public long getQueuedBytes() {
+    return queue.getQueuedBytes();
+  }
+
+  public long getRedundantFrameCount() {
+    return redundantFrameCount;
+  }
+
+  public long getRetransmissionCount() {
+    return retransmissionCount;
+  }
+
+  private int getSlot(long sequence) {
+    return (int) sequence & (segments.length - 1);
+  }
+
+  private Segment getSegment(long sequence) {
+    return Objects.requireNonNull(segments[getSlot(sequence)]);
+  }
+
+  private boolean isAcknowledged(Segment segment) {
+    return segment.sequence < firstUnacknowledged;
+  }
+
+  private boolean hasNewSegment() {
+    return !queue.isEmpty() && nextSequence < limitSequence;
+  }
+
+  private ArrayDeque<Repeat> getRepeats(int index) {
+    return index == 0 ? firstRepeats : secondRepeats;
+  }
+
+  private @Nullable Repeat peekRepeat(int index) {
+    ArrayDeque<Repeat> repeats = getRepeats(index);
+    while (!repeats.isEmpty() && isAcknowledged(repeats.element().segment)) {
+      repeats.remove();
+    }
+    return repeats.peek();
+  }
+
+  private void writeSegment(FrameSink sink, Segment segment, long nowMicros) {
+    segment.sentMicros = nowMicros;
+    sink.reserveFrame(Frames.SEGMENT_HEADER_LENGTH + segment.symbol.length)
+        .put(Frames.SEGMENT)
+        .put((byte) lane.ordinal())
+        .putInt((int) segment.sequence)
+        .put(segment.symbol);
+  }
+
+  private void planParity(double lossRate) {
+    int groupLength = (int) (nextSequence - groupStart);
+    if (groupLength == MAXIMUM_GROUP_LENGTH || !hasNewSegment()) {
+      pendingParityCount = Redundancy.computeParityCount(groupLength, lossRate);
+      if (pendingParityCount == 0) {
+        groupStart = nextSequence;
+      }
+    }
+  }
+
+  /** Each symbol starts a packet of its own, so that one loss cannot take it and its segment. */
+  private void writeParity(FrameSink sink) {
+    boolean isLast = --pendingParityCount == 0;
+    long first = Math.max(firstUnacknowledged, groupStart - (isLast ? PARITY_OVERLAP : 0));
+    if (isLast) {
+      groupStart = nextSequence;
+    }
+    int length = 0;
+    for (long sequence = first; sequence < nextSequence; sequence++) {
+      length = Math.max(length, getSegment(sequence).symbol.length);
+    }
+    if (length == 0) {
+      return;
+    }
+    byte[] parity = new byte[length];
+    parityIndex++;
+    for (long sequence = first; sequence < nextSequence; sequence++) {
+      GaloisField.addProduct(
+          parity, getSegment(sequence).symbol, GaloisField.getCoefficient(parityIndex, sequence));
+    }
+    redundantFrameCount++;
+    sink.finishPacket();
+    sink.reserveFrame(Frames.PARITY_HEADER_LENGTH + length)
+        .put(Frames.PARITY)
+        .put((byte) lane.ordinal())
+        .putInt((int) first)
+        .put((byte) (nextSequence - first))
+        .put((byte) parityIndex)
+        .putShort((short) length)
+        .put(parity);
+  }
+
+  /** Segments are first sent in order, so the search ends at a recent first transmission. */
+  private void detectTailLoss(long start, long lossThresholdMicros) {
+    for (long sequence = start; sequence < nextSequence; sequence++) {
+      Segment segment = getSegment(sequence);
+      if (segment.sentMicros >= lossThresholdMicros && segment.lossCount == 0) {
+        return;
+      }
+      detectLoss(segment, lossThresholdMicros);
+    }
+  }
+
+  private void detectLoss(Segment segment, long lossThresholdMicros) {
+    if (!segment.isQueued && segment.sentMicros < lossThresholdMicros) {
+      segment.isQueued = true;
+      maximumLossCount = Math.max(maximumLossCount, ++segment.lossCount);
+      retransmissions.add(segment);
+    }
+  }
+}

@@ -1,0 +1,298 @@
+package org.zinnia.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.transport.TestEndpoint.waitUntil;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.io.NettyTransport;
+import org.zinnia.io.SocketAddresses;
+import org.zinnia.io.TlsIdentity;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.transport.api.Lane;
+
+/** Transports on real loopback sockets. UDP needs Linux. */
+@EnabledOnOs(OS.LINUX)
+class PeerTransportTest {
+  private final List<TestBank> banks = Stream.generate(TestBank::generate).limit(3).toList();
+  private final Genesis genesis = TestBank.createGenesis("test", banks);
+  private final List<TestEndpoint> endpoints = new ArrayList<>();
+
+  @AfterEach
+  void closeEndpoints() {
+    endpoints.forEach(TestEndpoint::close);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "3,false", "0,true"})
+  void deliversControlMessagesInOrderAndLongMessagesWhole(int workerCount, boolean isUdpBlocked)
+      throws IOException {
+    var first = startMember(0, workerCount);
+    first.isUdpBlocked = isUdpBlocked;
+    var second = startMember(1, workerCount);
+    var third = startMember(2, workerCount);
+    first.waitForPeer(second);
+    first.waitForPeer(third);
+    if (!isUdpBlocked) {
+      first.waitForDatagramPath(second);
+      first.waitForDatagramPath(third);
+    }
+
+    first.sendMessages(second, Lane.CONTROL, createNumbers(5_000));
+    assertThat(second.takeMessages(5_000)).isEqualTo(createNumbers(5_000));
+
+    for (Lane lane : Lane.values()) {
+      var messages =
+          Stream.of(1, 1_332, 1_333, 300_000, lane.limitBytes)
+              .map(PeerTransportTest::createRandomMessage)
+              .toList();
+      third.sendMessages(first, lane, messages);
+      assertThat(first.takeMessages(5).containsAll(messages)).isTrue();
+    }
+    assertThat(first.datagramPeers.isEmpty() || !isUdpBlocked).isTrue();
+    assertThat(first.counters.disconnections.sum()).isZero();
+  }
+
+  @Test
+  void fallsBackToTcpAndReturnsWithoutLosingAMessage() throws IOException {
+    var first = startMember(0, 0);
+    var second = startMember(1, 0);
+    first.waitForDatagramPath(second);
+
+    first.isUdpBlocked = true;
+    first.sendMessages(second, Lane.CONTROL, createNumbers(500));
+    assertThat(second.takeMessages(500)).isEqualTo(createNumbers(500));
+    waitUntil("TCP", () -> first.datagramPeers.isEmpty() && second.datagramPeers.isEmpty());
+    assertThat(first.transport.listConnections().getFirst().statistics().fallbacks()).isPositive();
+
+    first.isUdpBlocked = false;
+    first.waitForDatagramPath(second);
+    first.sendMessages(second, Lane.CONTROL, createNumbers(3));
+    assertThat(second.takeMessages(3)).isEqualTo(createNumbers(3));
+    assertThat(first.counters.disconnections.sum()).isZero();
+  }
+
+  @Test
+  void reconnectsAfterARestartAndAfterATimeout() throws IOException {
+    var first = startMember(0, 0);
+    var second = startMember(1, 0);
+    first.waitForPeer(second);
+
+    second.close();
+    waitUntil("disconnection", first.connectedPeers::isEmpty);
+    var restarted = startMember(1, 0);
+    first.waitForDatagramPath(restarted);
+
+    restarted.isReachable = false;
+    waitUntil(
+        "timeout", () -> first.connectedPeers.isEmpty() && restarted.connectedPeers.isEmpty());
+    restarted.isReachable = true;
+    first.waitForDatagramPath(restarted);
+    first.sendMessages(restarted, Lane.CONTROL, createNumbers(1));
+    assertThat(restarted.takeMessages(1)).isEqualTo(createNumbers(1));
+  }
+
+  @Test
+  void stopsDecodingAPausedPeerWhoseBacklogDoesNotDelayItsOtherLane() throws IOException {
+    var first = startMember(0, 0);
+    var second = startMember(1, 0);
+    first.waitForPeer(second);
+    second.pausedPeers.add(first.key);
+
+    first.sendMessages(second, Lane.BULK, Collections.nCopies(40, createRandomMessage(1 << 20)));
+    first.sendMessages(second, Lane.CONTROL, createNumbers(1));
+    second.sendMessages(first, Lane.CONTROL, createNumbers(1));
+
+    assertThat(first.takeMessages(1)).isEqualTo(createNumbers(1));
+    assertThat(first.counters.droppedFrames.sum()).isEqualTo(24);
+    assertThat(second.decodedCount).hasValue(0);
+
+    second.pausedPeers.clear();
+    assertThat(second.takeMessages(17).subList(0, 3)).containsAll(createNumbers(1));
+  }
+
+  @Test
+  void servesAQuietPeerBeforeTheBacklogOfAFloodingPeer() throws IOException {
+    var receiver = startMember(0, 0);
+    var flooder = startMember(1, 0);
+    var quietPeer = startMember(2, 0);
+    receiver.waitForDatagramPath(flooder);
+    receiver.waitForDatagramPath(quietPeer);
+
+    // While the receiver's only thread is occupied, the frames of both peers reach its sockets.
+    receiver.runOnCore(
+        () -> {
+          flooder.sendMessages(receiver, Lane.CONTROL, createNumbers(20_000));
+          quietPeer.sendMessages(receiver, Lane.CONTROL, createNumbers(1));
+        });
+    waitUntil("all messages", () -> receiver.received.size() == 20_001);
+
+    assertThat(receiver.received.stream().limit(2_000).map(TestEndpoint.Received::peer))
+        .contains(quietPeer.key);
+  }
+
+  @Test
+  void pausesDecodingWhileTheCoreIsBehind() throws IOException {
+    var receiver = startMember(0, 1);
+    var sender = startMember(1, 0);
+    receiver.waitForPeer(sender);
+
+    receiver.runOnCore(
+        () -> {
+          sender.sendMessages(receiver, Lane.CONTROL, createNumbers(30_000));
+          // The lanes are served fairly, so this one is decoded while the other is paused.
+          waitUntil("decoding", () -> receiver.decodedCount.get() >= 250);
+          int decodedCount = receiver.decodedCount.get();
+          sender.sendMessages(receiver, Lane.BULK, List.of(createRandomMessage(2 << 20)));
+          waitUntil("the long message", () -> receiver.counters.receivedBytes.sum() > 2 << 20);
+          assertThat(receiver.decodedCount).hasValueBetween(decodedCount, 300);
+        });
+
+    assertThat(receiver.takeMessages(30_001)).hasSize(30_001);
+  }
+
+  @Test
+  void skipsAMalformedMessageAndClosesOnAnInvalidPacketLength() throws IOException {
+    var first = startMember(0, 0);
+    var second = startMember(1, 0);
+    first.waitForPeer(second);
+
+    first.sendMessages(
+        second, Lane.CONTROL, List.of(ByteBuffer.allocate(0), createRandomMessage(9)));
+    assertThat(second.takeMessages(1)).containsExactly(createRandomMessage(9));
+    assertThat(second.counters.malformedFrames.sum()).isOne();
+    assertThat(second.counters.disconnections.sum()).isZero();
+
+    first.streamChannel.writeAndFlush(Unpooled.buffer().writeShort(1_349));
+    waitUntil("disconnection", () -> second.counters.disconnections.sum() > 0);
+    assertThat(second.counters.malformedFrames.sum()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesAndReportsAMemberWithAnotherProtocolVersion() throws IOException {
+    var member = startMember(0, 0);
+    var tls =
+        TlsIdentity.create(banks.get(1).transportKey(), new byte[0])
+            .createMutualClientContext(member.key);
+    var loops = NettyTransport.createEventLoops("test-dialer", 1);
+    try {
+      var channel =
+          new Bootstrap()
+              .group(loops)
+              .channel(NettyTransport.getChannelType())
+              .handler(tls.newHandler(ByteBufAllocator.DEFAULT))
+              .connect(SocketAddresses.resolveAddress(banks.get(0).peerAddress()))
+              .syncUninterruptibly()
+              .channel();
+      // The preface of version 1: the version, a chain id and a lane.
+      channel.writeAndFlush(Unpooled.buffer().writeByte(1).writeZero(33));
+      waitUntil("refusal", () -> !channel.isActive());
+    } finally {
+      loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+    assertThat(member.transport.getIncompatibleVersions()).isEqualTo(Map.of(1, 1));
+    assertThat(member.connectedPeers).isEmpty();
+
+    member.waitForPeer(startMember(1, 0));
+    assertThat(member.transport.getIncompatibleVersions()).isEmpty();
+  }
+
+  @Test
+  void admitsOnlyALimitedNumberOfObserversForEachBank() throws IOException {
+    var member = startMember(0, 0);
+    for (int index = 0; index < PeerTransport.MAXIMUM_OBSERVERS_PER_BANK; index++) {
+      member.waitForDatagramPath(startObserver(1));
+    }
+
+    var excessObserver = startObserver(1);
+    var otherBanksObserver = startObserver(2);
+    member.waitForPeer(otherBanksObserver);
+    waitUntil("refusal", () -> member.counters.refusedObservers.sum() > 0);
+
+    assertThat(member.connectedPeers).doesNotContain(excessObserver.key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "no statement",
+        "foreign admin key",
+        "forged signature",
+        "statement of another key",
+        "other chain"
+      })
+  void refusesAnUnauthorizedPeer(String defect) throws IOException {
+    var member = startMember(0, 0);
+    boolean isOtherChain = defect.equals("other chain");
+    var stranger = isOtherChain ? banks.get(1) : TestBank.generate();
+    var statement =
+        switch (defect) {
+          case "foreign admin key" -> stranger.signObserver(stranger);
+          case "forged signature" ->
+              MemberDocument.sign(
+                  banks.get(1).signObserver(stranger).member(), stranger.adminKey());
+          case "statement of another key" -> banks.get(1).signObserver(TestBank.generate());
+          default -> null;
+        };
+
+    var endpoint =
+        startEndpoint(
+            isOtherChain ? TestBank.createGenesis("other", banks) : genesis,
+            stranger,
+            statement,
+            0);
+    waitUntil(
+        "refusal",
+        () ->
+            member.counters.failedHandshakes.sum() + endpoint.counters.failedHandshakes.sum() >= 4);
+
+    assertThat(member.connectedPeers).isEmpty();
+    assertThat(endpoint.connectedPeers).isEmpty();
+  }
+
+  private TestEndpoint startMember(int bank, int workerCount) throws IOException {
+    return startEndpoint(genesis, banks.get(bank), null, workerCount);
+  }
+
+  private TestEndpoint startObserver(int bank) throws IOException {
+    var observer = TestBank.generate();
+    return startEndpoint(genesis, observer, banks.get(bank).signObserver(observer), 0);
+  }
+
+  private TestEndpoint startEndpoint(
+      Genesis chain, TestBank bank, MemberDocument statement, int workerCount) throws IOException {
+    endpoints.add(new TestEndpoint(chain, bank, statement, workerCount));
+    return endpoints.getLast();
+  }
+
+  private static List<ByteBuffer> createNumbers(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(number -> ByteBuffer.allocate(Integer.BYTES).putInt(0, number))
+        .toList();
+  }
+
+  private static ByteBuffer createRandomMessage(int length) {
+    byte[] bytes = new byte[length];
+    new Random(length).nextBytes(bytes);
+    return ByteBuffer.wrap(bytes);
+  }
+}

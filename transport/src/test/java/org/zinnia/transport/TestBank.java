@@ -1,0 +1,62 @@
+package org.zinnia.transport;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.Random;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.document.MemberDocument;
+
+/** The keys and the loopback address of one replica. */
+record TestBank(
+    SoftwareSigningKey adminKey,
+    SoftwareSigningKey replicaKey,
+    SoftwareSigningKey transportKey,
+    String peerAddress) {
+  /** Below the range from which Linux assigns the ports of outgoing connections. */
+  private static int nextPort = 10_000 + new Random().nextInt(20_000);
+
+  static TestBank generate() {
+    return new TestBank(
+        SoftwareSigningKey.generate(),
+        SoftwareSigningKey.generate(),
+        SoftwareSigningKey.generate(),
+        findFreeAddress());
+  }
+
+  static Genesis createGenesis(String name, List<TestBank> banks) {
+    return new Genesis(
+        name, banks.stream().map(bank -> bank.createMember(bank)).toList(), List.of(), List.of());
+  }
+
+  /** Returns the statement by which this bank vouches for {@code observer}. */
+  MemberDocument signObserver(TestBank observer) {
+    return MemberDocument.sign(createMember(observer), adminKey);
+  }
+
+  private Member createMember(TestBank replica) {
+    return new Member(
+        "Bank",
+        "TESTUS00",
+        adminKey.getPublicKey(),
+        new ReplicaIdentity(
+            replica.replicaKey.getPublicKey(),
+            replica.transportKey.getPublicKey(),
+            replica.peerAddress,
+            replica.peerAddress));
+  }
+
+  private static synchronized String findFreeAddress() {
+    while (true) {
+      try (var socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+        return "127.0.0.1:" + socket.getLocalPort();
+      } catch (IOException _) {
+        // The port is in use; the next one is tried.
+      }
+    }
+  }
+}
