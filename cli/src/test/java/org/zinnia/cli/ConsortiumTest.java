@@ -148,6 +148,20 @@ class ConsortiumTest {
     banks.assertError(1, ready + " --continued", "cannot continue that seat");
     assertThat(banks.runJson(0, ready + " --fresh").get("checkpoint_height").asLong()).isPositive();
     banks.runJson(0, "proposal create committee-change @seat.json --output @change.json" + GENESIS);
+    String proposal = Files.readString(directory.resolve("change.json"));
+    Files.writeString(
+        directory.resolve("altered.json"),
+        proposal.replace("\"is_fresh\": true", "\"is_fresh\": false"));
+    banks.assertError(
+        1,
+        "proposal sign @altered.json" + ADMIN,
+        "differs from the one that its new replica signed");
+    Files.writeString(
+        directory.resolve("stripped.json"),
+        proposal.replaceFirst(",\\s*\"seat_signatures\": \\[[^]]*]", ""));
+    banks.assertError(
+        1, "proposal sign @stripped.json" + ADMIN, "lacks the signatures of its seat files");
+    banks.runJson(0, "proposal sign @change.json --seat @seat.json" + ADMIN);
     banks.signProposal("change.json", 0, 1, 2);
     banks.assertError(1, "proposal submit @change.json" + GENESIS, "[3] have not signed");
     banks.signProposal("change.json", 3);
@@ -205,6 +219,10 @@ class ConsortiumTest {
     banks.runJson(0, ready + " --continued");
     banks.runJson(0, "proposal create committee-change @seat.json --output @change.json" + GENESIS);
     banks.assertError(1, "proposal sign @change.json" + ADMIN, "no bank's admin key");
+    banks.assertError(
+        1,
+        "proposal sign @renewal.json --seat @seat.json" + ADMIN,
+        "does not give bank 0 the seat");
     banks.runJson(0, "proposal sign @change.json --admin-key @bank0/next.key" + GENESIS);
     banks.signProposal("change.json", 1, 2);
     banks.runJson(0, "proposal submit @change.json" + GENESIS);
@@ -223,7 +241,7 @@ class ConsortiumTest {
     banks.runJson(0, "proposal create waiver --seats 0,1,2 --output @waiver.json" + GENESIS);
     banks.runJson(0, "proposal create waiver --seats 1,2,3 --output @other.json" + GENESIS);
     banks.signProposal("waiver.json", 0, 1, 2, 0);
-    banks.assertError(1, "proposal sign @other.json" + ADMIN, "must not sign a second");
+    banks.assertError(1, "proposal sign @other.json" + ADMIN, "shares 2 named or proven seats");
     banks.assertError(
         1,
         "proposal merge @waiver.json @other.json --output @merged.json" + GENESIS,

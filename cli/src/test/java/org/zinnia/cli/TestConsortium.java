@@ -139,6 +139,7 @@ final class TestConsortium implements AutoCloseable {
         "member create --name Bank%d --bic %s --admin-key @bank%d/%s --replica-key %s"
                 .formatted(bank, getBic(bank), bank, adminKey, replicaKey)
             + " --transport-key @%s/transport.key --output @%s/%s".formatted(machine, machine, file)
+            + (Files.exists(directory.resolve("genesis.json")) ? GENESIS : "")
             + " --peer-address %s --gateway-address %s"
                 .formatted(getAddress(machine, 0), getAddress(machine, 1)));
   }

@@ -86,7 +86,8 @@ public record TestNetwork(List<Bank> banks, Genesis genesis) {
   /** Returns the statement by which {@code bank} vouches for {@code observer}. */
   public MemberDocument signObserver(int bank, Bank observer) {
     SoftwareSigningKey adminKey = banks.get(bank).adminKey;
-    return MemberDocument.sign(observer.createMember(adminKey.getPublicKey()), adminKey);
+    return MemberDocument.sign(
+        observer.createMember(adminKey.getPublicKey()), genesis.computeChainId(), adminKey);
   }
 
   public static synchronized String findFreeAddress() {

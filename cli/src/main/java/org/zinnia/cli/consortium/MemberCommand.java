@@ -23,6 +23,7 @@ import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -93,6 +94,12 @@ public final class MemberCommand extends BaseCommand {
         description = "Where gateways connect.")
     private String gatewayAddress;
 
+    @Option(
+        names = "--genesis",
+        paramLabel = "FILE",
+        description = "The running chain that the machine joins. Omit it only for a new genesis.")
+    private @Nullable Path genesisFile;
+
     @Mixin private OutputOption output;
 
     @Override
@@ -106,7 +113,9 @@ public final class MemberCommand extends BaseCommand {
               gatewayAddress);
       Member member = new Member(name, bic, key.getPublicKey(), replica);
       MemberFiles.checkMember(member);
-      output.createFile(MemberDocument.sign(member, key));
+      Digest chainId =
+          genesisFile == null ? null : Documents.readGenesis(genesisFile).computeChainId();
+      output.createFile(MemberDocument.sign(member, chainId, key));
       ObjectNode json =
           createObject().put("file", output.file.toString()).setAll(RecordMapper.toJson(member));
       printResult(json, FieldTable.formatFields(json));

@@ -49,7 +49,7 @@ public final class ProposalCommand extends BaseCommand {
       name = "sign",
       description = {
         "Verify a proposal and add the bank's signature. Offline.",
-        "A waiver is recorded beside the key file, and a second one for the epoch is refused."
+        "Waivers and fresh seats are recorded beside the key file, and checked against the epoch's earlier ones."
       },
       footer =
           "  zinnia proposal sign proposal.json --admin-key admin.key --genesis genesis.json --output alpha.json")
@@ -66,13 +66,21 @@ public final class ProposalCommand extends BaseCommand {
             "The signer's bank id. Needed only for a funding account after a key rotation.")
     private @Nullable Integer bank;
 
+    @Option(
+        names = "--seat",
+        paramLabel = "FILE",
+        description = "The bank's own seat file. Signs only if the proposal has exactly that seat.")
+    private @Nullable Path seatFile;
+
     @Mixin private SignedCopyOption copy;
 
     @Override
     public Integer call() throws IOException {
-      VerifiedProposal signed =
-          VerifiedProposal.readCopies(List.of(file), genesis.readHistory())
-              .addApproval(adminKey.file, bank);
+      VerifiedProposal proposal = VerifiedProposal.readCopies(List.of(file), genesis.readHistory());
+      if (seatFile != null) {
+        proposal.requireSeat(seatFile);
+      }
+      VerifiedProposal signed = proposal.addApproval(adminKey.file, bank);
       return printProposal(copy.writeCopy(file, signed.document()), signed);
     }
   }

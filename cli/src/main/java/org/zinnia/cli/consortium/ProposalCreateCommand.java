@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -16,6 +18,7 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.document.Proposal;
@@ -106,6 +109,7 @@ final class ProposalCreateCommand extends BaseCommand {
       }
       EpochHistory history = runtime.getHistory();
       List<SeatChange> seats = new ArrayList<>();
+      Map<Integer, Signature> signatures = new TreeMap<>();
       for (Path file : seatFiles) {
         SeatDocument seat = Documents.read(file, SeatDocument.class);
         SignedFiles.verifyFile(file, () -> Documents.verify(seat, history.getGenesis()));
@@ -115,12 +119,23 @@ final class ProposalCreateCommand extends BaseCommand {
             file,
             seat.epoch(),
             history.getEpoch());
+        Signature signature = seat.signature();
+        if (signature == null) {
+          throw new InvalidDataException(
+              file
+                  + " has no signature over its addresses and keys; run 'zinnia member ready' again");
+        }
+        signatures.put(seat.bank(), signature);
         seats.add(seat.toSeatChange());
       }
       Arrays.stream(requireSeats(retiredBanks, history).toArray())
           .forEach(bank -> seats.add(new SeatChange(bank, null)));
       seats.sort(Comparator.comparingInt(SeatChange::bank));
-      return new Proposal.ChangeSeats(history.getEpoch(), number, seats);
+      return new Proposal.ChangeSeats(
+          history.getEpoch(),
+          number,
+          seats,
+          signatures.isEmpty() ? null : List.copyOf(signatures.values()));
     }
   }
 
@@ -128,7 +143,7 @@ final class ProposalCreateCommand extends BaseCommand {
       name = "waiver",
       description = {
         "Propose that the named seats finish a stalled epoch change without a supermajority.",
-        "All of them must be running. An epoch can have only one waiver."
+        "All of them must be running. A further waiver must share enough seats with each earlier one."
       },
       footer =
           "  zinnia proposal create waiver --seats 0,1,2,4,5 --genesis genesis.json --output waiver.json")

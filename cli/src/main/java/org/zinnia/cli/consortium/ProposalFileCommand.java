@@ -6,6 +6,7 @@ import java.util.List;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.GenesisOption;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.document.ProposalDocument;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.node.ObjectNode;
@@ -17,14 +18,20 @@ abstract class ProposalFileCommand extends BaseCommand {
   final int printProposal(Path file, VerifiedProposal proposal) {
     ProposalDocument document = proposal.document();
     List<String> lines = proposal.listSentences();
+    BankSet signers = document.getConfirmedSigners(proposal.history());
+    int requiredCount = ProposalDocument.getRequiredCount(proposal.history());
     ObjectNode json =
         createObject()
             .put("file", file.toString())
             .put("id", document.computeId().toHex())
             .put("epoch", document.proposal().epoch())
-            .put("complete", document.isComplete(proposal.history()))
-            .put("required_count", ProposalDocument.getRequiredCount(proposal.history()));
-    Arrays.stream(document.getSigners().toArray()).forEach(json.putArray("signers")::add);
+            .put(
+                "complete",
+                document.isComplete(proposal.history()) && signers.size() >= requiredCount)
+            .put("required_count", requiredCount);
+    Arrays.stream(signers.toArray()).forEach(json.putArray("signers")::add);
+    Arrays.stream(document.getSigners().subtract(signers).toArray())
+        .forEach(json.putArray("unconfirmed_signers")::add);
     lines.forEach(json.putArray("description")::add);
     printResult(json, lines);
     return ExitCodes.SUCCESS;

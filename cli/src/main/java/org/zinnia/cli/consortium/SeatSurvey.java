@@ -79,6 +79,10 @@ public final class SeatSurvey {
 
   /** Returns why {@code change} would stop writes without finishing, or null. */
   public @Nullable String findObstacle(CommitteeChange change) {
+    if (!provenSeats.isEmpty() && !change.seats().stream().allMatch(SeatChange::hasFreshOccupant)) {
+      return "banks %s are proven faulty, so the epoch would close without this change, whose seats are not all fresh"
+          .formatted(provenSeats);
+    }
     Map<Integer, ReplicaIdentity> occupants = new TreeMap<>();
     for (SeatChange seat : change.seats()) {
       if (seat.occupant() != null) {
@@ -99,12 +103,7 @@ public final class SeatSurvey {
           .formatted(lagging, getCheckpointHeight());
     }
     // A continued seat keeps its signer state, so it signs only if its present replica would.
-    BankSet fresh =
-        BankSet.of(
-            change.seats().stream()
-                .filter(seat -> seat.occupant() != null && seat.occupant().isFresh())
-                .mapToInt(SeatChange::bank)
-                .toArray());
+    BankSet fresh = change.findFreshSeats(committee);
     BankSet available =
         getAvailableSeats().union(fresh).union(changed.subtract(committee.getBanks()));
     BankSet counted = available.union(provenSeats).intersect(committee.getBanks());

@@ -13,7 +13,9 @@ import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.Proposal;
 import org.zinnia.protocol.document.ProposalDocument;
 import org.zinnia.protocol.document.ProposalText;
+import org.zinnia.protocol.document.SeatDocument;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.SeatChange;
 
 /** A valid proposal, which may still lack signatures, and the history up to its epoch. */
 public record VerifiedProposal(ProposalDocument document, EpochHistory history) {
@@ -45,7 +47,14 @@ public record VerifiedProposal(ProposalDocument document, EpochHistory history) 
       throws IOException {
     SigningKey key = KeyFiles.read(keyFile);
     List<PublicKey> adminKeys = history.getCommittee().getAdminKeys();
-    int bank = adminKeys.indexOf(key.getPublicKey());
+    // Earlier ledger rules let two banks have one admin key.
+    int bank =
+        claimedBank != null
+                && claimedBank >= 0
+                && claimedBank < adminKeys.size()
+                && adminKeys.get(claimedBank).equals(key.getPublicKey())
+            ? claimedBank
+            : adminKeys.indexOf(key.getPublicKey());
     if (bank < 0 && document.proposal() instanceof Proposal.OpenFundingAccount) {
       InvalidDataException.require(
           claimedBank != null && claimedBank >= 0 && claimedBank < adminKeys.size(),
@@ -64,10 +73,21 @@ public record VerifiedProposal(ProposalDocument document, EpochHistory history) 
         "%s is the admin key of bank %d",
         keyFile,
         bank);
-    if (document.proposal() instanceof Proposal.WaiveSupermajority waiver) {
-      WaiverRecord.recordWaiver(keyFile, history.getChainId(), waiver);
-    }
+    InvalidDataException.require(
+        !(document.proposal() instanceof Proposal.ChangeSeats change && change.hasUnsignedSeat()),
+        "the proposal lacks the signatures of its seat files, so they may be altered; create it again from new seat files");
+    new SigningRecord(keyFile, history).recordProposal(document.proposal());
     return new VerifiedProposal(document.addApproval(bank, key), history);
+  }
+
+  /** Throws unless the proposal has exactly the seat of {@code seatFile}. */
+  public void requireSeat(Path seatFile) throws IOException {
+    SeatChange seat = Documents.read(seatFile, SeatDocument.class).toSeatChange();
+    InvalidDataException.require(
+        document.proposal() instanceof Proposal.ChangeSeats change && change.seats().contains(seat),
+        "the proposal does not give bank %d the seat of %s",
+        seat.bank(),
+        seatFile);
   }
 
   public List<String> listSentences() {

@@ -10,12 +10,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.FormerSeats;
 
 /** Maps transport keys to seats, tracks reachability, and addresses messages. */
 public final class PeerTable {
@@ -33,6 +36,7 @@ public final class PeerTable {
   private final Map<Integer, List<Peer>> peersByBank = new HashMap<>();
   private final Set<PublicKey> throttledKeys = ConcurrentHashMap.newKeySet();
   private List<PublicKey> broadcastKeys = List.of();
+  private Set<PublicKey> revokedKeys = Set.of();
   private volatile Set<PublicKey> quarantinedKeys = Set.of();
 
   PeerTable(Environment environment, ReplicaConfig config, PublicKey ownKey) {
@@ -72,6 +76,7 @@ public final class PeerTable {
               });
     }
     committee.getSeats().forEach((bank, seat) -> banksByKey.put(seat.transportKey(), bank));
+    revokedKeys = FormerSeats.findRevokedTransportKeys(history);
     newestReplicaKeys.values().retainAll(provenKeys);
     quarantinedKeys = Set.copyOf(newestReplicaKeys.keySet());
     rebuildIndexes();
@@ -147,15 +152,21 @@ public final class PeerTable {
     return peers.values().stream().filter(this::isReachable).toList();
   }
 
+  /** A replaced machine may be stolen. It learns only of the epochs, and can supply old blocks. */
   public void send(Peer peer, Message message) {
-    environment.send(List.of(peer.getKey()), message);
+    if (!revokedKeys.contains(peer.getKey())
+        || message instanceof GossipMessage.EpochRecordMessage
+        || message instanceof SyncMessage.HeaderRequest
+        || message instanceof SyncMessage.BlockRequest) {
+      environment.send(List.of(peer.getKey()), message);
+    }
   }
 
   public void sendToBank(int bank, Message message) {
     peersByBank.getOrDefault(bank, List.of()).forEach(peer -> send(peer, message));
   }
 
-  /** Sends to every connected peer that is not a proven culprit. */
+  /** Sends to every connected peer that is not a proven culprit or a replaced machine. */
   public void broadcast(Message message) {
     environment.send(broadcastKeys, message);
   }
@@ -166,7 +177,9 @@ public final class PeerTable {
     for (Peer peer : peers.values()) {
       peer.setRole(banksByKey.getOrDefault(peer.getKey(), -1), isQuarantined(peer.getKey()));
       if (peer.isConnected() && !peer.isQuarantined()) {
-        keys.add(peer.getKey());
+        if (!revokedKeys.contains(peer.getKey())) {
+          keys.add(peer.getKey());
+        }
         peersByBank.computeIfAbsent(peer.getBank(), _ -> new ArrayList<>()).add(peer);
       }
     }

@@ -65,11 +65,12 @@ public final class ReadinessRoute {
         key.sign(
             SeatChange.Occupant.createReadinessBytes(
                 history.getChainId(), history.getEpoch(), bank, checkpoint));
-    return new SeatDocument(
+    return SeatDocument.sign(
         history.getChainId(),
         history.getEpoch(),
         bank,
-        new SeatChange.Occupant(identity, request.isFresh, checkpoint, readiness));
+        new SeatChange.Occupant(identity, request.isFresh, checkpoint, readiness),
+        key);
   }
 
   /** The limit on fresh seats protects saved transfers only if each seat is marked truthfully. */

@@ -108,13 +108,24 @@ public final class NodeLayout {
     }
   }
 
+  /** The peers admit a machine that is not in the genesis only by a member file for their chain. */
+  private static Member readMember(Path file, Genesis genesis, PublicKey transportKey)
+      throws IOException {
+    MemberDocument document = Documents.read(file, MemberDocument.class);
+    if (genesis.members().stream()
+        .noneMatch(member -> member.replica().transportKey().equals(transportKey))) {
+      document.requireChain(genesis.computeChainId());
+    }
+    return document.member();
+  }
+
   private static ReplicaIdentity findIdentity(NodeConfig config, Genesis genesis)
       throws IOException {
     PublicKey transportKey = KeyFiles.read(config.transportKeyFile()).getPublicKey();
     List<Member> members =
         config.memberFile() == null
             ? genesis.members()
-            : List.of(Documents.read(config.memberFile(), MemberDocument.class).member());
+            : List.of(readMember(config.memberFile(), genesis, transportKey));
     Path source = Objects.requireNonNullElse(config.memberFile(), Path.of("the genesis"));
     ReplicaIdentity identity =
         members.stream()

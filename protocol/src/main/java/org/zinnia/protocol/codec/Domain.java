@@ -18,7 +18,9 @@ public enum Domain {
   SEAT_READINESS,
   WAIVER,
   TLS_IDENTITY,
-  LEADER_ORDER;
+  LEADER_ORDER,
+  SEAT,
+  CHAIN_MEMBER;
 
   public static final int FORMAT_VERSION = 1;
 

@@ -6,6 +6,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.hash.Digest;
 
 /** A member bank. Its bank id is its index in the genesis. */
 public record Member(String name, String bic, PublicKey adminKey, ReplicaIdentity replica)
@@ -30,8 +31,13 @@ public record Member(String name, String bic, PublicKey adminKey, ReplicaIdentit
     writer.writeString(name).writeString(bic).writeKey(adminKey).write(replica);
   }
 
-  /** Returns the bytes that the admin key signs in a member file. */
+  /** Returns the bytes that the admin key signs in a member file for a genesis. */
   public byte[] createSignedBytes() {
     return Domain.MEMBER.createWriter().write(this).toBytes();
+  }
+
+  /** Returns the bytes that the admin key signs in a member file for a running chain. */
+  public byte[] createSignedBytes(Digest chainId) {
+    return Domain.CHAIN_MEMBER.createWriter().write(chainId).write(this).toBytes();
   }
 }

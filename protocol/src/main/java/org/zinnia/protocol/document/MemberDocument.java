@@ -6,6 +6,7 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SignatureVerifier;
@@ -15,36 +16,50 @@ import org.zinnia.protocol.hash.Digest;
 
 /**
  * A bank's statement of its name, keys and addresses, signed by its admin key. A genesis is built
- * from these, and an observer presents one to its peers.
+ * from those without a {@code chainId}. An observer presents one with it to its peers.
  */
-public record MemberDocument(Member member, Signature signature) implements Document, Encodable {
+public record MemberDocument(
+    Member member, Signature signature, @OmittedIfNull @Nullable Digest chainId)
+    implements Document, Encodable {
   public static MemberDocument sign(Member member, SigningKey adminKey) {
-    return new MemberDocument(member, adminKey.sign(member.createSignedBytes()));
+    return sign(member, null, adminKey);
+  }
+
+  public static MemberDocument sign(Member member, @Nullable Digest chainId, SigningKey adminKey) {
+    return new MemberDocument(member, adminKey.sign(createSignedBytes(member, chainId)), chainId);
   }
 
   public static MemberDocument read(ByteReader reader) {
-    return new MemberDocument(Member.read(reader), reader.readSignature());
+    return new MemberDocument(
+        Member.read(reader), reader.readSignature(), reader.readOptional(Digest::read));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.write(member).writeSignature(signature);
-  }
-
-  @Override
-  public @Nullable Digest chainId() {
-    return null;
+    writer.write(member).writeSignature(signature).writeOptional(chainId);
   }
 
   public void verifySignature(SignatureVerifier verifier) {
     InvalidDataException.require(
-        verifier.verify(member.adminKey(), member.createSignedBytes(), signature),
+        verifier.verify(member.adminKey(), createSignedBytes(member, chainId), signature),
         "the member statement is not signed by its admin key %s",
         member.adminKey());
   }
 
+  /** Throws unless this statement is for that chain. An admin key can also serve a rehearsal. */
+  public void requireChain(Digest expectedChainId) {
+    InvalidDataException.require(
+        expectedChainId.equals(chainId),
+        "the member file is for %s, expected chain %s; create it with 'zinnia member create --genesis FILE'",
+        chainId == null ? "a genesis ceremony" : "chain " + chainId.toHex(),
+        expectedChainId.toHex());
+  }
+
   /** Returns the bank whose admin key in the newest epoch signed this statement, or throws. */
   public int verifyBank(EpochHistory history) {
+    if (chainId != null) {
+      requireChain(history.getChainId());
+    }
     int bank = history.getCommittee().getAdminKeys().indexOf(member.adminKey());
     InvalidDataException.require(
         bank >= 0, "key %s is not the admin key of a bank", member.adminKey());
@@ -60,5 +75,9 @@ public record MemberDocument(Member member, Signature signature) implements Docu
                 verifyBank(genesisHistory),
                 member.replica().replicaKey(),
                 member.replica().transportKey()));
+  }
+
+  private static byte[] createSignedBytes(Member member, @Nullable Digest chainId) {
+    return chainId == null ? member.createSignedBytes() : member.createSignedBytes(chainId);
   }
 }

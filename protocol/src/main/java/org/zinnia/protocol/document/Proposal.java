@@ -1,9 +1,12 @@
 package org.zinnia.protocol.document;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
@@ -32,7 +35,21 @@ public sealed interface Proposal {
     return BankSet.EMPTY;
   }
 
-  record ChangeSeats(int epoch, int number, List<SeatChange> seats) implements Proposal {
+  /**
+   * @param seatSignatures those of the seat files, one for each seat with an occupant. They show a
+   *     signer that the coordinator altered no seat. Null in a file of an earlier version.
+   */
+  record ChangeSeats(
+      int epoch,
+      int number,
+      List<SeatChange> seats,
+      @OmittedIfNull @Nullable List<Signature> seatSignatures)
+      implements Proposal {
+    /** Returns whether a seat has an occupant whose fields nobody has signed. */
+    public boolean hasUnsignedSeat() {
+      return seatSignatures == null && !listOccupiedSeats().isEmpty();
+    }
+
     public CommitteeChange toChange(List<AdminSignature> signatures) {
       return new CommitteeChange(epoch, number, seats, signatures);
     }
@@ -46,11 +63,29 @@ public sealed interface Proposal {
     public void verifyContent(EpochHistory history) {
       InvalidDataException.require(number >= 0, "number %d is negative", number);
       toChange(List.of()).verifySeats(history);
+      toChange(List.of()).verifyTransportKeys(history);
+      if (seatSignatures != null) {
+        List<SeatChange> occupied = listOccupiedSeats();
+        InvalidDataException.require(
+            seatSignatures.size() == occupied.size(),
+            "%d seat signatures, expected %d",
+            seatSignatures.size(),
+            occupied.size());
+        for (int index = 0; index < occupied.size(); index++) {
+          occupied
+              .get(index)
+              .verifySignature(history.getVerifier(), epoch, seatSignatures.get(index));
+        }
+      }
     }
 
     @Override
     public BankSet getRequiredSigners() {
       return BankSet.of(seats.stream().mapToInt(SeatChange::bank).toArray());
+    }
+
+    private List<SeatChange> listOccupiedSeats() {
+      return seats.stream().filter(seat -> seat.occupant() != null).toList();
     }
   }
 
@@ -65,13 +100,20 @@ public sealed interface Proposal {
       return toWaiver(List.of()).createSignedBytes(chainId);
     }
 
-    /** An epoch has at most one waiver, so one that cannot take effect is refused here. */
+    /** Call it on a verified proposal. */
+    public BankSet findProvenSeats(Committee committee) {
+      return committee.findBanks(Proof.collectKeys(proofs));
+    }
+
+    /**
+     * A waiver restricts the later ones of its epoch, so one that cannot take effect is refused.
+     */
     @Override
     public void verifyContent(EpochHistory history) {
       Committee committee = history.getCommittee();
       toWaiver(List.of()).verifySeats(committee);
       proofs.forEach(proof -> proof.verify(history.getVerifier()));
-      BankSet proven = committee.findBanks(Proof.collectKeys(proofs));
+      BankSet proven = findProvenSeats(committee);
       InvalidDataException.require(
           seats.intersect(proven).isEmpty(),
           "seats %s are proven faulty and cannot sign",

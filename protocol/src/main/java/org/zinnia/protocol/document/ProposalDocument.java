@@ -63,7 +63,19 @@ public record ProposalDocument(
     return BankSet.of(approvals.stream().mapToInt(Approval::bank).toArray());
   }
 
-  /** Returns whether an admin quorum and each required bank have signed. */
+  /** Returns the signers whose key the epoch records confirm. Call it on a verified document. */
+  public BankSet getConfirmedSigners(EpochHistory history) {
+    List<PublicKey> adminKeys = history.getCommittee().getAdminKeys();
+    return BankSet.of(
+        approvals.stream()
+            .filter(approval -> approval.key.equals(adminKeys.get(approval.bank)))
+            .mapToInt(Approval::bank)
+            .toArray());
+  }
+
+  /**
+   * Returns whether an admin quorum and each required bank have signed, if every key is current.
+   */
   public boolean isComplete(EpochHistory history) {
     return getSigners().size() >= getRequiredCount(history)
         && getSigners().containsAll(proposal.getRequiredSigners());

@@ -10,7 +10,6 @@ import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.SeatChange;
-import org.zinnia.protocol.evidence.Proof;
 
 /** Says in plain language what a verified proposal does and whose signatures it lacks. */
 public record ProposalText(ProposalDocument document, EpochHistory history) {
@@ -64,6 +63,13 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
                   identity.gatewayAddress(),
                   occupant.checkpoint().height()));
     }
+    if (change.hasUnsignedSeat()) {
+      lines.add(
+          "Unconfirmed: the new replicas have not signed their transport keys, addresses and kinds of seat.");
+    }
+    if (!change.seats().stream().allMatch(SeatChange::hasFreshOccupant)) {
+      lines.add("It takes no effect if the epoch closes with a proven culprit.");
+    }
     lines.add(
         "The committee goes from %d to %d seats. It then needs %d to commit and tolerates %d faulty."
             .formatted(
@@ -75,7 +81,7 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
 
   private void describeWaiver(Proposal.WaiveSupermajority waiver, List<String> lines) {
     Committee committee = history.getCommittee();
-    BankSet proven = committee.findBanks(Proof.collectKeys(waiver.proofs()));
+    BankSet proven = waiver.findProvenSeats(committee);
     lines.add(
         "Waiver. The %d seats %s may close the epoch, if all of them sign, without the usual %d."
             .formatted(waiver.seats().size(), waiver.seats(), committee.getSupermajority()));
@@ -86,7 +92,8 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
         "With more than %d faulty replicas, the recovery may then miss a saved transfer."
             .formatted(Thresholds.getFaultBound(committee.getSize())));
     lines.add(
-        "An admin key signs only one waiver for this epoch, and a waiver cannot be withdrawn.");
+        "A waiver cannot be withdrawn. A further one for this epoch must share %d named or proven seats with it."
+            .formatted(Thresholds.getMaximumFreshSeats(committee.getSize()) + 1));
   }
 
   private void describeFundingAccount(Proposal.OpenFundingAccount funding, List<String> lines) {
@@ -103,7 +110,7 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
   }
 
   private void describeSignatures(List<String> lines) {
-    BankSet signers = document.getSigners();
+    BankSet signers = document.getConfirmedSigners(history);
     lines.add(
         "Signed by %d banks, %d required: %s."
             .formatted(signers.size(), ProposalDocument.getRequiredCount(history), signers));
@@ -118,8 +125,13 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
     if (!missing.isEmpty()) {
       lines.add("Banks %s must sign, because their seats change.".formatted(missing));
     }
-    lines.add(
-        document.isComplete(history) ? "It can be submitted." : "It cannot be submitted yet.");
+    if (!document.isComplete(history)) {
+      lines.add("It cannot be submitted yet.");
+    } else if (signers.size() >= ProposalDocument.getRequiredCount(history)) {
+      lines.add("It can be submitted.");
+    } else {
+      lines.add("Whether it has enough signatures depends on the unconfirmed keys.");
+    }
   }
 
   private String describeBank(int bank) {

@@ -1,28 +1,56 @@
 package org.zinnia.protocol.document;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.codec.OmittedIfNull;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.protocol.hash.Digest;
 
-/** A running replica's statement that it is ready to take a seat when {@code epoch} closes. */
-public record SeatDocument(Digest chainId, int epoch, int bank, SeatChange.Occupant occupant)
+/**
+ * A running replica's statement that it is ready to take a seat when {@code epoch} closes.
+ *
+ * @param signature by the new replica key, over all other fields; null in a file of an earlier
+ *     version
+ */
+public record SeatDocument(
+    Digest chainId,
+    int epoch,
+    int bank,
+    SeatChange.Occupant occupant,
+    @OmittedIfNull @Nullable Signature signature)
     implements Document {
+  public static SeatDocument sign(
+      Digest chainId, int epoch, int bank, SeatChange.Occupant occupant, SigningKey replicaKey) {
+    return new SeatDocument(
+        chainId,
+        epoch,
+        bank,
+        occupant,
+        replicaKey.sign(new SeatChange(bank, occupant).createSignedBytes(chainId, epoch)));
+  }
+
   public SeatChange toSeatChange() {
     return new SeatChange(bank, occupant);
   }
 
   @Override
-  public List<String> verify(EpochHistory genesisHistory) {
+  public List<String> verify(EpochHistory anchor) {
     InvalidDataException.require(
-        bank >= 0 && bank < genesisHistory.getGenesis().members().size(),
-        "there is no bank %d",
-        bank);
-    occupant.verifyReadiness(genesisHistory.getVerifier(), epoch, bank);
-    return List.of(
+        bank >= 0 && bank < anchor.getGenesis().members().size(), "there is no bank %d", bank);
+    occupant.verifyReadiness(anchor.getVerifier(), epoch, bank);
+    String readiness =
         "Replica key %s states that it has reached height %d and is ready for the seat of bank %d after epoch %d."
             .formatted(
-                occupant.identity().replicaKey(), occupant.checkpoint().height(), bank, epoch));
+                occupant.identity().replicaKey(), occupant.checkpoint().height(), bank, epoch);
+    if (signature == null) {
+      return List.of(
+          readiness, "Unconfirmed: the transport key, the addresses and is_fresh are not signed.");
+    }
+    toSeatChange().verifySignature(anchor.getVerifier(), epoch, signature);
+    return List.of(readiness);
   }
 }

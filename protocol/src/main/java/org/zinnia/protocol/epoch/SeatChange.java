@@ -66,6 +66,28 @@ public record SeatChange(int bank, @Nullable Occupant occupant) implements Encod
     }
   }
 
+  /** Returns the bytes by which the new replica key signs every field of this seat. */
+  public byte[] createSignedBytes(Digest chainId, int epoch) {
+    return Domain.SEAT.createWriter().write(chainId).writeInt(epoch).write(this).toBytes();
+  }
+
+  /**
+   * The readiness statement omits the addresses, the transport key and {@code isFresh}. This covers
+   * them.
+   */
+  public void verifySignature(CertificateVerifier verifier, int epoch, Signature signature) {
+    InvalidDataException.require(
+        occupant != null
+            && verifier
+                .signatureVerifier()
+                .verify(
+                    occupant.identity.replicaKey(),
+                    createSignedBytes(verifier.chainId(), epoch),
+                    signature),
+        "the seat of bank %d differs from the one that its new replica signed",
+        bank);
+  }
+
   public boolean hasFreshOccupant() {
     return occupant != null && occupant.isFresh;
   }

@@ -75,6 +75,7 @@ final class SeatCeremony {
           getFile(bank, "member.json"),
           MemberDocument.sign(
               new Member(member.name(), member.bic(), member.adminKey(), identity),
+              genesis.computeChainId(),
               keys.deriveKey(TestKeys.Role.ADMIN, bank)));
       NodeLayout.initialize(directory, cluster.getGenesisFile(), transportKey, replicaKey, options);
     }

@@ -1,0 +1,88 @@
+package org.zinnia.cli.consortium;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.Proposal;
+import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.file.DurableFiles;
+
+/**
+ * The waivers and fresh seats that an admin key has signed in one epoch, as one file for each
+ * beside the key file. A partition can hide a document from the replicas, but not from the keys
+ * that signed it.
+ */
+record SigningRecord(Path keyFile, EpochHistory history) {
+  /**
+   * Durably records the proposal, or throws if the key's earlier ones forbid it. Call it before
+   * signing.
+   */
+  void recordProposal(Proposal proposal) throws IOException {
+    Committee committee = history.getCommittee();
+    if (proposal instanceof Proposal.WaiveSupermajority waiver) {
+      BankSet provenSeats = waiver.findProvenSeats(committee);
+      appendSeats(
+          "waiver",
+          waiver.seats(),
+          earlier ->
+              earlier.forEach(
+                  seats ->
+                      waiver.toWaiver(List.of()).verifyOverlap(committee, seats, provenSeats)));
+    } else if (proposal instanceof Proposal.ChangeSeats seatChange) {
+      CommitteeChange change = seatChange.toChange(List.of());
+      if (!change.findFreshSeats(committee).isEmpty()) {
+        appendSeats(
+            "fresh",
+            change.findFreshSeats(committee),
+            earlier ->
+                change.verifyFreshSeatLimit(
+                    committee, earlier.stream().reduce(BankSet.EMPTY, BankSet::union)));
+      }
+    }
+  }
+
+  /** Files are only created, so of two concurrent commands one sees the other's record. */
+  private void appendSeats(String kind, BankSet seats, Consumer<List<BankSet>> check)
+      throws IOException {
+    String prefix =
+        "%s.%s-%s-%d"
+            .formatted(
+                keyFile.toRealPath(), kind, history.getChainId().toHex(), history.getEpoch());
+    List<BankSet> earlier = new ArrayList<>();
+    while (!earlier.contains(seats)) {
+      Path file = Path.of(earlier.isEmpty() ? prefix : prefix + "." + earlier.size());
+      if (!Files.exists(file)) {
+        try {
+          check.accept(earlier);
+          DurableFiles.createFile(file, seats.toString().getBytes(StandardCharsets.UTF_8));
+        } catch (InvalidDataException violation) {
+          throw new InvalidDataException(
+              "this key must not sign, as %s* records: %s"
+                  .formatted(prefix, violation.getMessage()));
+        } catch (FileAlreadyExistsException _) {
+          // Another command was first. Its record is read below.
+        }
+      }
+      earlier.add(readSeats(file));
+    }
+  }
+
+  private static BankSet readSeats(Path file) throws IOException {
+    try {
+      return RecordMapper.fromJson(Documents.parseJson(Files.readAllBytes(file)), BankSet.class);
+    } catch (InvalidDataException exception) {
+      throw new InvalidDataException(file + " is damaged: " + exception.getMessage());
+    }
+  }
+}
