@@ -53,6 +53,7 @@ final class EpochManager {
   private @Nullable Certificate conflict;
   private BankSet provenSeats = BankSet.EMPTY;
   private boolean areKeysEnabled;
+  private boolean isHalted;
 
   EpochManager(ReplicaParts parts) {
     this.parts = parts;
@@ -62,6 +63,14 @@ final class EpochManager {
     Freeze stored = context.loadDocument(FREEZE_DOCUMENT, Freeze::read);
     if (stored != null && stored.epoch == context.getEpoch()) {
       parts.conflictingCommit = stored.conflict;
+    }
+    if (context.getEpoch() > 0) {
+      // The records can come from the trust anchor, and the store can lack their proofs.
+      context
+          .getHistory()
+          .getRecords()
+          .forEach(record -> record.getAllProofs().forEach(parts.proofs::addProof));
+      saveTrustState();
     }
     applyPendingChanges();
   }
@@ -77,6 +86,13 @@ final class EpochManager {
 
   boolean isFrozen() {
     return change != null;
+  }
+
+  /**
+   * Returns whether an epoch has two successors, between which the trust anchor does not choose.
+   */
+  boolean isHalted() {
+    return isHalted;
   }
 
   @Nullable Certificate getConflict() {
@@ -114,14 +130,27 @@ final class EpochManager {
     monitor.observeCertificate(certificate, context.getCommittee());
   }
 
-  /** Verifies the record that closes the current epoch, and starts the next. */
+  /**
+   * Verifies a record of the current or an earlier epoch. The first starts the next epoch; the
+   * second is compared with the known successor.
+   */
   void adoptRecord(EpochRecord record) {
+    int closedEpoch = record.getClosedEpoch();
+    boolean isCurrent = closedEpoch == context.getEpoch();
     // The decision and the certificate each need at most one proof for each seat.
     InvalidDataException.require(
-        record.getAllProofs().size() <= 2 * context.getCommittee().getSize(),
+        record.getAllProofs().size()
+            <= 2 * context.getHistory().getCommittee(closedEpoch).getSize(),
         "epoch record has %d proofs",
         record.getAllProofs().size());
-    context.appendRecord(record);
+    if (!context.acceptRecord(record)) {
+      return;
+    }
+    saveTrustState();
+    if (!isCurrent) {
+      parts.areRulesChanged = true;
+      return;
+    }
     context.getPeers().broadcast(new GossipMessage.EpochRecordMessage(record));
     main.stop();
     if (change != null) {
@@ -150,6 +179,7 @@ final class EpochManager {
     Certificate newConflict = conflict == null ? parts.conflictingCommit : null;
     boolean maySign =
         parts.rejoin.isSynced()
+            && !isHalted
             && !parts.rejoin.isCloneDetected()
             && parts.executor.getDivergence() == null;
     if (!parts.areRulesChanged && newConflict == null && maySign == areKeysEnabled) {
@@ -180,6 +210,12 @@ final class EpochManager {
       main.setRules(InstanceRules.forMainChain(context.getCommittee(), provenSeats));
     }
     assignKeys();
+  }
+
+  private void saveTrustState() {
+    isHalted = context.getTrust().findStopReason() != null;
+    context.getEnvironment().saveTrustState(context.getTrust());
+    parts.signer.runAfterSync(() -> {});
   }
 
   /** Every cause is stored, so a restart freezes again. */

@@ -16,16 +16,24 @@ import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.CommitteeChange;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.hash.Digest;
 
 /** Sends this replica's status, and sends a peer what its status shows that it lacks. */
 final class Gossip {
   private static final int RECORDS_PER_ANSWER = 4;
 
+  /** The decisions are compared once in this many gossip intervals. */
+  private static final int DECISION_INTERVAL_COUNT = 4;
+
   private final ReplicaParts parts;
   private final ReplicaContext context;
   private final EpochManager epochs;
   private final IntervalTimer statusTimer;
+  private final IntervalTimer decisionTimer;
+  private final Map<Peer, IntervalTimer> disputeTimers = new WeakHashMap<>();
   private final Map<Peer, IntervalTimer> catchUpTimers = new WeakHashMap<>();
   private final Map<Peer, IntervalTimer> answerTimers = new WeakHashMap<>();
   private int announcedEpoch = -1;
@@ -34,11 +42,16 @@ final class Gossip {
     this.parts = parts;
     this.epochs = epochs;
     context = parts.context;
+    decisionTimer =
+        new IntervalTimer(DECISION_INTERVAL_COUNT * context.getConfig().gossipIntervalMillis());
     statusTimer = new IntervalTimer(context.getConfig().gossipIntervalMillis());
   }
 
   /** Call this periodically. */
   void runTimers() {
+    if (context.getEpoch() > 0 && decisionTimer.tryRestart(context.getTimeMillis())) {
+      context.getPeers().broadcast(createDecisionList());
+    }
     if (statusTimer.tryRestart(context.getTimeMillis())) {
       context.getPeers().broadcast(createStatus(0, List.of()));
       context.getRoundTrips().sendPings();
@@ -71,6 +84,25 @@ final class Gossip {
     boolean isFreezePending = epochs.isFrozen() && !parts.frozenSeats.isOwnFreezeDurable();
     if (!isFreezePending && parts.rejoin.canAnswer() && tryRestart(answerTimers, peer, 1)) {
       context.getPeers().send(peer, createStatus(nonce, peer.getNewestVotes()));
+    }
+  }
+
+  /** Sends the records that show the peer two successors of an epoch. */
+  void compareDecisions(Peer peer, GossipMessage.DecisionList other) {
+    List<EpochRecord> records = context.getHistory().getRecords();
+    List<Digest> hashes = createDecisionList().decisionHashes();
+    int commonCount = Math.min(hashes.size(), other.decisionHashes().size());
+    int epoch = 0;
+    while (epoch < commonCount && hashes.get(epoch).equals(other.decisionHashes().get(epoch))) {
+      epoch++;
+    }
+    EpochRecord rival = context.getTrust().getRivalRecord();
+    EpochRecord answer = epoch < commonCount ? records.get(epoch) : rival;
+    if (answer != null
+        && answer.getClosedEpoch() > other.disputedEpoch()
+        && answer.getClosedEpoch() < commonCount
+        && tryRestart(disputeTimers, peer, DECISION_INTERVAL_COUNT)) {
+      context.getPeers().send(peer, new GossipMessage.EpochRecordMessage(answer));
     }
   }
 
@@ -145,6 +177,20 @@ final class Gossip {
         parts.governance.getFingerprint(),
         certificates.stream().filter(Objects::nonNull).toList(),
         receiverVotes);
+  }
+
+  private GossipMessage.DecisionList createDecisionList() {
+    EpochRecord rival = context.getTrust().getRivalRecord();
+    return new GossipMessage.DecisionList(
+        context.getHistory().getRecords().stream()
+            .map(record -> record.blockProof().header().computeId().hash())
+            .toList(),
+        rival == null ? -1 : rival.getClosedEpoch());
+  }
+
+  private int getChangeNumber() {
+    CommitteeChange change = parts.governance.getHighestChange();
+    return change == null ? -1 : change.number();
   }
 
   private boolean tryRestart(Map<Peer, IntervalTimer> timers, Peer peer, int gossipIntervalCount) {

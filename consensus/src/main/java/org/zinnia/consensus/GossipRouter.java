@@ -46,8 +46,12 @@ final class GossipRouter {
       }
       case GossipMessage.ProofMessage(Proof proof) -> parts.proofs.addProof(proof);
       case GossipMessage.ReportMessage(Report report) -> routeReport(peer, report);
-      case GossipMessage.EpochRecordMessage(EpochRecord record) ->
-          runInEpoch(record.getClosedEpoch(), () -> epochs.adoptRecord(record));
+      case GossipMessage.EpochRecordMessage(EpochRecord record) -> {
+        if (record.getClosedEpoch() <= context.getEpoch()) {
+          epochs.adoptRecord(record);
+        }
+      }
+      case GossipMessage.DecisionList decisions -> gossip.compareDecisions(peer, decisions);
       case GossipMessage.CommitteeChangeMessage(CommitteeChange change) ->
           runInEpoch(change.epoch(), () -> parts.governance.addChange(change));
       case GossipMessage.WaiverMessage(Waiver waiver) ->

@@ -65,7 +65,9 @@ final class MessageRouter {
       case GossipMessage.Status status
           when status.certificates().stream().anyMatch(certificates::isLateEvidence) ->
           context.admitWork(peer, message, Budget.CERTIFICATES, status.certificates().size());
-      case DisseminationMessage.BatchAcknowledgement _, OrderingMessage.Ping _ ->
+      case GossipMessage.DecisionList _,
+          DisseminationMessage.BatchAcknowledgement _,
+          OrderingMessage.Ping _ ->
           context.admitWork(peer, message, Budget.LISTS, 1);
       case SyncMessage.BlockRequest request when request.instance() == Instance.EPOCH_CHANGE ->
           context.admitWork(peer, message, Budget.LISTS, 1);

@@ -254,7 +254,9 @@ public final class Replica {
 
   private boolean runCommitter() {
     boolean hasMoreWork =
-        !parts.snapshotFetcher.isActive() && parts.committer.runTasks(epochs.isFrozen());
+        !epochs.isHalted()
+            && !parts.snapshotFetcher.isActive()
+            && parts.committer.runTasks(epochs.isFrozen());
     epochs.applyPendingChanges();
     return hasMoreWork;
   }

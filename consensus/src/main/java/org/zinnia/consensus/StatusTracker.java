@@ -14,6 +14,7 @@ import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.TrustState;
 
 /** Derives the state that operators and gateways see, with its reason and the next action. */
 final class StatusTracker {
@@ -42,7 +43,10 @@ final class StatusTracker {
    * Returns whether reads come from the checkpoint: from a freeze until the replay is committed.
    */
   boolean isStale() {
-    return epochs.isFrozen() || !parts.committer.isReconciled() || parts.executor.isReplaying();
+    return epochs.isHalted()
+        || epochs.isFrozen()
+        || !parts.committer.isReconciled()
+        || parts.executor.isReplaying();
   }
 
   boolean isWritable() {
@@ -78,7 +82,7 @@ final class StatusTracker {
             .subtract(epochs.getProvenSeats())
             .filter(bank -> !context.getPeers().isReachable(bank));
     ReplicaStatus.Recovery recovery = describeRecovery();
-    Diagnosis diagnosis = diagnose(unreachable, recovery);
+    Diagnosis diagnosis = applyTrustState(diagnose(unreachable, recovery));
     EpochChange change = epochs.getChange();
     ConsensusInstance consensus = change == null ? epochs.getMain() : change.getConsensus();
     CertifiedSnapshot checkpoint = parts.checkpointer.getCheckpoint();
@@ -122,7 +126,7 @@ final class StatusTracker {
     if (change != null) {
       return change.getProgress();
     }
-    if (!isStale()) {
+    if (!isStale() || epochs.isHalted()) {
       return null;
     }
     BankSet signers =
@@ -141,6 +145,36 @@ final class StatusTracker {
             required,
             BankSet.EMPTY,
             parts.committer.getRemainingCount());
+  }
+
+  /** Adds what follows from the trust anchor and from second successors of an epoch. */
+  private Diagnosis applyTrustState(Diagnosis diagnosis) {
+    TrustState trust = context.getTrust();
+    String stopReason = trust.findStopReason();
+    if (stopReason != null) {
+      return new Diagnosis(
+          ReplicaState.CONFLICT,
+          stopReason,
+          "Hold all funds. The banks must choose one successor. Then set genesis_file to a trust anchor exported from it, and restart.");
+    }
+    if (diagnosis.state != ReplicaState.ACTIVE) {
+      return diagnosis;
+    }
+    if (parts.signer.isOfOtherSuccessor() || parts.signer.getState().epoch() > context.getEpoch()) {
+      return new Diagnosis(
+          ReplicaState.ACTIVE,
+          "Not signing: the signer state is of epoch "
+              + parts.signer.getState().epoch()
+              + " of another history than the trusted one.",
+          "Propose a fresh seat for this bank. Do not discard the signer state: a second signature would be evidence.");
+    }
+    String alarm = trust.findAlarm();
+    return new Diagnosis(
+        ReplicaState.ACTIVE,
+        alarm == null ? diagnosis.reason : diagnosis.reason + " " + alarm,
+        diagnosis.nextAction.equals(NO_ACTION) && trust.getAnchorEpoch() < context.getEpoch()
+            ? "Run `zinnia trust export`, and give the new trust anchor to this node and to every gateway. Until then the keys of closed epochs can stop them."
+            : diagnosis.nextAction);
   }
 
   private Diagnosis diagnose(BankSet unreachable, ReplicaStatus.@Nullable Recovery recovery) {

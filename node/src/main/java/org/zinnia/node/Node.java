@@ -46,11 +46,10 @@ public final class Node implements AutoCloseable {
   /** Returns when the replica is loaded and every listener is bound. Never creates state. */
   public static Node start(NodeConfig config, NodeHooks hooks) throws IOException {
     VerifierTables tables = new VerifierTables();
-    EpochHistory genesisHistory =
-        new EpochHistory(Documents.readGenesis(config.genesisFile()), tables.getVerifier());
+    EpochHistory anchor = Documents.readAnchor(config.genesisFile(), tables.getVerifier());
     NodeKeys keys = NodeKeys.read(config);
     NodeThreads threads = NodeThreads.create(config.workerThreads());
-    Node node = new Node(threads, new ReplicaRunner(config, hooks, keys, genesisHistory, threads));
+    Node node = new Node(threads, new ReplicaRunner(config, hooks, keys, anchor, threads));
     try {
       OperatorServer operatorServer = node.startOperatorServerAndLoad(config, hooks);
       tables.prepareForLoad(node.runner);

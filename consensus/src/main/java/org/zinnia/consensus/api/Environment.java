@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.epoch.TrustState;
 
 /**
  * The core's time, randomness, network and background work. The core calls these on its own thread.
@@ -34,6 +35,12 @@ public interface Environment {
    * failure the host never runs the callback and discards the replica.
    */
   void syncStorage(byte @Nullable [] signerState, Runnable onDurable);
+
+  /**
+   * Makes the next {@link #syncStorage} write {@code trust} before the signer state. It is kept
+   * beside that state, so that a loss of the store does not return the replica to a closed epoch.
+   */
+  void saveTrustState(TrustState trust);
 
   /** Runs {@code work}, which reads only immutable data and the store, on another thread. */
   <T> void runInBackground(Supplier<T> work, Consumer<T> onResult);

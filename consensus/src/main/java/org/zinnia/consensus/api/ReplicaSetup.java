@@ -4,12 +4,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
-import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.TrustState;
 
 /**
  * Everything from which a replica is constructed.
  *
- * @param genesisHistory the history that holds only the genesis; the core loads later epochs
+ * @param trust the supplied trust anchor, with the last state given to {@link
+ *     Environment#saveTrustState}; the core adds the records of its store
  * @param replicaKeys the keys that this machine may sign with: none for a plain observer, two while
  *     its seat is being re-keyed. It signs only with a key that holds a seat.
  * @param signerState the last state given to {@link Environment#syncStorage}, the result of {@code
@@ -18,7 +19,7 @@ import org.zinnia.protocol.epoch.EpochHistory;
 @SuppressWarnings("ArrayRecordComponent")
 public record ReplicaSetup(
     ReplicaConfig config,
-    EpochHistory genesisHistory,
+    TrustState trust,
     PublicKey transportKey,
     List<SigningKey> replicaKeys,
     byte @Nullable [] signerState,

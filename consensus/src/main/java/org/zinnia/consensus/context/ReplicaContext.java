@@ -20,6 +20,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.hash.Digest;
 
 /** The host's ports, the known epochs and the peer table. */
@@ -29,15 +30,22 @@ public final class ReplicaContext {
   private final ReplicaSetup setup;
   private final PeerTable peers;
   private final RoundTripProbe roundTrips = new RoundTripProbe(this);
-  private EpochHistory history;
+  private TrustState trust;
 
   public ReplicaContext(ReplicaSetup setup) {
     this.setup = setup;
     peers = new PeerTable(setup.environment(), setup.config(), setup.transportKey());
-    history = setup.genesisHistory();
-    for (EpochRecord record : loadEpochRecords(setup.store())) {
-      history = history.appendRecord(record);
+    trust = setup.trust();
+    List<EpochRecord> stored = loadEpochRecords(setup.store());
+    for (EpochRecord record : stored) {
+      int epoch = record.getClosedEpoch();
+      InvalidDataException.require(
+          epoch >= getEpoch() || record.hasSameDecision(getHistory().getRecords().get(epoch)),
+          "the data directory follows another successor of epoch %d than the trusted one. Keep it as evidence, and run `zinnia node rejoin` with an empty one",
+          epoch);
+      trust = trust.acceptRecord(record);
     }
+    getHistory().getRecords().stream().skip(stored.size()).forEach(this::saveRecord);
   }
 
   /** Returns the stored records from epoch 0 on, without verifying them. */
@@ -54,10 +62,25 @@ public final class ReplicaContext {
     return store.decodeDocument(EPOCH_DOCUMENT_PREFIX + closedEpoch, EpochRecord::read);
   }
 
-  /** Verifies and stores the record that closes the current epoch. */
-  public void appendRecord(EpochRecord record) {
-    history = history.appendRecord(record);
+  /**
+   * Verifies and stores the record that closes the current epoch, or a second successor of an
+   * earlier one. Returns false if the record adds nothing.
+   */
+  public boolean acceptRecord(EpochRecord record) {
+    TrustState previous = trust;
+    trust = previous.acceptRecord(record);
+    if (getEpoch() > previous.getHistory().getEpoch()) {
+      saveRecord(record);
+    }
+    return !trust.equals(previous);
+  }
+
+  private void saveRecord(EpochRecord record) {
     saveDocument(EPOCH_DOCUMENT_PREFIX + record.getClosedEpoch(), record);
+  }
+
+  public TrustState getTrust() {
+    return trust;
   }
 
   /** Verifies a main-chain certificate under the committee of its epoch. */
@@ -122,11 +145,11 @@ public final class ReplicaContext {
   }
 
   public EpochHistory getHistory() {
-    return history;
+    return trust.getHistory();
   }
 
   public int getEpoch() {
-    return history.getEpoch();
+    return getHistory().getEpoch();
   }
 
   /** Returns the hash of the decision block that started the current epoch, or zero in epoch 0. */
@@ -138,11 +161,11 @@ public final class ReplicaContext {
   }
 
   public Committee getCommittee() {
-    return history.getCommittee();
+    return getHistory().getCommittee();
   }
 
   public CertificateVerifier getVerifier() {
-    return history.getVerifier();
+    return getHistory().getVerifier();
   }
 
   public long getTimeMillis() {

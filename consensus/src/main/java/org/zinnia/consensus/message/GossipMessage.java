@@ -11,6 +11,7 @@ import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
 
 /** A replica's status, and the proofs and documents that a peer lacks. */
 public sealed interface GossipMessage extends Message {
@@ -28,7 +29,8 @@ public sealed interface GossipMessage extends Message {
             9,
             CommitteeChangeMessage.class,
             reader -> new CommitteeChangeMessage(CommitteeChange.read(reader))),
-        new MessageType(10, WaiverMessage.class, reader -> new WaiverMessage(Waiver.read(reader))));
+        new MessageType(10, WaiverMessage.class, reader -> new WaiverMessage(Waiver.read(reader))),
+        new MessageType(40, DecisionList.class, DecisionList::read));
   }
 
   /**
@@ -90,6 +92,25 @@ public sealed interface GossipMessage extends Message {
           .writeLong(governanceFingerprint)
           .writeList(certificates)
           .writeList(receiverVotes);
+    }
+  }
+
+  /**
+   * The successors that the sender follows. A receiver that follows another one, or knows of a
+   * second one, answers with the records.
+   *
+   * @param decisionHashes the hash of each closed epoch's decision block
+   * @param disputedEpoch the latest epoch of which the sender holds two successors, or -1
+   */
+  record DecisionList(List<Digest> decisionHashes, int disputedEpoch) implements GossipMessage {
+    static DecisionList read(ByteReader reader) {
+      return new DecisionList(
+          reader.readList("decisionHashes", 1 << 16, Digest::read), reader.readInt());
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeList(decisionHashes).writeInt(disputedEpoch);
     }
   }
 

@@ -10,6 +10,7 @@ import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.epoch.TrustState;
 
 /** An environment in which the test decides when each sync completes. */
 final class ManualStorage implements Environment {
@@ -46,6 +47,11 @@ final class ManualStorage implements Environment {
 
   SignerState loadState() {
     return ByteReader.decode(durableState, SignerState::read);
+  }
+
+  @Override
+  public void saveTrustState(TrustState trust) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

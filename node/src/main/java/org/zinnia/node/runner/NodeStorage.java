@@ -2,13 +2,18 @@ package org.zinnia.node.runner;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.node.config.NodeConfig;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.storage.FileChainStore;
@@ -16,9 +21,13 @@ import org.zinnia.storage.disk.StoreOptions;
 import org.zinnia.storage.signer.FileSignerStore;
 
 /** The open, locked data and signer directories. */
-record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore) implements Closeable {
+record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path trustFile)
+    implements Closeable {
   /** In the signer directory: the operator has confirmed that the signer state is absent. */
   private static final String REJOIN_MARKER = "rejoin";
+
+  /** In the signer directory: the verified epoch records, which outlive the data directory. */
+  private static final String TRUST_FILE_NAME = "epochs.trust";
 
   static void create(NodeConfig config, Digest chainId) throws IOException {
     FileChainStore.open(config.dataDirectory(), chainId).close();
@@ -55,6 +64,33 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore) imple
     } catch (IOException exception) {
       storage.close();
       throw exception;
+    }
+  }
+
+  TrustState loadTrustState(EpochHistory anchor) throws IOException {
+    try {
+      return Files.exists(trustFile)
+          ? TrustState.restore(anchor, Files.readAllBytes(trustFile))
+          : TrustState.of(anchor);
+    } catch (InvalidDataException exception) {
+      throw new IOException(
+          trustFile
+              + " is invalid: "
+              + exception.getMessage()
+              + ". Set genesis_file to a current trust anchor, and delete it",
+          exception);
+    }
+  }
+
+  /** Writes only a change, so that a node with a full disk can start. */
+  void saveTrustState(TrustState trust) {
+    byte[] encoded = trust.encode();
+    try {
+      if (!Files.exists(trustFile) || !Arrays.equals(Files.readAllBytes(trustFile), encoded)) {
+        DurableFiles.replaceFile(trustFile, encoded);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot write " + trustFile, exception);
     }
   }
 
@@ -97,7 +133,9 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore) imple
               .withArchiveDirectory(config.archiveDirectory())
               .withReserveBytes(config.reserveBytes());
       return new NodeStorage(
-          FileChainStore.open(config.dataDirectory(), chainId, options), signerStore);
+          FileChainStore.open(config.dataDirectory(), chainId, options),
+          signerStore,
+          config.signerDirectory().resolve(TRUST_FILE_NAME));
     } catch (IOException | RuntimeException exception) {
       signerStore.close();
       throw exception;
@@ -108,7 +146,11 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore) imple
   private static Path discardSignerState(Path directory) throws IOException {
     Path target = Files.createTempDirectory(directory, "discarded-");
     try (Stream<Path> entries = Files.list(directory)) {
-      for (Path file : entries.filter(Files::isRegularFile).toList()) {
+      for (Path file :
+          entries
+              .filter(Files::isRegularFile)
+              .filter(entry -> !entry.endsWith(TRUST_FILE_NAME))
+              .toList()) {
         Files.move(file, target.resolve(file.getFileName()));
       }
     }

@@ -53,7 +53,7 @@ public final class ReplicaRunner implements ReplicaHost {
 
   private final NodeConfig config;
   private final NodeKeys keys;
-  private final EpochHistory genesisHistory;
+  private final EpochHistory anchor;
   private final NodeThreads threads;
   private final ReplicaEvents events = new ReplicaEvents();
   private volatile @Nullable LoadedReplica loaded;
@@ -63,17 +63,13 @@ public final class ReplicaRunner implements ReplicaHost {
   private boolean isStopped;
 
   public ReplicaRunner(
-      NodeConfig config,
-      NodeHooks hooks,
-      NodeKeys keys,
-      EpochHistory genesisHistory,
-      NodeThreads threads) {
+      NodeConfig config, NodeHooks hooks, NodeKeys keys, EpochHistory anchor, NodeThreads threads) {
     this.config = config;
     this.keys = keys;
-    this.genesisHistory = genesisHistory;
+    this.anchor = anchor;
     this.threads = threads;
     diskMonitor = new DiskMonitor(config);
-    link = new PeerLink(this, hooks, keys, genesisHistory);
+    link = new PeerLink(this, hooks, keys, anchor);
     events.addListener(link);
     events.addListener(new ReplicaLog());
   }
@@ -205,10 +201,10 @@ public final class ReplicaRunner implements ReplicaHost {
   }
 
   private void loadReplica() throws IOException {
-    NodeStorage storage = NodeStorage.open(config, genesisHistory.getChainId());
+    NodeStorage storage = NodeStorage.open(config, anchor.getChainId());
     ReplicaSession newSession = new ReplicaSession(storage, threads, link, this::handleFailure);
     session = newSession;
-    Replica replica = newSession.loadReplica(config.replica(), genesisHistory, keys, events);
+    Replica replica = newSession.loadReplica(config.replica(), anchor, keys, events);
     loaded =
         new LoadedReplica(
             storage.chainStore(),

@@ -18,6 +18,7 @@ import org.zinnia.io.DeadlineTimer;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.TrustState;
 
 /**
  * One loaded replica with its storage and its {@link Environment}. Once it has ended, by a failure
@@ -33,6 +34,7 @@ final class ReplicaSession implements Environment {
   private final Consumer<Throwable> onFailure;
   private final DeadlineTimer timer;
   private @Nullable Replica replica;
+  private @Nullable TrustState unsavedTrust;
   private boolean hasEnded;
   private boolean isRunQueued;
 
@@ -46,13 +48,13 @@ final class ReplicaSession implements Environment {
   }
 
   Replica loadReplica(
-      ReplicaConfig config, EpochHistory genesisHistory, NodeKeys keys, ReplicaListener listener)
+      ReplicaConfig config, EpochHistory anchor, NodeKeys keys, ReplicaListener listener)
       throws IOException {
     replica =
         new Replica(
             new ReplicaSetup(
                 config,
-                genesisHistory,
+                storage.loadTrustState(anchor),
                 keys.transportKey().getPublicKey(),
                 keys.replicaKeys(),
                 storage.signerStore().load(),
@@ -94,10 +96,20 @@ final class ReplicaSession implements Environment {
   }
 
   @Override
+  public void saveTrustState(TrustState trust) {
+    unsavedTrust = trust;
+  }
+
+  @Override
   public void syncStorage(byte @Nullable [] signerState, Runnable onDurable) {
+    TrustState trust = unsavedTrust;
+    unsavedTrust = null;
     runElsewhere(
         threads.syncExecutor(),
         () -> {
+          if (trust != null) {
+            storage.saveTrustState(trust);
+          }
           storage.sync(signerState);
           return onDurable;
         });

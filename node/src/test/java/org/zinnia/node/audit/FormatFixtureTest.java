@@ -48,6 +48,7 @@ import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.storage.Backup;
 import org.zinnia.storage.FileChainStore;
 import org.zinnia.storage.RecoveryReport;
@@ -93,7 +94,7 @@ class FormatFixtureTest {
           new Replica(
               new ReplicaSetup(
                   ReplicaConfig.DEFAULT,
-                  genesisHistory,
+                  TrustState.of(genesisHistory),
                   genesis.members().getFirst().replica().transportKey(),
                   List.of(),
                   loadSignerState(),
@@ -188,6 +189,9 @@ class FormatFixtureTest {
 
   /** Has no peers, a constant time and no background work. */
   private static final class IsolatedEnvironment implements Environment {
+    @Override
+    public void saveTrustState(TrustState trust) {}
+
     @Override
     public long getTimeMillis() {
       return 0;

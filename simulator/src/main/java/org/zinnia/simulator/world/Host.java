@@ -1,5 +1,6 @@
 package org.zinnia.simulator.world;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,8 @@ import org.zinnia.history.feed.FeedReader;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 
 /** A simulated machine: its keys, its disk, and the replica process that runs on it, if any. */
@@ -23,6 +26,11 @@ public final class Host {
   private final boolean isMalicious;
   private List<SigningKey> replicaKeys;
   private MemoryDisk disk;
+  private EpochHistory anchor;
+
+  /** Kept beside the signer state, and lost or rolled back with it. */
+  private @Nullable TrustState savedTrust;
+
   private ReplicaConfig config;
   private @Nullable ReplicaProcess process;
 
@@ -39,6 +47,7 @@ public final class Host {
     this.transportKey = transportKey;
     this.replicaKeys = replicaKeys;
     this.disk = disk;
+    anchor = cluster.getGenesisHistory();
     config = cluster.getOptions().config();
     isMalicious =
         cluster.getOptions().malicious().contains(bank)
@@ -76,7 +85,15 @@ public final class Host {
                 + otherDisk.getCommittedTip()
                 + " hasSignerState="
                 + (otherDisk.getSignerState() != null));
+    if (!Arrays.equals(disk.getSignerState(), otherDisk.getSignerState())) {
+      savedTrust = null;
+    }
     disk = otherDisk;
+  }
+
+  /** Takes effect at the next start. */
+  public void setAnchor(EpochHistory trustAnchor) {
+    anchor = trustAnchor;
   }
 
   /** Takes effect at the next start. */
@@ -159,6 +176,16 @@ public final class Host {
 
   public MemoryDisk getDisk() {
     return disk;
+  }
+
+  TrustState loadTrustState() {
+    return savedTrust == null
+        ? TrustState.of(anchor)
+        : TrustState.restore(anchor, savedTrust.encode());
+  }
+
+  void saveTrustState(TrustState trust) {
+    savedTrust = trust;
   }
 
   int getIndex() {

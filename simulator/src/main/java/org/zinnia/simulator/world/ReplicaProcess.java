@@ -27,6 +27,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.simulator.adversary.Adversary;
 import org.zinnia.simulator.adversary.AdversaryCommand;
@@ -51,6 +52,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   private final BranchRegistry branches;
   private final LateCertificateRecorder lateCertificates;
   private final @Nullable Adversary adversary;
+  private @Nullable TrustState unsavedTrust;
   private boolean hasCommand;
   private boolean isTerminated;
   private boolean hasScheduledTasks;
@@ -74,7 +76,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
         new Replica(
             new ReplicaSetup(
                 host.getConfig(),
-                cluster.getGenesisHistory(),
+                host.loadTrustState(),
                 host.getTransportKey(),
                 host.getReplicaKeys(),
                 host.getDisk().getSignerState(),
@@ -184,7 +186,16 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   }
 
   @Override
+  public void saveTrustState(TrustState trust) {
+    unsavedTrust = trust;
+  }
+
+  @Override
   public void syncStorage(byte @Nullable [] signerState, Runnable onDurable) {
+    if (unsavedTrust != null) {
+      host.saveTrustState(unsavedTrust);
+      unsavedTrust = null;
+    }
     host.getDisk().beginSync(signerState);
     scheduleEvent(
         1 + cluster.getRandom().nextInt(MAXIMUM_SYNC_MILLIS),
