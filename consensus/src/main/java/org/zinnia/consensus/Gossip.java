@@ -16,7 +16,6 @@ import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.hash.Digest;
@@ -186,11 +185,6 @@ final class Gossip {
             .map(record -> record.blockProof().header().computeId().hash())
             .toList(),
         rival == null ? -1 : rival.getClosedEpoch());
-  }
-
-  private int getChangeNumber() {
-    CommitteeChange change = parts.governance.getHighestChange();
-    return change == null ? -1 : change.number();
   }
 
   private boolean tryRestart(Map<Peer, IntervalTimer> timers, Peer peer, int gossipIntervalCount) {

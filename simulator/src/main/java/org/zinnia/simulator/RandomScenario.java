@@ -95,6 +95,9 @@ public final class RandomScenario {
     if (malicious.isEmpty() && random.nextInt(8) == 0) {
       runSignerRollback();
     } else if (countSpareSeats() >= 0) {
+      if (!malicious.isEmpty() && random.nextInt(5) == 0) {
+        runRetiredKeyAttack();
+      }
       runWithinFaultBound();
     } else {
       runForkAndRecovery();
@@ -146,6 +149,22 @@ public final class RandomScenario {
     simulation.runFor(random.nextInt(4_000));
     host.replaceDisk(backup);
     simulation.runFor(cluster.getOptions().maximumDelayMillis() + random.nextInt(10, 1_500));
+  }
+
+  /**
+   * Retires every honest key, and attacks with those keys once every replica knows the new epoch.
+   */
+  private void runRetiredKeyAttack() {
+    Governor governor = simulation.getGovernor();
+    governor.submitChange(
+        0, cluster.getHonestHosts().stream().map(host -> governor.rekeyReplica(host, 0)).toList());
+    if (simulation.tryRunUntil(() -> getCommittee().getEpoch() > 0, STEP_TIMEOUT_MILLIS)
+        && settleCluster()) {
+      recordAttack("retired-keys");
+      int sender = RandomChoices.selectBanks(random, malicious, 1).toArray()[0];
+      RetiredKeyAttacker attacker = new RetiredKeyAttacker(simulation, sender);
+      attacker.runRandomAttacks();
+    }
   }
 
   private void runForkAndRecovery() {
@@ -285,7 +304,9 @@ public final class RandomScenario {
         RandomChoices.selectBanks(random, honest, random.nextInt(smallestSize, largestSize + 1));
     if (isTwins) {
       recordAttack("twins");
-      return simulation.startTwins(honest.subtract(secondSide), secondSide);
+      return countSpareSeats() < 0 && secondSide.size() < honest.size() && random.nextInt(3) > 0
+          ? new TwinAttacks(simulation, honest.subtract(secondSide), secondSide).runRandomAttack()
+          : simulation.startTwins(honest.subtract(secondSide), secondSide);
     }
     if (oneSideOnly.isEmpty() && random.nextInt(3) == 0) {
       recordAttack("echo");

@@ -1,5 +1,6 @@
 package org.zinnia.simulator;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -8,10 +9,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
@@ -19,6 +23,8 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.invariant.FinalAudit;
 import org.zinnia.simulator.invariant.Invariant;
@@ -26,6 +32,7 @@ import org.zinnia.simulator.invariant.InvariantViolation;
 import org.zinnia.simulator.invariant.SafetyMonitor;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Gateway;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.Network;
@@ -40,6 +47,7 @@ public final class Simulation {
   private static final long AUDIT_INTERVAL_MILLIS = 400;
   private static final long OPTIONAL_CONVERGENCE_MILLIS = 10_000;
   private static final long REQUIRED_CONVERGENCE_MILLIS = 180_000;
+  private static final long FINALITY_MILLIS = 20_000;
 
   private final SafetyMonitor monitor;
   private final Cluster cluster;
@@ -144,10 +152,16 @@ public final class Simulation {
 
   /** Runs until {@code bank} leads the view of every running honest replica. */
   public void moveLeadTo(int bank) {
+    if (!tryMoveLeadTo(bank, REQUIRED_CONVERGENCE_MILLIS)) {
+      throw new AssertionError("bank=" + bank + " did not get the lead" + formatStatuses());
+    }
+  }
+
+  boolean tryMoveLeadTo(int bank, long timeoutMillis) {
     List<Host> hosts = cluster.getHonestHosts().stream().filter(Host::isRunning).toList();
-    runUntil(
+    return tryRunUntil(
         () -> hosts.stream().allMatch(host -> host.getReplica().getStatus().leader() == bank),
-        REQUIRED_CONVERGENCE_MILLIS);
+        timeoutMillis);
   }
 
   /** Signs with the genesis key of {@code bank}, under no signing rule. */
@@ -168,6 +182,34 @@ public final class Simulation {
     return Certificate.of(statement, signers, bank -> signVote(bank, statement).signature());
   }
 
+  /** Returns a proof that the genesis keys of {@code culprits} signed two blocks of one rank. */
+  public Proof signEquivocation(BankSet culprits) {
+    Statement first =
+        Statement.forBlock(StatementKind.PREPARE, cluster.getGenesisHistory().getStartHeader(0));
+    Statement second =
+        new Statement(
+            first.kind(),
+            0,
+            Instance.MAIN,
+            first.rank(),
+            Digest.ZERO,
+            Rank.ZERO,
+            false,
+            Digest.ZERO);
+    return new Proof(
+        first,
+        second,
+        null,
+        Arrays.stream(culprits.toArray())
+            .mapToObj(
+                bank ->
+                    new Proof.Culprit(
+                        Consortium.getReplicaKey(bank).getPublicKey(),
+                        signVote(bank, first).signature(),
+                        signVote(bank, second).signature()))
+            .toList());
+  }
+
   /** Sends over the links of {@code sender}, without the knowledge of its replica. */
   public void injectMessage(int sender, BankSet receivers, Message message) {
     List<PublicKey> peers =
@@ -175,6 +217,16 @@ public final class Simulation {
             .map(Host::getTransportKey)
             .toList();
     getNetwork().sendMessage(getHost(sender), peers, message);
+  }
+
+  /** Gossips {@code certificate} in an otherwise empty status of the newest epoch. */
+  public void sendCertificate(int sender, BankSet receivers, Certificate certificate) {
+    int epoch = cluster.getNewestHistory().getEpoch();
+    injectMessage(
+        sender,
+        receivers,
+        new GossipMessage.Status(
+            0, epoch, BankSet.EMPTY, 0, BankSet.EMPTY, 0, List.of(certificate), List.of()));
   }
 
   public void setMisbehavior(BankSet banks, AdversaryCommand.Misbehave command) {
@@ -254,6 +306,7 @@ public final class Simulation {
       boolean isExpired = elapsedMillis >= REQUIRED_CONVERGENCE_MILLIS;
       String obstacle = audit.findObstacle();
       if (obstacle == null && tryCheckConvergence(audit, isExpired)) {
+        checkFinality(audit);
         return audit.countDispositions();
       }
       if (isExpired) {
@@ -289,6 +342,18 @@ public final class Simulation {
                         ? Trace.formatStatus(host.getReplica().getStatus())
                         : "is stopped"))
         .collect(Collectors.joining());
+  }
+
+  private void checkFinality(FinalAudit audit) {
+    long height = audit.getHighestHeight();
+    if (audit.isFinalityRequired()
+        && !tryRunUntil(() -> audit.listHostsNotFinalAt(height).isEmpty(), FINALITY_MILLIS)) {
+      throw new InvariantViolation(
+          Invariant.FINALITY_RESUMES,
+          "%d ms after writes resumed, %s have no checkpoint at or above height %d"
+              .formatted(FINALITY_MILLIS, audit.listHostsNotFinalAt(height), height),
+          null);
+    }
   }
 
   /** A replica can lag or still lack a proof, so a failed check counts only at the timeout. */

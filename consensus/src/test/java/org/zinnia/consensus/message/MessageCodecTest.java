@@ -28,6 +28,9 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 
 class MessageCodecTest {
+  /** The samples start with the types of the first release, in the order of their codes. */
+  private static final int RELEASED_TYPE_COUNT = 26;
+
   private static final String SAMPLES =
       "org.zinnia.consensus.message.MessageSamples#createMessages";
 
@@ -40,7 +43,7 @@ class MessageCodecTest {
             Arrays.stream(Message.class.getPermittedSubclasses())
                 .flatMap(group -> Arrays.stream(group.getPermittedSubclasses()))
                 .toList());
-    for (int code = 0; code < messages.size(); code++) {
+    for (int code = 0; code < RELEASED_TYPE_COUNT; code++) {
       assertThat(encodeMessage(messages.get(code))).startsWith(1, code);
     }
   }

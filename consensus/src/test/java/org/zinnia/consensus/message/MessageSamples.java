@@ -72,6 +72,7 @@ final class MessageSamples {
         new SyncMessage.AncestorRequest(2, 4),
         new SyncMessage.AncestorResponse(new SyncMessage.AncestorRequest(2, 4), id.hash(), digests),
         new OrderingMessage.Ping(7),
-        new OrderingMessage.Pong(7));
+        new OrderingMessage.Pong(7),
+        new GossipMessage.DecisionList(digests, -1));
   }
 }

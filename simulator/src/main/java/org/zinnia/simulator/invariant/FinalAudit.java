@@ -93,6 +93,24 @@ public final class FinalAudit {
     return isBlocked ? honestSeats : null;
   }
 
+  /** Malicious seats can withhold their attestations. */
+  public boolean isFinalityRequired() {
+    long signingCount =
+        hosts.stream().filter(host -> host.getReplica().getStatus().isSigning()).count();
+    return Invariant.FINALITY_RESUMES.isPromised(options)
+        && signingCount >= cluster.getNewestHistory().getCommittee().getSupermajority();
+  }
+
+  public long getHighestHeight() {
+    return hosts.stream().mapToLong(FinalAudit::getHeight).max().orElseThrow();
+  }
+
+  public List<Host> listHostsNotFinalAt(long height) {
+    return hosts.stream()
+        .filter(host -> host.getReplica().getStatus().checkpointHeight() < height)
+        .toList();
+  }
+
   /** Returns whether a conflict was visible at the start of the audit and is not proven yet. */
   public boolean isProofOutstanding() {
     return hasVisibleConflict && !isForkProven();

@@ -19,6 +19,9 @@ public enum Invariant {
   /** Once the network heals, every honest replica signs and every pending transfer is saved. */
   WRITES_RESUME(
       size -> size - Thresholds.getSupermajority(size) + Thresholds.getFaultBound(size) + 1),
+  /** Once writes have resumed with a supermajority of honest seats, each gets new checkpoints. */
+  FINALITY_RESUMES(Invariant::getSupermajorityBound),
+
   CHECKPOINT_IS_NEVER_REVERTED(Invariant::getSupermajorityBound),
   EPOCH_HAS_ONE_SUCCESSOR(Invariant::getSupermajorityBound),
   /** After a recovery, all honest replicas hold the same blocks from the genesis on. */
@@ -30,6 +33,9 @@ public enum Invariant {
    * follows.
    */
   CONFLICT_YIELDS_PROOF(size -> size),
+  /** A replica that replaces a block that it has committed gossips that block's certificate. */
+  COMMIT_IS_KEPT_AS_EVIDENCE(size -> size),
+
   /**
    * A proof names only malicious keys, and a seat is lost only by a proof or a committee change.
    */

@@ -1,12 +1,15 @@
 package org.zinnia.simulator.invariant;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.zinnia.consensus.Replica;
@@ -14,6 +17,7 @@ import org.zinnia.consensus.api.AccountReading;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.block.FullBlock;
@@ -27,8 +31,10 @@ import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -55,6 +61,9 @@ public final class SafetyMonitor implements ClusterObserver {
   private final Set<EpochRecord> verifiedRecords =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<PublicKey> maliciousKeys = new HashSet<>();
+  private final Set<PublicKey> stolenKeys = new HashSet<>();
+  private final Set<Integer> stolenEpochs = new HashSet<>();
+  private final Map<Host, CommitWatch> commitWatches = new HashMap<>();
   private final Set<Integer> forkedEpochs = new HashSet<>();
   private BankSet provenBanks = BankSet.EMPTY;
 
@@ -83,8 +92,25 @@ public final class SafetyMonitor implements ClusterObserver {
     return provenBanks;
   }
 
+  /** Returns whether the blocks that honest replicas have seen show that these two conflict. */
+  public boolean isConflicting(BlockId first, BlockId second) {
+    return blocks.isConflicting(first, second);
+  }
+
   public int getEpochChangeCount() {
     return decisions.size();
+  }
+
+  /** Declares stolen the keys of closed {@code epoch} that have no seat in the newest one. */
+  public void recordStolenKeys(EpochHistory history, int epoch) {
+    stolenEpochs.add(epoch);
+    history.getCommittee(epoch).getSeats().values().stream()
+        .map(ReplicaIdentity::replicaKey)
+        .filter(
+            key ->
+                !maliciousKeys.contains(key)
+                    && history.getCommittee().findBanks(Set.of(key)).isEmpty())
+        .forEach(stolenKeys::add);
   }
 
   Collection<BlockId> getCheckpoints() {
@@ -108,7 +134,15 @@ public final class SafetyMonitor implements ClusterObserver {
   }
 
   @Override
+  public void onReplicaStarting(Host host) {
+    commitWatches.put(host, new CommitWatch(options, host, blocks));
+  }
+
+  @Override
   public void onMessageSent(Host host, Message message) {
+    if (message instanceof GossipMessage.Status status) {
+      Objects.requireNonNull(commitWatches.get(host)).onStatusSent(status);
+    }
     if (message instanceof OrderingMessage.Proposal proposal) {
       blocks.addHeader(proposal.leaderVote().statement().getBlockId(), proposal.block().header());
     }
@@ -122,10 +156,15 @@ public final class SafetyMonitor implements ClusterObserver {
   @Override
   public void onBlockCommitted(Host host, FullBlock block) {
     addCommittedHeader(block.getHeader(), host);
+    Invariant.LEDGER_IS_CORRECT.check(
+        options,
+        !hasUnsignedResult(block),
+        () -> host + " committed an unsigned entry at height " + block.getHeader().height());
   }
 
   @Override
   public void onHeadChanged(Host host, ChainHead head) {
+    Objects.requireNonNull(commitWatches.get(host)).onHeadChanged(head);
     head.proofs().forEach(proof -> checkProof(host, proof, head.history()));
     for (EpochRecord record : head.history().getRecords()) {
       if (verifiedRecords.add(record)) {
@@ -184,10 +223,19 @@ public final class SafetyMonitor implements ClusterObserver {
                     host, reading, head.isStale(), checkpointHeight, Trace.formatStatus(status)));
   }
 
+  private static boolean hasUnsignedResult(FullBlock block) {
+    List<Signature> signatures = new ArrayList<>();
+    block.visitResults((batch, index, _, _) -> signatures.add(batch.getEntry(index).signature()));
+    return !block.getHeader().hasFlag(BlockHeader.REPLAY)
+        && signatures.contains(Signature.of(new byte[Signature.LENGTH]));
+  }
+
   private void addCertificate(Host host, Certificate certificate) {
     int bank = host.getBank();
     // On a machine that replaces a malicious one, the seat's signature can be that of the old key.
-    if (certificate.signers().contains(bank) && !options.malicious().contains(bank)) {
+    if (certificate.signers().contains(bank)
+        && !options.malicious().contains(bank)
+        && !stolenEpochs.contains(certificate.statement().epoch())) {
       addSignature(host, certificate.statement());
     }
   }
@@ -225,6 +273,9 @@ public final class SafetyMonitor implements ClusterObserver {
           options, false, () -> host + " holds an invalid proof: " + exception.getMessage());
     }
     for (Proof.Culprit culprit : proof.culprits()) {
+      if (stolenKeys.contains(culprit.key())) {
+        continue;
+      }
       Integer bank = history.findBank(culprit.key());
       Invariant.NO_EXCLUSION_WITHOUT_PROOF.check(
           options,

@@ -36,6 +36,7 @@ public final class Cluster {
   private final List<Gateway> gateways = new ArrayList<>();
   private final List<AdversaryEvent> adversaryEvents = new ArrayList<>();
   private final List<Receipt> hiddenReceipts = new ArrayList<>();
+  private EpochHistory anchor;
   private EpochHistory newestHistory;
   private @Nullable Host activeHost;
   private double transferProbability;
@@ -52,6 +53,7 @@ public final class Cluster {
     trace = new Trace(traceLevel, scheduler, traceOutput);
     network = new Network(scheduler, random, trace, options);
     genesisHistory = Consortium.createHistory(options.seed(), options.replicaCount());
+    anchor = genesisHistory;
     newestHistory = genesisHistory;
     for (int bank = 0; bank < options.replicaCount(); bank++) {
       addHost(
@@ -175,6 +177,15 @@ public final class Cluster {
   /** Returns the longest epoch history that an honest replica has held. */
   public EpochHistory getNewestHistory() {
     return newestHistory;
+  }
+
+  /** Sets the trust anchor with which each replica starts from now on. */
+  public void setAnchor(EpochHistory trustAnchor) {
+    anchor = trustAnchor;
+  }
+
+  EpochHistory getAnchor() {
+    return anchor;
   }
 
   void recordHistory(EpochHistory history) {

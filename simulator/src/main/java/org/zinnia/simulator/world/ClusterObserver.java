@@ -7,6 +7,8 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /** Sees what honest replicas and gateways do, while they do it. */
 public interface ClusterObserver {
+  void onReplicaStarting(Host host);
+
   void onMessageSent(Host host, Message message);
 
   void onBlockCommitted(Host host, FullBlock block);

@@ -26,7 +26,6 @@ public final class Host {
   private final boolean isMalicious;
   private List<SigningKey> replicaKeys;
   private MemoryDisk disk;
-  private EpochHistory anchor;
 
   /** Kept beside the signer state, and lost or rolled back with it. */
   private @Nullable TrustState savedTrust;
@@ -47,7 +46,7 @@ public final class Host {
     this.transportKey = transportKey;
     this.replicaKeys = replicaKeys;
     this.disk = disk;
-    anchor = cluster.getGenesisHistory();
+
     config = cluster.getOptions().config();
     isMalicious =
         cluster.getOptions().malicious().contains(bank)
@@ -58,6 +57,7 @@ public final class Host {
   public void startReplica() {
     if (process == null) {
       cluster.getTrace().recordEvent(this, "start");
+      cluster.getObserver().onReplicaStarting(this);
       process = new ReplicaProcess(cluster, this);
       cluster.getNetwork().updateConnections();
     }
@@ -89,11 +89,6 @@ public final class Host {
       savedTrust = null;
     }
     disk = otherDisk;
-  }
-
-  /** Takes effect at the next start. */
-  public void setAnchor(EpochHistory trustAnchor) {
-    anchor = trustAnchor;
   }
 
   /** Takes effect at the next start. */
@@ -179,6 +174,7 @@ public final class Host {
   }
 
   TrustState loadTrustState() {
+    EpochHistory anchor = cluster.getAnchor();
     return savedTrust == null
         ? TrustState.of(anchor)
         : TrustState.restore(anchor, savedTrust.encode());

@@ -21,6 +21,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.MemoryDisk;
@@ -49,7 +50,7 @@ class BlockRequestBudgetTest {
         new Replica(
             new ReplicaSetup(
                 ReplicaConfig.DEFAULT,
-                new ScriptedCluster(4, BankSet.EMPTY).cluster.getGenesisHistory(),
+                TrustState.of(new ScriptedCluster(4, BankSet.EMPTY).cluster.getGenesisHistory()),
                 Consortium.getTransportKey(0),
                 List.of(),
                 null,
@@ -76,6 +77,9 @@ class BlockRequestBudgetTest {
 
   /** Its clock stands still, and it runs no background work. */
   private static final class IdleEnvironment implements Environment {
+    @Override
+    public void saveTrustState(TrustState trust) {}
+
     @Override
     public long getTimeMillis() {
       return 0;

@@ -21,18 +21,14 @@ import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
-import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.adversary.Messages;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.MessageFilter;
@@ -210,19 +206,8 @@ final class ScriptedCluster {
 
   /** Makes {@code culprits} sign two blocks of one rank, and gives the proof to one replica. */
   void proveEquivocation(BankSet culprits, int receiver) {
-    Statement first =
-        Statement.forBlock(StatementKind.PREPARE, cluster.getGenesisHistory().getStartHeader(0));
-    Statement second = Records.replaceComponent(first, "blockHash", Digest.ZERO);
-    List<Proof.Culprit> signatures = new ArrayList<>();
-    for (int bank : culprits.toArray()) {
-      signatures.add(
-          new Proof.Culprit(
-              Consortium.getReplicaKey(bank).getPublicKey(),
-              simulation.signVote(bank, first).signature(),
-              simulation.signVote(bank, second).signature()));
-    }
     getHost(receiver)
-        .callReplica(replica -> replica.submitProof(new Proof(first, second, null, signatures)));
+        .callReplica(replica -> replica.submitProof(simulation.signEquivocation(culprits)));
   }
 
   /** Returns the votes that replicas have sent by themselves, delivered or not, in order. */

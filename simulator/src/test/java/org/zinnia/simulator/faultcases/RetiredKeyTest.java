@@ -1,0 +1,156 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.Governor;
+import org.zinnia.simulator.RetiredKeyAttacker;
+import org.zinnia.simulator.Simulation;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MemoryDisk;
+
+/** Every honest seat has a new key, and one malicious seat holds all keys of closed epoch 0. */
+class RetiredKeyTest {
+  private static final int SENDER = 6;
+  private static final BankSet HONEST = ScriptedCluster.createRange(0, SENDER);
+
+  private final ScriptedCluster script = new ScriptedCluster(7, BankSet.of(SENDER));
+  private final Simulation simulation = script.simulation;
+  private final RetiredKeyAttacker attacker = retireKeys();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesNoBlockOfALaterEpochUnderAClosedEpochsCertificate(boolean isChildProposed) {
+    FullBlock invented = attacker.proposeStoredAncestor(isChildProposed);
+
+    assertThat(invented).isNotNull();
+    BlockId id = invented.getHeader().computeId();
+    assertThat(script.cluster.getHonestHosts()).noneMatch(host -> host.getDisk().hasBlock(id));
+    script.assertNothingIsDisplaced();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void validatesAStoredBlockThatNoCertificateCovers(boolean isChildProposed) {
+    List<BlockId> storedIds = new ArrayList<>();
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (sender.isMalicious() && message instanceof SyncMessage.BlockResponse response) {
+            FullBlock block = response.blocks().getLast();
+            storedIds.add(block.getHeader().computeId());
+            receiver.getDisk().putBlock(storedIds.getLast(), block);
+          }
+          return false;
+        });
+
+    BlockHeader invented = attacker.proposeStoredAncestor(isChildProposed).getHeader();
+
+    assertThat(storedIds).contains(invented.computeId());
+    assertThat(
+            script.listHonestVotes(
+                vote ->
+                    vote.epoch() == 1
+                        && vote.kind().isBlockVote()
+                        && vote.getView() == invented.view()
+                        && vote.getHeight() >= invented.height()))
+        .isEmpty();
+    script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void certifiesCheckpointsAfterForgedOnes() {
+    attacker.sendDistantCheckpoint();
+    assertThat(attacker.sendWrongStateRoot()).isTrue();
+    long height = script.getHeight(0);
+
+    script.runUntilAll(HONEST, status -> status.checkpointHeight() > height + 10);
+    script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void keepsSigningAfterVotesUnderItsRetiredKey() {
+    attacker.sendVotesOfCurrentEpoch();
+    simulation.runFor(1_000);
+
+    assertThat(script.getStatus(0).isSigning()).isTrue();
+  }
+
+  @Test
+  void doesNotRecordACurrentBlockAsDisplaced() {
+    script.dropMessages(
+        (_, _, message) ->
+            ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.COMMIT));
+    assertThat(attacker.sendCommitOfCurrentBlock()).isTrue();
+    simulation.runFor(1_000);
+
+    long startHeight = script.getHead(0).history().getStartHeader(1).height();
+    assertThat(LateCertificates.load(script.getHost(0).getDisk()::getDocument))
+        .noneMatch(late -> late.statement().epoch() == 0 && late.getRank().height() > startHeight);
+  }
+
+  @Test
+  void keepsTheNewestEpochAfterALossOfTheDataDirectory() {
+    Host host = script.getHost(0);
+    script.isolateBanks(BankSet.of(0));
+
+    script.restartWithDisk(0, new MemoryDisk(host.getDisk().getSignerState()));
+
+    assertThat(script.getStatus(0).epoch()).isOne();
+    script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void stopsEveryReplicaOnASecondSuccessorUntilAnAnchorChooses() {
+    assertThat(script.getStatus(0).nextAction()).contains("zinnia trust export");
+
+    attacker.sendSecondSuccessor(BankSet.of(0));
+    script.runUntilAll(HONEST, status -> status.state() == ReplicaState.CONFLICT);
+    simulation.runFor(100);
+    script.isolateBanks(BankSet.of(0));
+    script.restartWithDisk(0, new MemoryDisk(script.getHost(0).getDisk().getSignerState()));
+
+    assertThat(script.getStatus(0).reason()).contains("Epoch 0 has two successors");
+    assertThat(script.getStatus(1).isStale()).isTrue();
+    assertThat(script.getStatus(1).isSigning()).isFalse();
+    attacker.supplyAnchors();
+    script.assertNothingIsDisplaced();
+    assertThat(script.getStatus(1).reason()).contains("two successors", "stolen");
+    assertThat(script.getStatus(1).nextAction()).doesNotContain("zinnia trust export");
+  }
+
+  @Test
+  void refusesADataDirectoryOfAnotherSuccessorThanItsAnchor() {
+    Host host = script.getHost(0);
+    host.crashReplica();
+    script.cluster.setAnchor(
+        script.cluster.getGenesisHistory().appendRecord(attacker.createSecondSuccessor()));
+
+    assertThatThrownBy(host::startReplica).hasMessageContaining("another successor of epoch 0");
+  }
+
+  private RetiredKeyAttacker retireKeys() {
+    script.runUnderLoad(5);
+    Governor governor = simulation.getGovernor();
+    governor.submitChange(
+        0,
+        script.cluster.getHonestHosts().stream()
+            .map(host -> governor.rekeyReplica(host, 0))
+            .toList());
+    script.runUntilWritable(script.getBanks(), 1);
+    simulation.runUntilCommitted(5);
+    return new RetiredKeyAttacker(simulation, SENDER);
+  }
+}
