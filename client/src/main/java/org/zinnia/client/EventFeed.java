@@ -59,6 +59,10 @@ public final class EventFeed implements AutoCloseable {
 
   private long secondStreamMillis;
   private @Nullable String failoverReason;
+
+  /** A replica has stalled, and no other has advanced the feed since. */
+  private boolean hasStalled;
+
   private boolean isClosed;
 
   /** {@code listBanks} gives the replicas of the newest epoch, with the bank's own first. */
@@ -121,6 +125,7 @@ public final class EventFeed implements AutoCloseable {
     int replicaBank = stream.getReplicaBank();
     boolean mayRepeat = tracker.isRepeating();
     boolean isStalled = stream.isStalled();
+    hasStalled = isStalled || (hasStalled && !verified.isProgress());
     tracker.recordBatch(verified, replicaBank, isTrusted());
     if (isTrusted()
         && tracker.hasUnconfirmedEvents()
@@ -134,7 +139,7 @@ public final class EventFeed implements AutoCloseable {
             verified.transfers(),
             verified.reversals(),
             tracker.createCursor(),
-            verified.isStale() || isStalled,
+            verified.isStale() || hasStalled,
             replicaBank,
             verified.reversalState() == Wire.EventBatch.Reversals.REVERSALS_REMAINING
                 ? position.getFinalHeight()

@@ -54,6 +54,7 @@ final class FeedVerifier {
   private final boolean includeSaved;
   private final Map<BlockHeader, Integer> reversedLeafIndexes = new HashMap<>();
   private Wire.EventCursor position;
+  private long reversedBlockCount;
 
   /** {@code position} must name the caller's bank. */
   FeedVerifier(Wire.EventCursor position, boolean includeSaved) {
@@ -93,7 +94,16 @@ final class FeedVerifier {
         batch.getReversals(),
         view.getStale(),
         WireCodec.isBehind(view),
-        !reversals.isEmpty() || position.getHeight() != previous.getHeight());
+        advanceReversedCount(history)
+            || !reversals.isEmpty()
+            || position.getHeight() != previous.getHeight());
+  }
+
+  /** Most blocks of a long fork can have nothing for this bank. */
+  private boolean advanceReversedCount(EpochHistory history) {
+    long previousCount = reversedBlockCount;
+    reversedBlockCount = Math.max(previousCount, WireCodec.countReversedBlocks(position, history));
+    return reversedBlockCount > previousCount;
   }
 
   private List<Receipt> verifyTransfers(List<Wire.BlockReceipts> blocks, EpochHistory history) {

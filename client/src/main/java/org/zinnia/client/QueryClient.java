@@ -164,9 +164,8 @@ public final class QueryClient {
 
   /** The response has no account if the replica knows none with {@code accountId}. */
   public Wire.GetAccountResponse getAccount(long accountId) {
-    Wire.GetAccountResponse response =
-        Objects.requireNonNull(createAccountFanOut(accountId, false).findAnswer(answer -> answer));
-    return response.toBuilder().setView(markOlderEpoch(response.getView())).build();
+    return Objects.requireNonNull(
+        createAccountFanOut(accountId, false).findAnswer(response -> response));
   }
 
   /**

@@ -112,6 +112,17 @@ class EventFeedTest {
   }
 
   @Test
+  void staysStaleWhileNoReplicaAdvances() throws Exception {
+    int stalledBank = readUntil(EventFeed.Batch::isStale).replicaBank();
+
+    var next = feed.readBatch();
+    assertThat(next.replicaBank()).isNotEqualTo(stalledBank);
+    assertThat(next.isStale()).isTrue();
+    replicas.addTransfers(1);
+    assertThat(feed.readBatch().isStale()).isFalse();
+  }
+
+  @Test
   void takesNoEventFromAReplicaInAnOlderEpoch() throws Exception {
     replicas.chain.recoverFromFork(0);
     replicas.addTransfers(1);

@@ -56,10 +56,10 @@ public abstract class BaseCommand implements Callable<Integer> {
   }
 
   /** Prints {@code json} or {@code lines} on standard output. */
-  protected final void printResult(JsonNode json, List<String> lines) {
+  protected final void printResult(JsonNode json, Iterable<String> lines) {
     PrintWriter output = spec.commandLine().getOut();
     if (isJson()) {
-      output.print(Documents.formatJson(json));
+      Documents.printJson(output, json);
     } else {
       lines.forEach(line -> output.println(escapeControlCharacters(line)));
     }

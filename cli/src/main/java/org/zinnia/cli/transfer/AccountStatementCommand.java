@@ -1,13 +1,13 @@
 package org.zinnia.cli.transfer;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -31,7 +31,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -44,15 +43,11 @@ import tools.jackson.databind.node.ObjectNode;
         "  zinnia account statement 0:7 --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class AccountStatementCommand extends BaseCommand {
   private static final int MAXIMUM_LINE_COUNT = 1_000_000;
+  private static final String ROW_FORMAT = "%10s  %-24s  %-14s  %16s  %16s  %s";
 
   /** {@code change} is negative for a debit. */
   private record Line(
-      long height, int leafIndex, long timeMillis, long counterparty, long change, UUID reference) {
-    static final Comparator<Line> LOG_ORDER =
-        Comparator.comparingLong(Line::height)
-            .thenComparingInt(Line::leafIndex)
-            .thenComparingLong(Line::change);
-  }
+      long height, long timeMillis, long counterparty, long change, UUID reference) {}
 
   @Parameters(paramLabel = "BANK:INDEX", description = "The account.")
   private String account;
@@ -78,11 +73,11 @@ final class AccountStatementCommand extends BaseCommand {
           afterHeight,
           closingHeight);
       Genesis genesis = runtime.getHistory().getGenesis();
-      Collection<Line> lines =
+      List<Line> lines =
           caller.readFromOneReplica(
               runtime,
               client -> {
-                Collection<Line> supplied = readLines(client, accountId, closingHeight);
+                List<Line> supplied = readLines(runtime, client, accountId, closingHeight);
                 if (afterHeight == 0) {
                   checkOpeningBalance(genesis, accountId, computeOpeningBalance(closing, supplied));
                 }
@@ -105,18 +100,17 @@ final class AccountStatementCommand extends BaseCommand {
   }
 
   /** The sum may wrap around, but the result is exact because a balance fits in a long. */
-  private static long computeOpeningBalance(
-      QueryClient.ProvenAccount closing, Collection<Line> lines) {
+  private static long computeOpeningBalance(QueryClient.ProvenAccount closing, List<Line> lines) {
     return closing.proof().getBalance() - lines.stream().mapToLong(Line::change).sum();
   }
 
-  /** Returns a sorted set, so a replica cannot repeat or reorder its valid receipts. */
-  private Collection<Line> readLines(QueryClient client, long accountId, long closingHeight)
+  private List<Line> readLines(
+      ClientRuntime runtime, QueryClient client, long accountId, long closingHeight)
       throws InterruptedException {
-    Collection<Line> lines = new TreeSet<>(Line.LOG_ORDER);
+    List<Line> lines = new ArrayList<>();
 
     ThrottledProgress progress = new ThrottledProgress(this::printProgress);
-    try (FeedScan feed = new FeedScan(client, afterHeight)) {
+    try (FeedScan feed = new FeedScan(runtime, client, afterHeight)) {
       for (long height = afterHeight; height < closingHeight; ) {
         EventFeed.Batch batch = feed.readBatch();
         batch.transfers().forEach(receipt -> addLines(lines, receipt, accountId, closingHeight));
@@ -131,32 +125,17 @@ final class AccountStatementCommand extends BaseCommand {
     return lines;
   }
 
-  private void addLines(
-      Collection<Line> lines, Receipt receipt, long accountId, long closingHeight) {
+  private void addLines(List<Line> lines, Receipt receipt, long accountId, long closingHeight) {
     BlockHeader header = receipt.blockProof().header();
     if (header.height() > afterHeight
         && header.height() <= closingHeight
         && receipt.content().operation()
             instanceof Operation.Transfer(long debit, long credit, long amount, UUID reference)) {
       if (debit == accountId) {
-        lines.add(
-            new Line(
-                header.height(),
-                receipt.leafIndex(),
-                header.timestampMillis(),
-                credit,
-                -amount,
-                reference));
+        lines.add(new Line(header.height(), header.timestampMillis(), credit, -amount, reference));
       }
       if (credit == accountId) {
-        lines.add(
-            new Line(
-                header.height(),
-                receipt.leafIndex(),
-                header.timestampMillis(),
-                debit,
-                amount,
-                reference));
+        lines.add(new Line(header.height(), header.timestampMillis(), debit, amount, reference));
       }
     }
   }
@@ -172,25 +151,38 @@ final class AccountStatementCommand extends BaseCommand {
     }
   }
 
-  private void printStatement(ObjectNode json, long openingBalance, Collection<Line> lines) {
-    String rowFormat = "%10s  %-24s  %-14s  %16s  %16s  %s";
-    List<String> text = new ArrayList<>(FieldTable.formatFields(json));
-    text.add(
-        rowFormat.formatted("height", "time", "counterparty", "amount", "balance", "reference"));
-    ArrayNode rows = json.putArray("transfers");
-    long balance = openingBalance;
-    for (Line line : lines) {
-      balance += line.change;
-      ObjectNode row =
-          rows.addObject()
-              .put("height", line.height)
-              .put("time", Instant.ofEpochMilli(line.timeMillis).toString())
-              .put("counterparty", Ids.formatAccountId(line.counterparty))
-              .put("amount", Long.toString(line.change))
-              .put("balance", Long.toString(balance))
-              .put("reference", line.reference.toString());
-      text.add(rowFormat.formatted(row.valueStream().map(JsonNode::asString).toArray()));
+  /**
+   * Each row is formatted when it is printed, because all of them would not fit in a small heap.
+   */
+  private void printStatement(ObjectNode json, long openingBalance, List<Line> lines) {
+    long[] balances = new long[lines.size()];
+    for (int index = 0; index < balances.length; index++) {
+      balances[index] =
+          (index == 0 ? openingBalance : balances[index - 1]) + lines.get(index).change;
     }
-    printResult(json, text);
+    List<ObjectNode> rows =
+        Lists.transform(
+            IntStream.range(0, balances.length).boxed().toList(),
+            index -> describeLine(lines.get(index), balances[index]));
+    List<String> heading = new ArrayList<>(FieldTable.formatFields(json));
+    heading.add(
+        ROW_FORMAT.formatted("height", "time", "counterparty", "amount", "balance", "reference"));
+    printResult(
+        json.putPOJO("transfers", rows),
+        Iterables.concat(
+            heading,
+            Lists.transform(
+                rows,
+                row -> ROW_FORMAT.formatted(row.valueStream().map(JsonNode::asString).toArray()))));
+  }
+
+  private ObjectNode describeLine(Line line, long balance) {
+    return createObject()
+        .put("height", line.height)
+        .put("time", Instant.ofEpochMilli(line.timeMillis).toString())
+        .put("counterparty", Ids.formatAccountId(line.counterparty))
+        .put("amount", Long.toString(line.change))
+        .put("balance", Long.toString(balance))
+        .put("reference", line.reference.toString());
   }
 }

@@ -3,9 +3,11 @@ package org.zinnia.cli.transfer;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
 
 /**
  * Reads final events that one replica claims to hold already. Each block and event extends the
@@ -18,16 +20,20 @@ final class FeedScan implements AutoCloseable {
   /** A stale replica that has nothing to send will not have it soon. */
   private static final int MAXIMUM_IDLE_STALE_COUNT = 3;
 
+  private final ClientRuntime runtime;
   private final EventFeed feed;
   private long remainingMillis = INITIAL_TIMEOUT_MILLIS;
   private long height;
+  private long blockCount;
   private int idleStaleCount;
 
-  FeedScan(QueryClient client, long startHeight) {
+  FeedScan(ClientRuntime runtime, QueryClient client, long startHeight) {
+    this.runtime = runtime;
     feed =
         client.watchEvents(
             Wire.EventCursor.newBuilder().setStartHeight(startHeight).build(), false);
     height = startHeight;
+    blockCount = startHeight;
   }
 
   /** Throws {@link CommandException} if the replica is too slow. */
@@ -35,11 +41,14 @@ final class FeedScan implements AutoCloseable {
     long startNanos = System.nanoTime();
     EventFeed.Batch batch = feed.readBatch();
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    long itemCount =
-        Math.max(0, batch.completeHeight() - height)
-            + batch.transfers().size()
-            + batch.reversals().size();
+    long previousCount = blockCount;
     height = Math.max(height, batch.completeHeight());
+    blockCount =
+        Math.max(
+            blockCount,
+            height + WireCodec.countReversedBlocks(batch.cursor(), runtime.getHistory()));
+    long itemCount =
+        blockCount - previousCount + batch.transfers().size() + batch.reversals().size();
     remainingMillis =
         Math.min(
             INITIAL_TIMEOUT_MILLIS,

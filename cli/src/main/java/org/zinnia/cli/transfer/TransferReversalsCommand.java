@@ -61,7 +61,7 @@ final class TransferReversalsCommand extends BaseCommand {
       throws IOException, InterruptedException {
     Set<String> files = new LinkedHashSet<>();
     ThrottledProgress progress = new ThrottledProgress(this::printProgress);
-    try (FeedScan feed = new FeedScan(client, 0)) {
+    try (FeedScan feed = new FeedScan(runtime, client, 0)) {
       EventFeed.Batch batch;
       do {
         batch = feed.readBatch();

@@ -2,7 +2,9 @@ package org.zinnia.client.grpc;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,9 @@ import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
@@ -73,6 +78,22 @@ public final class WireCodec {
       case REPLICA_STATE_CONFLICT, REPLICA_STATE_RECOVERING, REPLICA_STATE_RECONFIGURING -> false;
       default -> view.getStale();
     };
+  }
+
+  /** Counts the displaced blocks that a cursor has passed, as far as the records list them. */
+  public static long countReversedBlocks(Wire.EventCursor cursor, EpochHistory history) {
+    Map<ByteString, Long> heights = new HashMap<>();
+    cursor
+        .getSegmentsList()
+        .forEach(segment -> heights.put(segment.getTipHash(), segment.getHeight()));
+    long count = 0;
+    for (EpochRecord record : history.getRecords()) {
+      for (DisplacedSegment segment : record.decision().displaced()) {
+        long height = heights.getOrDefault(encodeValue(segment.tip().hash()), 0L);
+        count += Math.max(0, Math.min(height, segment.tip().height()) - segment.parentHeight());
+      }
+    }
+    return count;
   }
 
   /** Accepts a cursor that names no chain, as a new one and those of the first version do. */

@@ -30,6 +30,9 @@ public final class FeedReader {
 
   private static final int MAXIMUM_BATCH_BLOCK_COUNT = 64;
 
+  /** Bounds the time of a batch for a bank with few events among many entries. */
+  private static final int MAXIMUM_BATCH_ENTRY_COUNT = 65_536;
+
   private final ChainSource chain;
   private final BranchRegistry branches;
   private final FeedFilter filter;
@@ -181,10 +184,18 @@ public final class FeedReader {
     List<Receipt> transfers = new ArrayList<>();
     // A failed read leaves the position before the events that were not returned.
     FeedCursor.Position next = position;
-    while (next.height() < endHeight && transfers.size() < MAXIMUM_BATCH_EVENT_COUNT) {
-      BlockResults block = chain.getResults().readCommittedBlock(next.height() + 1);
+    // A feed that is catching up would evict the recent blocks, which all others share.
+    boolean isScan = finalHeight - next.height() > 4 * MAXIMUM_BATCH_BLOCK_COUNT;
+    ResultReader results = chain.getResults();
+    int entryCount = 0;
+    while (next.height() < endHeight
+        && transfers.size() < MAXIMUM_BATCH_EVENT_COUNT
+        && entryCount < MAXIMUM_BATCH_ENTRY_COUNT) {
+      long height = next.height() + 1;
+      BlockResults block =
+          isScan ? results.scanCommittedBlock(height) : results.readCommittedBlock(height);
       if (block == null) {
-        throw createMissingBlockException(next.height() + 1);
+        throw createMissingBlockException(height);
       }
       BlockHeader header = block.getBlock().getHeader();
       BlockProof proof = reader.findBlockProof(header);
@@ -193,6 +204,7 @@ public final class FeedReader {
           || (next.hash() != null && !header.parentHash().equals(next.hash()))) {
         break;
       }
+      entryCount += header.resultCount();
       int previousCount = transfers.size();
       block
           .getBlock()

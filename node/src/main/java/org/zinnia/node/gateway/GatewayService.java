@@ -12,6 +12,7 @@ import org.zinnia.history.branch.LateCertificateRecorder;
 import org.zinnia.node.gateway.common.CallFailures;
 import org.zinnia.node.gateway.common.Caller;
 import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.FairQueue;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;

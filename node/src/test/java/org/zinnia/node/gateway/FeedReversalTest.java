@@ -18,18 +18,22 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.EventId;
 import org.zinnia.client.QueryClient;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.DiskCopyFork;
 import org.zinnia.node.TestCluster;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
@@ -45,6 +49,7 @@ class FeedReversalTest {
   private static TestCluster cluster;
   private static ClientRuntime runtime;
   private static Gateways gateways;
+  private static Receipt survivingReceipt;
   private static Wire.EventCursor displacedCursor;
   private static List<EventFeed.Batch> suppliedBatches;
 
@@ -75,6 +80,8 @@ class FeedReversalTest {
     commitEntry(1, new EntryContent(Ids.createGatewayId(3, 1), 0, funding));
     commitEntry(1, new EntryContent(Ids.createGatewayId(3, 1), 1, new Operation.Cancel()));
     commitEntry(1, large);
+    waitUntil("the receipt", () -> createClient(2).atBank(1).getTransfer(PAYER_ID, 2) != null);
+    survivingReceipt = createClient(2).atBank(1).getTransfer(PAYER_ID, 2).receipt();
     fork.revealFirstBranch();
     for (int index : List.of(0, 1)) {
       waitUntil("epoch 1", () -> cluster.getHost(index).getStatus().epoch() == 1);
@@ -157,6 +164,27 @@ class FeedReversalTest {
         .containsExactly(EventId.of(supplied.transfers().getFirst()));
     assertThat(Gateways.listAmounts(batches)).containsExactly(8L);
     assertThat(batches).noneMatch(EventFeed.Batch::mayRepeat);
+    assertThat(WireCodec.countReversedBlocks(batches.getLast().cursor(), runtime.getHistory()))
+        .isPositive();
+  }
+
+  @Test
+  void addsTheWinnerPathToAReceiptOnlyForACallerThatAsks() throws Exception {
+    Receipt completed = createClient(2).submitReceipt(survivingReceipt).inHistory();
+    assertThat(completed.getEpoch()).isZero();
+    assertThat(completed.verify(runtime.getHistory())).isEqualTo(BlockVerdict.FINAL);
+
+    var channel =
+        RawStream.createChannel(cluster.network.banks().getFirst(), TlsIdentity.SERVER_NAME);
+    var response =
+        GatewayServiceGrpc.newBlockingStub(channel)
+            .submitReceipt(
+                Wire.SubmitReceiptRequest.newBuilder()
+                    .setReceipt(WireCodec.encodeValue(survivingReceipt))
+                    .build());
+    channel.shutdownNow();
+    assertThat(WireCodec.decodeValue(response.getBlockProof(), BlockProof::read).winnerPath())
+        .isNull();
   }
 
   @Test

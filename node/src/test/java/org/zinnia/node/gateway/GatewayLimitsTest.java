@@ -35,6 +35,7 @@ import org.zinnia.io.NettyTransport;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
+import org.zinnia.node.gateway.common.FairQueue;
 
 @Timeout(120)
 class GatewayLimitsTest {

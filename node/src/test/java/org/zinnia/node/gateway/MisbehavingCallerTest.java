@@ -14,6 +14,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -24,7 +25,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.EventFeed;
 import org.zinnia.client.GatewayClient;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
@@ -89,6 +92,21 @@ class MisbehavingCallerTest {
         replacement.write(unusedLookup);
         assertThat(replacement.read()).isNotNull();
       }
+    }
+  }
+
+  @Test
+  void reportsWhyTheSeventeenthFeedOfABankLeavesItsReplica() throws Exception {
+    try (var runtime = new ClientRuntime(cluster.network.genesis())) {
+      var queries = new QueryClient(runtime, gateways.getGateway(2));
+      List<EventFeed.Batch> batches = new ArrayList<>();
+      for (int count = 0; count < 17; count++) {
+        batches.add(queries.watchEvents(Wire.EventCursor.getDefaultInstance(), true).readBatch());
+      }
+
+      assertThat(batches.subList(0, 16)).allMatch(batch -> batch.replicaBank() == 2);
+      assertThat(batches.getLast().replicaBank()).isNotEqualTo(2);
+      assertThat(batches.getLast().failoverReason()).contains("bank 2 has 16 event streams");
     }
   }
 

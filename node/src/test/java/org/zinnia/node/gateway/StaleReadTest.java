@@ -1,6 +1,7 @@
 package org.zinnia.node.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.node.TestNetwork.waitUntil;
 
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.node.TestCluster;
@@ -44,9 +46,15 @@ class StaleReadTest {
       assertThat(queries.getGateway(gatewayId).getGateways(0).getUsedSequencesList()).hasSize(1);
 
       cluster.stopNode(1);
-      cluster.stopNode(2);
       waitUntil("no quorum", () -> host.getStatus().state() == ReplicaState.NO_QUORUM);
-      assertThat(queries.getAccount(accountId).getView().getStale()).isTrue();
+      assertThat(queries.getAccount(accountId).getAccount().getBalance())
+          .as("every quorum contains a replica that this one reaches")
+          .isEqualTo(TestNetwork.OPENING_BALANCE + 1);
+      cluster.stopNode(2);
+      waitUntil("the isolation", () -> host.getStatus().unreachable().size() == 3);
+      assertThatThrownBy(() -> queries.getAccount(accountId))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("which can commit without it");
       assertThat(queries.getProvenAccount(accountId).isStale()).isTrue();
       assertThat(queries.getGateway(gatewayId).getView().getStale()).isTrue();
       try (var feed = queries.watchEvents(Wire.EventCursor.getDefaultInstance(), true)) {

@@ -2,6 +2,7 @@ package org.zinnia.protocol.document;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.hash.Digest;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.util.DefaultIndenter;
 import tools.jackson.core.util.DefaultPrettyPrinter;
 import tools.jackson.core.util.Separators;
@@ -150,6 +152,15 @@ public final class Documents {
   /** Returns indented JSON with a final line break. */
   public static String formatJson(JsonNode node) {
     return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(node) + "\n";
+  }
+
+  /** Prints what {@link #formatJson} returns, without holding it in memory. */
+  public static void printJson(PrintWriter output, JsonNode node) {
+    MAPPER
+        .writerWithDefaultPrettyPrinter()
+        .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+        .writeValue(output, node);
+    output.print("\n");
   }
 
   /** Rejects duplicate keys, trailing content and more than {@link #MAXIMUM_LENGTH} bytes. */

@@ -11,6 +11,7 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.epoch.EpochHistory;
 
@@ -33,8 +34,27 @@ public final class ReplicaViews {
   }
 
   /** Returns whether the others may commit blocks that a replica in {@code state} does not get. */
-  public static boolean isCutOff(ReplicaState state) {
+  private static boolean isCutOff(ReplicaState state) {
     return state == ReplicaState.NO_QUORUM || state == ReplicaState.EXCLUDED;
+  }
+
+  /**
+   * Throws if the others can have a newer state than the committed one. Such a read has no proof
+   * that a caller could compare, and its state may be displaced, so a mark is not enough.
+   */
+  public void requireCurrentState(ChainHead head, int knownEpoch) {
+    ReplicaStatus status = host.getStatus();
+    if (knownEpoch > head.history().getEpoch()) {
+      throw new DataUnavailableException(
+          "the replica is in epoch %d, and the caller in epoch %d"
+              .formatted(head.history().getEpoch(), knownEpoch));
+    }
+    if (!head.isStale() && status.unreachable().size() >= status.committee().getQuorum()) {
+      throw new DataUnavailableException(
+          "the replica cannot reach banks "
+              + status.unreachable()
+              + ", which can commit without it");
+    }
   }
 
   public boolean isWritable(ReplicaStatus status) {

@@ -19,6 +19,7 @@ import org.zinnia.history.feed.FeedReader;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.CallFailures;
 import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.FairQueue;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ProofFormat;
@@ -26,8 +27,9 @@ import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.entry.Ids;
 
-/** Serves the WatchEvents streams in turns of one batch each, and only while the caller reads. */
+/** Serves the WatchEvents streams while their callers read. The banks take turns of one batch. */
 public final class EventStreams implements AutoCloseable {
+  private static final int THREAD_COUNT = 2;
   private static final int MAXIMUM_STREAMS_PER_BANK = 16;
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long HEARTBEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -42,7 +44,8 @@ public final class EventStreams implements AutoCloseable {
   private final ChainAccess chain;
   private final BranchRegistry branches;
   private final ScheduledThreadPoolExecutor threads =
-      GatewayThreads.createScheduler("zinnia-gateway-events", 2);
+      GatewayThreads.createScheduler("zinnia-gateway-events", THREAD_COUNT);
+  private final FairQueue turns = new FairQueue(threads, THREAD_COUNT);
   private final AtomicIntegerArray streamCounts = new AtomicIntegerArray(Ids.MAXIMUM_BANK_COUNT);
   private final AtomicLongArray bankUnreadBytes = new AtomicLongArray(Ids.MAXIMUM_BANK_COUNT);
 
@@ -79,7 +82,7 @@ public final class EventStreams implements AutoCloseable {
     // With a handler, a write to a cancelled call is dropped instead of throwing.
     responses.setOnCancelHandler(stream::resumeSending);
     responses.setOnReadyHandler(stream::resumeSending);
-    threads.execute(stream);
+    stream.queueTurn();
   }
 
   @Override
@@ -112,13 +115,18 @@ public final class EventStreams implements AutoCloseable {
       this.knownEpoch = knownEpoch;
     }
 
+    void queueTurn() {
+      turns.addTask("bank " + principal.getBank(), this);
+    }
+
     @Override
     public void run() {
       try {
         if (!responses.isCancelled()) {
           if (responses.isReady()) {
             setUnreadBytes(0);
-            threads.schedule(this, sendBatch() ? 0 : POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            threads.schedule(
+                this::queueTurn, sendBatch() ? 0 : POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
           } else {
             suspendSending();
           }
@@ -146,7 +154,7 @@ public final class EventStreams implements AutoCloseable {
     private void resumeSending() {
       if (isSuspended.compareAndSet(true, false)) {
         lastReadNanos = System.nanoTime();
-        threads.execute(this);
+        queueTurn();
       }
     }
 

@@ -175,6 +175,7 @@ public final class StateQueries {
           .setCheckpoint(WireCodec.encodeValue(checkpoint.checkpoint()));
       view.setHeight(checkpoint.snapshot().getHeight());
     } else {
+      views.requireCurrentState(head, request.getKnownEpoch());
       record Reading(AccountReading account, ReplicaState state) {}
       Reading reading =
           host.callReplica(
@@ -183,7 +184,7 @@ public final class StateQueries {
               .join();
       account = reading.account.account();
       view.setHeight(reading.account.height())
-          .setStale(reading.account.isStale() || ReplicaViews.isCutOff(reading.state))
+          .setStale(reading.account.isStale())
           .setState(ReplicaViews.encodeState(reading.state));
     }
     if (account != null) {

@@ -4,10 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +18,7 @@ import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.Ids;
 
 /**
  * Finds the receipts of used sequence numbers on its own thread. It sweeps the heights upward, and
@@ -45,9 +43,9 @@ public final class ReceiptLookup {
   private final Queue<List<PendingEntry>> queue = new ConcurrentLinkedQueue<>();
 
   // Lookup thread only.
-  private final NavigableMap<Long, List<PendingEntry>> entriesByHeight = new TreeMap<>();
+  private final LookupSweep<PendingEntry> sweep = new LookupSweep<>();
   private final List<Runnable> answers = new ArrayList<>();
-  private long sweepHeight;
+
   private long lastFlushNanos = System.nanoTime();
 
   ReceiptLookup(
@@ -82,18 +80,13 @@ public final class ReceiptLookup {
     for (int count = queue.size(); count > 0; count--) {
       readEntries(queue.remove(), this::groupByHeight);
     }
-    if (!entriesByHeight.isEmpty()) {
-      long height =
-          Objects.requireNonNullElse(
-              entriesByHeight.higherKey(sweepHeight), entriesByHeight.firstKey());
-      sweepHeight = height;
-      readEntries(
-          Objects.requireNonNull(entriesByHeight.remove(height)),
-          entries -> answerEntries(height, entries));
+    LookupSweep.Step<PendingEntry> step = sweep.pollStep();
+    if (step != null) {
+      readEntries(step.lookups(), entries -> answerEntries(step.height(), entries));
       lookupThread.execute(this::answerNextBlock);
     }
     if (!answers.isEmpty()
-        && (entriesByHeight.isEmpty()
+        && (sweep.getBlockCount() == 0
             || answers.size() >= FLUSH_ANSWER_COUNT
             || System.nanoTime() - lastFlushNanos >= FLUSH_INTERVAL_NANOS)) {
       List<Runnable> flushed = List.copyOf(answers);
@@ -125,14 +118,14 @@ public final class ReceiptLookup {
                 || chain.createReader(host.getHead()).isUnused(entry.gatewayId, entry.sequence);
         answers.add(() -> responder.reportNoReceipt(entry, isUnused));
       } else {
-        entriesByHeight.computeIfAbsent(height, _ -> new ArrayList<>()).add(entry);
+        sweep.addLookup(Ids.getGatewayBank(entry.gatewayId), height, entry);
       }
     }
   }
 
   private void answerEntries(long height, List<PendingEntry> entries) {
     BlockResults block =
-        entriesByHeight.size() < LONG_SWEEP_BLOCK_COUNT
+        sweep.getBlockCount() < LONG_SWEEP_BLOCK_COUNT
             ? chain.getResults().readCommittedBlock(height)
             : chain.getResults().scanCommittedBlock(height);
     BlockProof proof =

@@ -2,11 +2,13 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.util.internal.PlatformDependent;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +23,7 @@ import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.io.TlsIdentity;
 
 @Timeout(60)
-class ExcludedFeedReplicaTest {
+class FeedConnectionTest {
   @RegisterExtension final MockCluster cluster = new MockCluster();
   private final List<Server> servers = new ArrayList<>();
 
@@ -61,6 +63,25 @@ class ExcludedFeedReplicaTest {
     }
   }
 
+  @Test
+  void releasesTheUnreadBatchesOfAClosedFeed() throws Exception {
+    var padded =
+        Wire.EventCursor.newBuilder().setEventBlock(ByteString.copyFrom(new byte[1 << 20])).build();
+    replaceServer(0, createFeedService(padded, new AtomicInteger(), 3));
+    long initialBytes = 0;
+    for (int round = 0; round < 120; round++) {
+      try (var feed = openFeed()) {
+        feed.readBatch();
+        // The next batch arrives meanwhile.
+        Thread.sleep(20);
+      }
+      initialBytes = round < 20 ? PlatformDependent.usedDirectMemory() : initialBytes;
+    }
+
+    assertThat(initialBytes).isPositive();
+    assertThat(PlatformDependent.usedDirectMemory() - initialBytes).isLessThan(32 << 20);
+  }
+
   private EventFeed openFeed() {
     return new QueryClient(cluster.runtime, MockChain.createCredentials())
         .watchEvents(Wire.EventCursor.getDefaultInstance(), true);
@@ -69,13 +90,18 @@ class ExcludedFeedReplicaTest {
   /** Each stream has 200 batches without events. */
   private static BindableService createFeedService(
       Wire.EventCursor cursor, AtomicInteger streamCount) {
+    return createFeedService(cursor, streamCount, 200);
+  }
+
+  private static BindableService createFeedService(
+      Wire.EventCursor cursor, AtomicInteger streamCount, int batchCount) {
     return new GatewayServiceGrpc.GatewayServiceImplBase() {
       @Override
       public void watchEvents(
           Wire.WatchEventsRequest request, StreamObserver<Wire.EventBatch> responses) {
         streamCount.incrementAndGet();
         ((ServerCallStreamObserver<?>) responses).setOnCancelHandler(() -> {});
-        for (int count = 0; count < 200; count++) {
+        for (int count = 0; count < batchCount; count++) {
           responses.onNext(Wire.EventBatch.newBuilder().setCursor(cursor).build());
         }
       }

@@ -1,4 +1,4 @@
-package org.zinnia.node.gateway;
+package org.zinnia.node.gateway.common;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -9,18 +9,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the tasks of different parties in turn. The callers limit the number of tasks. Thread-safe.
  */
-final class FairQueue {
+public final class FairQueue {
   private final Executor executor;
   private final int threadCount;
   private final LinkedHashMap<String, ArrayDeque<Runnable>> tasksByParty = new LinkedHashMap<>();
   private int workerCount;
 
-  FairQueue(Executor executor, int threadCount) {
+  public FairQueue(Executor executor, int threadCount) {
     this.executor = executor;
     this.threadCount = threadCount;
   }
 
-  synchronized void addTask(String party, Runnable task) {
+  public synchronized void addTask(String party, Runnable task) {
     tasksByParty.computeIfAbsent(party, _ -> new ArrayDeque<>()).add(task);
     if (workerCount < threadCount) {
       workerCount++;
@@ -28,7 +28,7 @@ final class FairQueue {
     }
   }
 
-  synchronized void removeTask(String party, Runnable task) {
+  public synchronized void removeTask(String party, Runnable task) {
     tasksByParty.computeIfPresent(
         party, (_, tasks) -> tasks.remove(task) && tasks.isEmpty() ? null : tasks);
   }
