@@ -50,3 +50,14 @@ complete, but would read up to 200 GB after every recovery. `account statement` 
 
 Each displaced block's proof hashed the whole branch: 4.7 ms a block in a profile of a long fork, and quadratic in total. The branch now keeps its interior history nodes, which
 took 0.03 ms in that profile. A batch ends after 2,048 reversals, inside a block if necessary; 65,536 of them with their current receipts exceeded the 64 MiB response limit.
+
+## Reads on a replica without a quorum
+
+The first version of the fix marked every read in `NO_QUORUM` as stale. That was wrong for a balance without a proof: `stale` had always meant a checkpoint's state, which no recovery changes,
+and such a replica may be on the losing side of a fork. It now refuses that read if the banks that it cannot reach form a quorum, so the library fails over. Otherwise every quorum
+contains a replica that it hears, and it answers as before. Proven balances and feeds are marked in both cases.
+
+## Unread responses
+
+gRPC queues a stream's status behind its unread messages, so closing a stream frees nothing, and its public API has no reset. Cancelling the call's context with a timeout
+sends one, but depends on gRPC's internals and on a peer that still reads its socket. The replica closes the connection instead, which also ends that caller's other calls.
