@@ -28,6 +28,7 @@ import org.zinnia.io.SocketAddresses;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.transport.api.Lane;
 
 /** Transports on real loopback sockets. UDP needs Linux. */
@@ -238,19 +239,27 @@ class PeerTransportTest {
         "foreign admin key",
         "forged signature",
         "statement of another key",
+        "statement for a genesis ceremony",
+        "statement for a rehearsal",
         "other chain"
       })
   void refusesAnUnauthorizedPeer(String defect) throws IOException {
     var member = startMember(0, 0);
     boolean isOtherChain = defect.equals("other chain");
     var stranger = isOtherChain ? banks.get(1) : TestBank.generate();
+    Digest chainId = genesis.computeChainId();
     var statement =
         switch (defect) {
-          case "foreign admin key" -> stranger.signObserver(stranger);
+          case "foreign admin key" -> stranger.signObserver(stranger, chainId);
           case "forged signature" ->
               MemberDocument.sign(
-                  banks.get(1).signObserver(stranger).member(), stranger.adminKey());
-          case "statement of another key" -> banks.get(1).signObserver(TestBank.generate());
+                  banks.get(1).signObserver(stranger, chainId).member(),
+                  chainId,
+                  stranger.adminKey());
+          case "statement of another key" ->
+              banks.get(1).signObserver(TestBank.generate(), chainId);
+          case "statement for a genesis ceremony" -> banks.get(1).signObserver(stranger, null);
+          case "statement for a rehearsal" -> banks.get(1).signObserver(stranger, Digest.ZERO);
           default -> null;
         };
 
@@ -275,7 +284,8 @@ class PeerTransportTest {
 
   private TestEndpoint startObserver(int bank) throws IOException {
     var observer = TestBank.generate();
-    return startEndpoint(genesis, observer, banks.get(bank).signObserver(observer), 0);
+    return startEndpoint(
+        genesis, observer, banks.get(bank).signObserver(observer, genesis.computeChainId()), 0);
   }
 
   private TestEndpoint startEndpoint(

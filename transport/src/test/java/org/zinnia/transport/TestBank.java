@@ -10,6 +10,7 @@ import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.protocol.hash.Digest;
 
 /** The keys and the loopback address of one replica. */
 record TestBank(
@@ -34,8 +35,8 @@ record TestBank(
   }
 
   /** Returns the statement by which this bank vouches for {@code observer}. */
-  MemberDocument signObserver(TestBank observer) {
-    return MemberDocument.sign(createMember(observer), adminKey);
+  MemberDocument signObserver(TestBank observer, Digest chainId) {
+    return MemberDocument.sign(createMember(observer), chainId, adminKey);
   }
 
   private Member createMember(TestBank replica) {

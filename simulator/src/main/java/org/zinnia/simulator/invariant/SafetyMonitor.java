@@ -24,6 +24,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
@@ -67,7 +68,8 @@ public final class SafetyMonitor implements ClusterObserver {
   private final Set<Integer> forkedEpochs = new HashSet<>();
   private BankSet provenBanks = BankSet.EMPTY;
 
-  private record SignerId(int bank, int epoch, Instance instance) {}
+  /** A fresh seat is another machine, with another key and its own signatures. */
+  private record SignerId(PublicKey transportKey, int epoch, Instance instance) {}
 
   private record Position(int epoch, long height) {}
 
@@ -232,12 +234,24 @@ public final class SafetyMonitor implements ClusterObserver {
 
   private void addCertificate(Host host, Certificate certificate) {
     int bank = host.getBank();
-    // On a machine that replaces a malicious one, the seat's signature can be that of the old key.
+
     if (certificate.signers().contains(bank)
-        && !options.malicious().contains(bank)
+        && isSignedBy(host, certificate)
         && !stolenEpochs.contains(certificate.statement().epoch())) {
       addSignature(host, certificate.statement());
     }
+  }
+
+  /** The seat's signature can be that of the bank's other machine. */
+  private static boolean isSignedBy(Host host, Certificate certificate) {
+    CertificateVerifier verifier = host.getCluster().getGenesisHistory().getVerifier();
+    return host.getReplicaKeys().stream()
+        .anyMatch(
+            key ->
+                verifier.isSignedBy(
+                    certificate.statement(),
+                    key.getPublicKey(),
+                    certificate.getSignature(host.getBank())));
   }
 
   private void addSignature(Host host, Statement statement) {
@@ -248,7 +262,7 @@ public final class SafetyMonitor implements ClusterObserver {
     Statement earlier =
         signatureLogs
             .computeIfAbsent(
-                new SignerId(host.getBank(), statement.epoch(), statement.instance()),
+                new SignerId(host.getTransportKey(), statement.epoch(), statement.instance()),
                 _ -> new SignatureLog())
             .addStatement(statement, blocks);
     if (earlier != null) {

@@ -157,6 +157,10 @@ public final class Host {
     return isMalicious;
   }
 
+  public Cluster getCluster() {
+    return cluster;
+  }
+
   public int getBank() {
     return bank;
   }

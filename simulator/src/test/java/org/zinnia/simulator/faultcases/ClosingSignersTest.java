@@ -85,12 +85,8 @@ class ClosingSignersTest {
         .isEqualTo(receipt.blockProof().header());
   }
 
-  /**
-   * No replica misbehaves. The replaced machines are declared malicious so that the invariants do
-   * not attribute their signatures to their successors.
-   */
   private static ScriptedCluster startCluster() {
-    var script = new ScriptedCluster(31, REPLACED);
+    var script = new ScriptedCluster(31, BankSet.EMPTY);
     script.simulation.runUntilCommitted(5);
     return script;
   }

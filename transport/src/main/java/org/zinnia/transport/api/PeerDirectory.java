@@ -57,6 +57,7 @@ public final class PeerDirectory {
         statement.member().replica().transportKey().equals(identity.key()),
         "the member statement is not for transport key %s",
         identity.key());
+    statement.requireChain(history.getChainId());
     return statement.verifyBank(history);
   }
 
