@@ -6,25 +6,23 @@ import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 
-/** Hands batches, batch requests and acknowledgements to the dissemination. */
+/** Hands batches and batch requests to the dissemination, and heartbeats to their receiver. */
 final class DisseminationRouter {
   private final ReplicaParts parts;
+  private final Heartbeats heartbeats;
 
-  DisseminationRouter(ReplicaParts parts) {
+  DisseminationRouter(ReplicaParts parts, Heartbeats heartbeats) {
     this.parts = parts;
+    this.heartbeats = heartbeats;
   }
 
   void routeMessage(Peer peer, DisseminationMessage message) {
     switch (message) {
-      case DisseminationMessage.BatchMessage(Batch batch) ->
+      case DisseminationMessage.BatchMessage(Batch batch, _) ->
           parts.dissemination.onBatch(peer, batch);
       case DisseminationMessage.BatchRequest(List<Digest> digests) ->
-          parts.dissemination.onBatchRequest(
-              peer,
-              digests,
-              parts.executor.streamSpeculativeBlocks().flatMap(block -> block.batches().stream()));
-      case DisseminationMessage.BatchAcknowledgement(List<Digest> digests) ->
-          parts.dissemination.onAcknowledgement(peer, digests);
+          parts.dissemination.onBatchRequest(peer, digests);
+      case DisseminationMessage.Heartbeat heartbeat -> heartbeats.onHeartbeat(peer, heartbeat);
     }
   }
 }

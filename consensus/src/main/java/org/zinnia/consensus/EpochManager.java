@@ -79,6 +79,11 @@ final class EpochManager {
     return main;
   }
 
+  /** Returns the consensus instance that is running. */
+  ConsensusInstance getConsensus() {
+    return change == null ? main : change.getConsensus();
+  }
+
   /** Returns null unless the epoch is frozen. */
   @Nullable EpochChange getChange() {
     return change;
@@ -112,7 +117,7 @@ final class EpochManager {
     if (epoch != context.getEpoch() || isFrozen() != (instance == Instance.EPOCH_CHANGE)) {
       return null;
     }
-    return change == null ? main : change.getConsensus();
+    return getConsensus();
   }
 
   /** Takes a block vote or a report of the current epoch as possible evidence. */

@@ -53,7 +53,6 @@ final class Gossip {
     }
     if (statusTimer.tryRestart(context.getTimeMillis())) {
       context.getPeers().broadcast(createStatus(0, List.of()));
-      context.getRoundTrips().sendPings();
     }
   }
 

@@ -25,10 +25,10 @@ final class MessageRouter {
   private final GossipRouter gossip;
   private final SyncRouter sync;
 
-  MessageRouter(ReplicaParts parts, EpochManager epochs, Gossip gossip) {
+  MessageRouter(ReplicaParts parts, EpochManager epochs, Gossip gossip, Heartbeats heartbeats) {
     certificates = new CertificateRouter(parts, epochs);
     ordering = new OrderingRouter(parts, epochs, certificates);
-    dissemination = new DisseminationRouter(parts);
+    dissemination = new DisseminationRouter(parts, heartbeats);
     this.gossip = new GossipRouter(parts, epochs, gossip, certificates, ordering);
     sync = new SyncRouter(parts, epochs);
     context = parts.context;
@@ -65,14 +65,14 @@ final class MessageRouter {
       case GossipMessage.Status status
           when status.certificates().stream().anyMatch(certificates::isLateEvidence) ->
           context.admitWork(peer, message, Budget.CERTIFICATES, status.certificates().size());
-      case GossipMessage.DecisionList _,
-          DisseminationMessage.BatchAcknowledgement _,
-          OrderingMessage.Ping _ ->
+      case DisseminationMessage.Heartbeat heartbeat when !heartbeat.acknowledgements().isEmpty() ->
+          context.admitWork(peer, message, Budget.DIGESTS, heartbeat.acknowledgements().size());
+      case GossipMessage.DecisionList _, OrderingMessage.Ping _, OrderingMessage.ProposalRequest _ ->
           context.admitWork(peer, message, Budget.LISTS, 1);
       case SyncMessage.BlockRequest request when request.instance() == Instance.EPOCH_CHANGE ->
           context.admitWork(peer, message, Budget.LISTS, 1);
-      case DisseminationMessage.BatchRequest _ ->
-          context.admitWork(peer, message, Budget.BATCH_BYTES, Budget.REQUEST_BYTES);
+      case DisseminationMessage.BatchRequest request ->
+          context.admitWork(peer, message, Budget.DIGESTS, request.digests().size());
       default -> true;
     };
   }

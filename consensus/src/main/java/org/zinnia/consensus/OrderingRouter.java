@@ -4,6 +4,8 @@ import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
@@ -34,6 +36,13 @@ final class OrderingRouter {
           certificates.routeCertificate(entry, -1);
         }
         routeVote(peer, timeout.vote());
+      }
+      case OrderingMessage.ProposalRequest(BlockId id) ->
+          epochs.getMain().onProposalRequest(peer, id);
+      case OrderingMessage.ProposalResponse(Block block) -> {
+        if (!epochs.isFrozen()) {
+          epochs.getMain().onProposalResponse(peer, block);
+        }
       }
       case OrderingMessage.NewView newView -> routeNewView(peer, newView);
       case OrderingMessage.Ping(long nonce) ->

@@ -9,6 +9,7 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.chain.AccountReader;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.ledger.api.GatewayState;
@@ -37,6 +38,7 @@ public final class Replica {
   private final ReplicaContext context;
   private final EpochManager epochs;
   private final Gossip gossip;
+  private final Heartbeats heartbeats;
   private final MessageRouter router;
   private final StatusTracker statusTracker;
   private final GatewayKeys gatewayKeys;
@@ -49,7 +51,8 @@ public final class Replica {
     context = parts.context;
     epochs = new EpochManager(parts);
     gossip = new Gossip(parts, epochs);
-    router = new MessageRouter(parts, epochs, gossip);
+    heartbeats = new Heartbeats(parts, epochs);
+    router = new MessageRouter(parts, epochs, gossip, heartbeats);
     statusTracker = new StatusTracker(parts, epochs);
     gatewayKeys = parts.executor.getLedger().getGatewayKeys();
     head = createHead();
@@ -61,12 +64,21 @@ public final class Replica {
     context.getPeers().setConnected(key, true);
     Peer peer = context.getPeers().getPeer(key);
     if (peer != null) {
+      heartbeats.onPeerConnected(peer);
       gossip.onPeerConnected(peer);
     }
   }
 
   public void onPeerDisconnected(PublicKey key) {
     context.getPeers().setConnected(key, false);
+  }
+
+  /** A connection starts without a datagram path, on a fallback that may not carry the peak. */
+  public void onDatagramPathChanged(PublicKey key, boolean isUp) {
+    Peer peer = context.getPeers().getPeer(key);
+    if (peer != null) {
+      peer.setDatagramPath(isUp);
+    }
   }
 
   /** For a batch, the host should first call {@link GatewayKeys#checkSignatures}, on any thread. */
@@ -90,7 +102,12 @@ public final class Replica {
     epochs.applyPendingChanges();
   }
 
-  /** Returns whether the batch is held until a block orders it. */
+  /** Asks the other replicas to pass over this one as a leader, for instance before it stops. */
+  public void setDeclining(boolean isDeclining) {
+    context.setDeclineRequested(isDeclining);
+  }
+
+  /** Returns whether the batch is held until a block commits it. */
   public boolean isPooled(Digest batchDigest) {
     return parts.batchPool.getBatch(batchDigest) != null;
   }
@@ -115,8 +132,10 @@ public final class Replica {
     // A commit certificate can have been waiting for the proposal that was just validated.
     hasMoreWork = hasMoreWork || runCommitter();
     parts.backfill.runTasks();
-    long dueMillis = Math.min(proposalMillis, parts.dissemination.runTasks());
     epochs.applyPendingChanges();
+    ConsensusInstance main = epochs.getMain();
+    long batchMillis = parts.dissemination.runTasks(main.getLeader(), main.isChainReady());
+    long dueMillis = Math.min(Math.min(proposalMillis, batchMillis), heartbeats.runTasks());
     parts.signer.flush();
     publishChanges(isTick);
     return hasMoreWork ? nowMillis : Math.min(nextTickMillis, dueMillis);
@@ -150,7 +169,7 @@ public final class Replica {
 
   /**
    * Sends a batch of this replica's gateways to all. Returns false if the replica is not writable,
-   * has no seat, or has too many unordered batches.
+   * has no seat, or has too many uncommitted batches.
    */
   public boolean submitBatch(Batch batch) {
     return statusTracker.isWritable()
@@ -229,6 +248,7 @@ public final class Replica {
 
   private void runTimers() {
     context.getPeers().endThrottling();
+    context.getRoundTrips().sendPings();
     EpochChange change = epochs.getChange();
     Certificate checkpoint = parts.checkpointer.getHighestCertificate();
     if (checkpoint != null) {
@@ -242,7 +262,7 @@ public final class Replica {
     parts.detector.runTimers();
     parts.displacedCommits.runTimers();
     if (change == null) {
-      parts.dissemination.runTimers();
+
       parts.pruner.runTimers();
       boolean isCaughtUp = !parts.snapshotFetcher.isActive() && epochs.getMain().isChainReady();
       parts.rejoin.runTimers(context.getCommittee(), epochs.getMain(), isCaughtUp);

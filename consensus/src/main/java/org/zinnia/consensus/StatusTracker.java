@@ -18,10 +18,6 @@ import org.zinnia.protocol.epoch.TrustState;
 
 /** Derives the state that operators and gateways see, with its reason and the next action. */
 final class StatusTracker {
-  /**
-   * Without a commit for this many progress timeouts, the replica reports that it has no quorum.
-   */
-  private static final int STALL_TIMEOUT_COUNT = 5;
 
   private static final int SYNCING_BLOCK_COUNT = 256;
   private static final String NO_ACTION = "None.";
@@ -277,8 +273,7 @@ final class StatusTracker {
           parts.committer.getRemainingCount() + " committed blocks remain to be fetched.",
           NO_ACTION);
     }
-    if (context.getTimeMillis() - parts.lastCommitMillis
-        > STALL_TIMEOUT_COUNT * context.getConfig().progressTimeoutMillis()) {
+    if (context.getTimeMillis() - parts.lastCommitMillis > context.getTimeouts().getStallMillis()) {
       return new Diagnosis(
           ReplicaState.NO_QUORUM,
           "Enough replicas are reachable, but too few vote in time. Nobody is accused.",
@@ -321,6 +316,14 @@ final class StatusTracker {
               + committee.getSupermajority()
               + " that make transfers final. Nobody is accused.",
           "Restore the replicas of banks " + unreachable + " or the links to them.");
+    }
+    if (epochs.getMain().isLeaderSlow()) {
+      return new Diagnosis(
+          ReplicaState.ACTIVE,
+          "Committing blocks, but transfers wait long under the leader, bank "
+              + epochs.getMain().getLeader()
+              + ". Nobody is accused.",
+          "If this lasts, ask that bank to check its replica. Restarting it passes the lead on.");
     }
     return new Diagnosis(ReplicaState.ACTIVE, "Committing blocks.", NO_ACTION);
   }

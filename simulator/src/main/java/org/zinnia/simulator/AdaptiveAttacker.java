@@ -17,6 +17,7 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.document.Verdict;
 import org.zinnia.simulator.adversary.Messages;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.Host;
@@ -137,7 +138,11 @@ final class AdaptiveAttacker implements MessageFilter {
             simulation.signCertificate(getSigners(parent).union(malicious), parent);
         Block block =
             BlockForger.createEmptyBlock(
-                witness.getDisk(), justify, status.view(), random.nextBoolean(), random.nextInt());
+                witness.getDisk(),
+                justify,
+                status.view(),
+                random.nextBoolean(),
+                random.nextInt(1_000));
         if (block != null) {
           simulation.injectMessage(
               status.leader(), receivers, simulation.signProposal(status.leader(), block));

@@ -62,13 +62,11 @@ public final class BlockForger {
   /**
    * Returns a valid first block of {@code view} on the block of {@code justify}, or null if {@code
    * store} lacks that.
+   *
+   * @param delayMillis the time since the parent's, which tells forged blocks apart
    */
   public static @Nullable Block createEmptyBlock(
-      ChainStore store,
-      Certificate justify,
-      long view,
-      boolean isLastInView,
-      long timestampMillis) {
+      ChainStore store, Certificate justify, long view, boolean isLastInView, long delayMillis) {
     BlockId parentId = justify.getBlockId();
     BlockHeader parent = store.getHeader(parentId);
     Branch branch = Branch.find(store, parentId);
@@ -97,7 +95,7 @@ public final class BlockForger {
             parent.entryCount(),
             parent.checkpointHeight(),
             BlockHeader.RULES_V2 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
-            timestampMillis);
+            parent.timestampMillis() + delayMillis);
     return new Block(header, EntryPayload.EMPTY, justify);
   }
 }

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.engine.LeaderSchedule;
+import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
@@ -11,6 +13,8 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.document.Verdict;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.simulator.adversary.Messages;
 import org.zinnia.simulator.world.Cluster;
@@ -56,8 +60,7 @@ final class EchoAttacker implements MessageFilter {
       cluster
           .getScheduler()
           .scheduleAfter(
-              cluster.getRandom().nextInt(MAXIMUM_DELAY_MILLIS),
-              () -> echoMessage(group, message, receiver));
+              cluster.getRandom().nextInt(MAXIMUM_DELAY_MILLIS), () -> echoMessage(group, message));
     }
     return group.contains(receiver.getBank()) ? Verdict.DELIVER : Verdict.DROP;
   }
@@ -72,10 +75,10 @@ final class EchoAttacker implements MessageFilter {
     return true;
   }
 
-  private void echoMessage(BankSet group, Message message, Host receiver) {
+  private void echoMessage(BankSet group, Message message) {
     isInjecting = true;
     for (int bank : cluster.getOptions().malicious().toArray()) {
-      Message echo = createEcho(bank, message, receiver);
+      Message echo = createEcho(bank, message);
       if (echo != null) {
         simulation.injectMessage(bank, group, echo);
       }
@@ -90,7 +93,7 @@ final class EchoAttacker implements MessageFilter {
     isInjecting = false;
   }
 
-  private @Nullable Message createEcho(int bank, Message message, Host receiver) {
+  private @Nullable Message createEcho(int bank, Message message) {
     Vote vote = Messages.findVote(message);
     if (vote != null) {
       Vote echo = simulation.signVote(bank, vote.statement());
@@ -101,15 +104,21 @@ final class EchoAttacker implements MessageFilter {
         default -> new OrderingMessage.VoteMessage(echo);
       };
     }
-    if (message instanceof OrderingMessage.NewView newView && receiver.isMalicious()) {
-      // The attacker proposes nothing, so it ends its own views at once.
+    if (message instanceof OrderingMessage.NewView newView) {
       Statement entry = newView.viewEntry().statement();
-      return new OrderingMessage.Timeout(
-          simulation.signVote(
-              bank, Statement.forTimeout(entry.epoch(), entry.instance(), entry.getProvenView())),
-          newView.viewEntry());
+      EpochHistory history = cluster.getNewestHistory();
+      BankSet seats = history.getCommittee(entry.epoch()).getBanks();
+      long view = entry.getProvenView(seats.size());
+      int leader = new LeaderSchedule(history.getChainId(), entry.epoch(), seats).getLeader(view);
+      if (cluster.getOptions().malicious().contains(leader)) {
+        // The attacker proposes nothing, so it ends its own views at once.
+        Statement timeout = Statement.forTimeout(entry.epoch(), entry.instance(), view);
+        return new OrderingMessage.Timeout(simulation.signVote(bank, timeout), newView.viewEntry());
+      }
     }
-    return message instanceof GossipMessage.Status || message instanceof OrderingMessage.NewView
+    return message instanceof GossipMessage.Status
+            || message instanceof DisseminationMessage.Heartbeat
+            || message instanceof OrderingMessage.NewView
         ? message
         : null;
   }

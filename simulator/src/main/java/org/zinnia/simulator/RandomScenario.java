@@ -62,17 +62,17 @@ public final class RandomScenario {
         RandomChoices.selectBanks(
             random, BankSet.of(IntStream.range(0, size).toArray()), maliciousCount);
     boolean isLarge = size > 10;
-    ReplicaConfig base = ClusterOptions.DEFAULT_CONFIG;
+    ReplicaConfig base = ReplicaConfig.DEFAULT;
+    // The default distance needs minutes of history, and would leave snapshots untested.
     ReplicaConfig config =
         new ReplicaConfig(
-            isLarge ? 400 : RandomChoices.selectElement(random, List.of(40, 150, 300)),
-            isLarge ? 600 : base.idleBlockIntervalMillis(),
-            RandomChoices.selectElement(random, List.of(0, 700, 1_500, 3_000)),
-            seed % 7 == 6 ? 1 : 3,
-            base.progressTimeoutMillis(),
-            RandomChoices.selectElement(random, List.of(1_000, 3_000)),
-            isLarge ? 500 : base.gossipIntervalMillis(),
-            RandomChoices.selectElement(random, List.of(4, 4_096)),
+            base.blockIntervalMillis(),
+            base.idleBlockIntervalMillis(),
+            base.viewDurationMillis(),
+            base.timeoutUnitMillis(),
+            base.checkpointIntervalMillis(),
+            base.gossipIntervalMillis(),
+            RandomChoices.selectElement(random, List.of(4L, base.snapshotSyncDistance())),
             base.maximumPoolBytes());
     return new ClusterOptions(
         seed,

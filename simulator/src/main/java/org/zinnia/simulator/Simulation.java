@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -150,7 +151,7 @@ public final class Simulation {
         REQUIRED_CONVERGENCE_MILLIS);
   }
 
-  /** Runs until {@code bank} leads the view of every running honest replica. */
+  /** Makes the other replicas decline until {@code bank} leads at every running honest replica. */
   public void moveLeadTo(int bank) {
     if (!tryMoveLeadTo(bank, REQUIRED_CONVERGENCE_MILLIS)) {
       throw new AssertionError("bank=" + bank + " did not get the lead" + formatStatuses());
@@ -158,10 +159,10 @@ public final class Simulation {
   }
 
   boolean tryMoveLeadTo(int bank, long timeoutMillis) {
+    setDeclining(host -> host.getBank() != bank);
     List<Host> hosts = cluster.getHonestHosts().stream().filter(Host::isRunning).toList();
-    return tryRunUntil(
-        () -> hosts.stream().allMatch(host -> host.getReplica().getStatus().leader() == bank),
-        timeoutMillis);
+    boolean isLeading = tryRunUntil(() -> hosts.stream().filter(Host::isRunning).allMatch(host -> host.getReplica().getStatus().leader() == bank),
+timeoutMillis); setDeclining(_ -> false); return isLeading;
   }
 
   /** Signs with the genesis key of {@code bank}, under no signing rule. */
@@ -381,6 +382,12 @@ public final class Simulation {
     governor.submitChange(epoch, List.of());
     governor.submitWaiver(epoch, seats);
     return true;
+  }
+
+  private void setDeclining(Predicate<Host> isDeclining) {
+    cluster.getHosts().stream()
+        .filter(Host::isRunning)
+        .forEach(host -> host.callReplica(replica -> replica.setDeclining(isDeclining.test(host))));
   }
 
   private void recordHiddenCommits() {

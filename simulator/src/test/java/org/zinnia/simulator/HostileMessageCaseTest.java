@@ -157,7 +157,7 @@ class HostileMessageCaseTest {
    * Withholds the liar's real first proposal of its next view, and returns a block in its place.
    */
   private Block createBlockOfLiar() {
-    simulation.runUntil(() -> simulation.getStatus(LIAR).leader() != LIAR, 10_000);
+    simulation.moveLeadTo(0);
     List<Block> withheld = new ArrayList<>();
     simulation
         .getNetwork()
@@ -169,6 +169,7 @@ class HostileMessageCaseTest {
               }
               return MessageFilter.Verdict.DELIVER;
             });
+    simulation.moveLeadTo(LIAR);
     simulation.runUntil(() -> !withheld.isEmpty(), 10_000);
     simulation.getNetwork().removeFilters();
     simulation.getHost(LIAR).pauseReplica(1_000);

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
@@ -132,7 +133,11 @@ class RestartCaseTest {
             });
     simulation.runFor(10_000);
 
-    assertThat(messages).hasSizeBetween(1, 200);
+    // The two replicas send heartbeats, at most one in 40 ms each, and little else.
+    assertThat(messages).filteredOn(Heartbeat.class::isInstance).hasSizeBetween(1, 500);
+    assertThat(messages)
+        .filteredOn(message -> !(message instanceof Heartbeat))
+        .hasSizeBetween(1, 200);
     assertThat(simulation.getStatus(0).state()).isEqualTo(ReplicaState.NO_QUORUM);
     assertThat(simulation.finishRun()).isEmpty();
   }

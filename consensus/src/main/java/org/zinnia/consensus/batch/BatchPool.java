@@ -1,60 +1,45 @@
 package org.zinnia.consensus.batch;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 
 /**
- * The batches of the current epoch that the executed chain does not contain, in order of arrival.
+ * The uncommitted batches of the current epoch, and the promises to hold them. A batch is
+ * <i>due</i> once a quorum has acknowledged it. More correct replicas than the fault bound then
+ * hold it, so every correct leader can obtain it.
  */
 public final class BatchPool {
-  /** About ten seconds of batches at full load. A later duplicate only costs skipped entries. */
-  private static final int ORDERED_DIGEST_COUNT = 32_768;
-
-  /**
-   * Ordered batches that are still served. A quorum can commit a block before the request of a
-   * distant voter arrives, and that voter would then have to fetch whole blocks.
-   */
-  private static final int RECENT_BYTES = 8 << 20;
-
-  /** Memory for a batch beyond its entries. */
-  private static final int OVERHEAD_BYTES = 256;
-
-  private static final int NO_SENDER = -1;
-
-  /**
-   * {@code sender} is the seat whose quota the batch uses; {@link #NO_SENDER} for one of an undone
-   * block.
-   */
-  record PooledBatch(Batch batch, int sender, long arrivalMillis) {
-    /** Returns whether it came from a peer other than its origin, so that few may hold it. */
-    boolean isRelayed() {
-      return sender != NO_SENDER && sender != batch.getOrigin();
-    }
-  }
-
   private final ReplicaContext context;
   private final Map<Digest, PooledBatch> batches = new LinkedHashMap<>();
-  private final Set<Digest> orderedDigests = BoundedMap.createSet(ORDERED_DIGEST_COUNT);
-  private final LinkedHashMap<Digest, Batch> recentBatches = new LinkedHashMap<>();
-  private long recentBytes;
-  private Consumer<Digest> onObtained = _ -> {};
-
-  /** Relayed batches have their own quota, so that they cannot displace their sender's own. */
-  private final long[] quotaBytes = new long[2 * Ids.MAXIMUM_BANK_COUNT];
+  private final Map<Integer, OriginQueue> origins = new TreeMap<>();
+  private final List<PooledBatch> unannouncedBatches = new ArrayList<>();
+  private final CommittedBatches committed = new CommittedBatches();
+  private final Acknowledgements acknowledgements;
+  private final BatchQuotas quotas;
+  private Consumer<Digest> onMissing = _ -> {};
+  private long nextSequence;
 
   public BatchPool(ReplicaContext context) {
     this.context = context;
+    acknowledgements = new Acknowledgements(context, this::onHoldersChanged);
+    quotas = new BatchQuotas(context.getConfig().maximumPoolBytes());
   }
 
   public @Nullable Batch getBatch(Digest digest) {
@@ -62,99 +47,227 @@ public final class BatchPool {
     return pooled == null ? null : pooled.batch;
   }
 
-  /** Returns the age of the oldest batch of {@code origin}, or 0 if there is none. */
-  public long getWaitMillis(int origin) {
-    for (PooledBatch pooled : batches.values()) {
-      if (pooled.batch.getOrigin() == origin) {
-        return context.getTimeMillis() - pooled.arrivalMillis;
-      }
+  /** Throws unless a block at {@code height} on the executed chain may have {@code payload}. */
+  public void verifyPayload(EntryPayload payload, long height) {
+    InvalidDataException.require(
+        BatchWeight.of(payload) <= BatchWeight.BLOCK_LIMIT,
+        "block weight=%d exceeds %d",
+        BatchWeight.of(payload),
+        BatchWeight.BLOCK_LIMIT);
+    Set<Digest> digests = new HashSet<>();
+    for (Digest digest : payload.batchDigests()) {
+      InvalidDataException.require(
+          digests.add(digest) && !isRepeated(digest, height),
+          "the block at height %d repeats batch %s",
+          height,
+          digest);
     }
-    return 0;
   }
 
-  /** Removes the batches of an executed block. */
-  public void markOrdered(List<Digest> digests) {
+  /** Returns when the longest wait of any origin began, or {@code Long.MAX_VALUE}. */
+  public long getWaitStartMillis() {
+    long startMillis = Acknowledgements.NOT_DUE;
+    for (OriginQueue queue : origins.values()) {
+      startMillis = Math.min(startMillis, queue.getWaitStartMillis());
+    }
+    return startMillis;
+  }
+
+  public void onBlockExecuted(FullBlock block) {
+    for (Batch batch : listPooledBatches(block)) {
+      PooledBatch pooled = batches.get(batch.getDigest());
+      setOrdered(pooled == null ? insertBatch(batch, null) : pooled, true);
+    }
+  }
+
+  /** Takes back the block's batches, so that they are proposed again. */
+  public void onBlockUndone(FullBlock block) {
+    listPooledBatches(block).stream()
+        .map(batch -> batches.get(batch.getDigest()))
+        .filter(Objects::nonNull)
+        .forEach(pooled -> setOrdered(pooled, false));
+  }
+
+  public void onBlockCommitted(FullBlock block) {
+    if (block.getHeader().epoch() != context.getEpoch()) {
+      return;
+    }
+    List<Digest> digests = listPooledBatches(block).stream().map(Batch::getDigest).toList();
+    committed.addBlock(block.getHeader().height(), digests);
     for (Digest digest : digests) {
-      Batch batch = getBatch(digest);
-      if (batch != null) {
-        retainBatch(batch);
+      PooledBatch pooled = batches.get(digest);
+      if (pooled != null) {
+        // A leader could forge any other batch to fill an origin's share.
+        if (pooled.isAuthentic) {
+          getQueue(pooled).recordCommit(context.getTimeMillis(), BatchWeight.of(pooled.batch));
+        }
+        removeBatch(pooled);
+        committed.retainBatch(pooled);
       }
-      removeBatch(digest);
-      orderedDigests.add(digest);
-      onObtained.accept(digest);
+      acknowledgements.removeDigest(digest);
     }
   }
 
-  /** Takes back the batches of an undone block, so that they are proposed again. */
-  public void restoreBatches(List<Batch> undone) {
-    for (Batch batch : undone) {
-      orderedDigests.remove(batch.getDigest());
-      if (batch.getEpoch() == context.getEpoch() && batch.getOrigin() != Batch.REPLAY_ORIGIN) {
-        batches.putIfAbsent(
-            batch.getDigest(), new PooledBatch(batch, NO_SENDER, context.getTimeMillis()));
-        onObtained.accept(batch.getDigest());
-      }
-    }
-  }
-
+  /** Call this when the epoch changes, or a snapshot replaces the chain. */
   public void clear() {
     batches.clear();
-    Arrays.fill(quotaBytes, 0);
+    origins.clear();
+    unannouncedBatches.clear();
+    committed.clear();
+    acknowledgements.clear();
+    quotas.clear();
   }
 
-  /** {@code listener} sees the batches that come from an executed or undone block. */
-  void setBlockBatchListener(Consumer<Digest> listener) {
-    onObtained = listener;
+  /** Returns whether a block at {@code height} on the executed chain would repeat the batch. */
+  boolean isRepeated(Digest digest, long height) {
+    PooledBatch pooled = batches.get(digest);
+    return (pooled != null && pooled.isOrdered) || committed.isInAncestors(digest, height);
   }
 
-  /** Returns false if {@code sender} would exceed {@code limitBytes}. */
-  boolean addBatch(Batch batch, int sender, long limitBytes) {
-    if (quotaBytes[getQuotaIndex(batch, sender)] + getSize(batch) > limitBytes) {
-      return false;
+  /** {@code listener} sees the digests that a correct replica holds and this one lacks. */
+  void setMissingBatchListener(Consumer<Digest> listener) {
+    onMissing = listener;
+  }
+
+  /** Returns the held batch, or null if it is new and {@code account} has no room for it. */
+  @Nullable PooledBatch addBatch(Batch batch, BatchQuotas.Account account) {
+    PooledBatch pooled = batches.get(batch.getDigest());
+    return pooled == null && quotas.tryCharge(account, batch)
+        ? insertBatch(batch, account)
+        : pooled;
+  }
+
+  void markFromOrigin(PooledBatch pooled) {
+    updateBatch(pooled, () -> pooled.isFromOrigin = true);
+    acknowledgeBatch(pooled);
+  }
+
+  void setOrdered(PooledBatch pooled, boolean isOrdered) {
+    updateBatch(pooled, () -> pooled.isOrdered = isOrdered);
+    if (pooled.account != null && pooled.account.reason() == BatchQuotas.Reason.PROPOSED) {
+      quotas.releaseCharge(pooled);
     }
-    if (batches.putIfAbsent(
-            batch.getDigest(), new PooledBatch(batch, sender, context.getTimeMillis()))
-        == null) {
-      quotaBytes[getQuotaIndex(batch, sender)] += getSize(batch);
+  }
+
+  /**
+   * An acknowledgement that arrives after the commit is ignored. That ends well before a correct
+   * replica accepts the batch again, so a leader never ignores a batch that is due elsewhere.
+   */
+  void addAcknowledgement(int bank, Heartbeat.Acknowledgement acknowledgement) {
+    Digest digest = acknowledgement.digest();
+    if (!committed.isInLatestBlocks(digest, CommittedBatches.ANCESTOR_COUNT / 2)) {
+      acknowledgements.addHolder(
+          digest, bank, context.getTimeMillis() + acknowledgement.remainingMillis());
     }
-    return true;
   }
 
-  void removeBatch(Digest digest) {
-    PooledBatch pooled = batches.remove(digest);
-    if (pooled != null && pooled.sender != NO_SENDER) {
-      quotaBytes[getQuotaIndex(pooled.batch, pooled.sender)] -= getSize(pooled.batch);
-    }
+  /** Returns the batches that this replica has acknowledged since the last call. */
+  List<PooledBatch> pollUnannouncedBatches() {
+    List<PooledBatch> polled = List.copyOf(unannouncedBatches);
+    unannouncedBatches.clear();
+    return polled;
   }
 
-  /** Returns a batch that is unordered or was ordered recently. */
-  @Nullable Batch getServedBatch(Digest digest) {
-    Batch unordered = getBatch(digest);
-    return unordered == null ? recentBatches.get(digest) : unordered;
+  /** Drops what has expired, and reports again what is missing. */
+  void removeExpired() {
+    long nowMillis = context.getTimeMillis();
+    batches.values().stream()
+        .filter(pooled -> !pooled.isOrdered && pooled.expiryMillis <= nowMillis)
+        .toList()
+        .forEach(this::removeBatch);
+    acknowledgements.removeExpired();
+    acknowledgements.getDigests().stream()
+        .filter(digest -> !batches.containsKey(digest) && acknowledgements.hasCorrectHolder(digest))
+        .forEach(onMissing);
   }
 
-  boolean isOrdered(Digest digest) {
-    return orderedDigests.contains(digest);
+  /** Returns a batch that is uncommitted or was committed recently. */
+  @Nullable PooledBatch findServedBatch(Digest digest) {
+    PooledBatch uncommitted = batches.get(digest);
+    return uncommitted == null ? committed.findBatch(digest) : uncommitted;
   }
 
   Collection<PooledBatch> getBatches() {
     return batches.values();
   }
 
-  private void retainBatch(Batch batch) {
-    if (recentBatches.putIfAbsent(batch.getDigest(), batch) == null) {
-      recentBytes += getSize(batch);
+  Collection<OriginQueue> getQueues() {
+    return origins.values();
+  }
+
+  OriginQueue getQueue(PooledBatch pooled) {
+    return origins.computeIfAbsent(pooled.batch.getOrigin(), OriginQueue::new);
+  }
+
+  Acknowledgements getAcknowledgements() {
+    return acknowledgements;
+  }
+
+  CommittedBatches getCommitted() {
+    return committed;
+  }
+
+  private List<Batch> listPooledBatches(FullBlock block) {
+    BlockHeader header = block.getHeader();
+    return header.epoch() == context.getEpoch() && !header.hasFlag(BlockHeader.REPLAY)
+        ? block.batches()
+        : List.of();
+  }
+
+  private PooledBatch insertBatch(Batch batch, BatchQuotas.@Nullable Account account) {
+    PooledBatch pooled =
+        new PooledBatch(batch, nextSequence++, context.getTimeMillis(), computeExpiryMillis());
+    pooled.account = account;
+    batches.put(batch.getDigest(), pooled);
+    onHoldersChanged(batch.getDigest());
+    return pooled;
+  }
+
+  private void removeBatch(PooledBatch pooled) {
+    batches.remove(pooled.getDigest());
+    getQueue(pooled).removeBatch(pooled);
+    quotas.releaseCharge(pooled);
+  }
+
+  private void updateBatch(PooledBatch pooled, Runnable change) {
+    OriginQueue queue = getQueue(pooled);
+    queue.removeBatch(pooled);
+    change.run();
+    queue.addBatch(pooled);
+  }
+
+  private void onHoldersChanged(Digest digest) {
+    PooledBatch pooled = batches.get(digest);
+    boolean hasCorrectHolder = acknowledgements.hasCorrectHolder(digest);
+    if (pooled == null) {
+      if (hasCorrectHolder) {
+        onMissing.accept(digest);
+      }
+      return;
     }
-    while (recentBytes > RECENT_BYTES) {
-      recentBytes -= getSize(recentBatches.pollFirstEntry().getValue());
+    pooled.holders = acknowledgements.getHolders(digest);
+    long dueMillis = acknowledgements.getDueMillis(digest);
+    if (dueMillis != pooled.dueMillis) {
+      updateBatch(pooled, () -> pooled.dueMillis = dueMillis);
+    }
+    if (hasCorrectHolder) {
+      acknowledgeBatch(pooled);
     }
   }
 
-  private static int getQuotaIndex(Batch batch, int sender) {
-    return 2 * sender + (sender == batch.getOrigin() ? 0 : 1);
+  private void acknowledgeBatch(PooledBatch pooled) {
+    int ownBank = context.getPeers().getOwnBank();
+    if (!pooled.isAuthentic) {
+      pooled.isAuthentic = true;
+      pooled.expiryMillis = computeExpiryMillis();
+      if (ownBank >= 0) {
+        unannouncedBatches.add(pooled);
+        acknowledgements.addHolder(pooled.getDigest(), ownBank, pooled.expiryMillis);
+      }
+    }
   }
 
-  private static int getSize(Batch batch) {
-    return batch.getEntryBytes().length + OVERHEAD_BYTES;
+  private long computeExpiryMillis() {
+    return context.getTimeMillis() + context.getTimeouts().getBatchRetentionMillis();
   }
 }

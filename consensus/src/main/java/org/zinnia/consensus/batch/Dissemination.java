@@ -1,313 +1,254 @@
 package org.zinnia.consensus.batch;
 
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.zinnia.consensus.batch.BatchPool.PooledBatch;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Budget;
-import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
+import org.zinnia.consensus.message.DisseminationMessage.BatchRequest;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 
 /**
- * Moves batches between replicas. A batch is acknowledged only once it has stayed unordered for a
- * while, so the normal case costs one message for each batch and peer. A batch that more than the
- * fault bound have acknowledged is fetched and acknowledged by all, so a quorum that one correct
- * replica sees soon becomes a quorum that the leader sees.
+ * Moves batches between replicas. An origin sends each batch to all, and every holder acknowledges
+ * it. A batch that more seats than the fault bound acknowledge is fetched and acknowledged by all,
+ * so a batch that is due at one correct replica soon reaches the leader.
  */
 public final class Dissemination {
-  private static final int ACKNOWLEDGED_DIGEST_COUNT = 1_024;
-  private static final int AVAILABLE_DIGEST_COUNT = 16 * ACKNOWLEDGED_DIGEST_COUNT;
+  private static final int PROPOSED_DIGEST_COUNT = 32_768;
 
-  /** A batch is dropped after this many progress timeouts; its gateways have retried by then. */
-  private static final int EXPIRY_TIMEOUT_COUNT = 15;
-
-  /**
-   * Peers order this replica's batches a little later than it does, so it uses only part of its
-   * quota.
-   */
-  private static final int OWN_QUOTA_DIVISOR = 4;
+  /** The connection and the epoch in which a peer was sent everything uncommitted. */
+  private record Session(int connectionCount, int epoch) {}
 
   private final ReplicaContext context;
   private final BatchPool pool;
-  private final IntervalTimer acknowledgementTimer;
-  private final BatchFetcher fetcher;
-  private final Acknowledgements acknowledgements = new Acknowledgements();
-  private final OriginPenalties penalties;
-  private final Set<Digest> resentDigests = BoundedMap.createSet(ACKNOWLEDGED_DIGEST_COUNT);
+  private final HolderFetcher<Digest> fetcher;
+  private final BatchServer server;
 
-  /**
-   * The batches that a quorum has acknowledged at any time. A peer's list omits a batch while an
-   * uncommitted block holds it, and a leader that forgot the quorum would seem to censor.
-   */
-  private final Set<Digest> availableDigests = BoundedMap.createSet(AVAILABLE_DIGEST_COUNT);
+  /** The leader that named each missing batch. */
+  private final Map<Digest, Integer> proposers = new BoundedMap<>(PROPOSED_DIGEST_COUNT);
 
-  private Map<Digest, Long> quorumSinceMillis = Map.of();
-  private long spareRoomMillis = Long.MIN_VALUE;
-  private long omissionMillis = Long.MIN_VALUE;
+  private final Map<Peer, Session> sessions = new WeakHashMap<>();
+  private final Map<Integer, Long> lateArrivalMillisByOrigin = new HashMap<>();
+  private long nextExpiryMillis = Long.MIN_VALUE;
+  private boolean isCatchingUp;
 
   public Dissemination(ReplicaContext context, BatchPool pool) {
     this.context = context;
     this.pool = pool;
-    penalties = new OriginPenalties(context);
-    fetcher = new BatchFetcher(context);
-    // A view's first proposal names the batches of abandoned blocks before those are undone. A
-    // batch that a fetched block has ordered must not enter the pool when its own message arrives.
-    pool.setBlockBatchListener(fetcher::completeBatch);
-    acknowledgementTimer = new IntervalTimer(context.getConfig().progressTimeoutMillis() / 4);
+    fetcher = new HolderFetcher<>(context, this::findSources, this::sendRequest);
+    server = new BatchServer(context);
+    pool.setMissingBatchListener(fetcher::addItem);
   }
 
-  /** Returns false if too many of this replica's batches are still unordered. */
+  /**
+   * Returns false if too many of this replica's batches are uncommitted, or if no block may contain
+   * this one again.
+   */
   public boolean submitBatch(Batch batch) {
-    if (!pool.addBatch(
-        batch, batch.getOrigin(), context.getConfig().maximumPoolBytes() / OWN_QUOTA_DIVISOR)) {
-      return false;
+    PooledBatch pooled = addFromOrigin(batch, BatchQuotas.Reason.SUBMITTED);
+    if (pooled != null) {
+      pool.markFromOrigin(pooled);
+      context.getPeers().broadcast(new BatchMessage(batch));
     }
-    context.getPeers().broadcast(new DisseminationMessage.BatchMessage(batch));
-    return true;
+    return pooled != null;
   }
 
   public void onBatch(Peer peer, Batch batch) {
     if (peer.getBank() < 0 || batch.getEpoch() != context.getEpoch()) {
       return;
     }
-    long quotaBytes = context.getConfig().maximumPoolBytes();
-    if (fetcher.completeBatch(batch.getDigest())) {
-      pool.addBatch(batch, peer.getBank(), 2 * quotaBytes);
-    } else if (batch.getOrigin() == peer.getBank() && !pool.isOrdered(batch.getDigest())) {
-      pool.addBatch(batch, peer.getBank(), quotaBytes);
+    boolean isFromOrigin = batch.getOrigin() == peer.getBank();
+    PooledBatch pooled =
+        isFromOrigin ? addFromOrigin(batch, BatchQuotas.Reason.SENT_BY_ORIGIN) : null;
+    if (pooled != null) {
+      pool.markFromOrigin(pooled);
     }
-  }
-
-  /** {@code proposedBatches} are those of the executed, uncommitted blocks. */
-  public void onBatchRequest(Peer peer, List<Digest> digests, Stream<Batch> proposedBatches) {
-    Set<Digest> requested = new LinkedHashSet<>(digests);
-    Stream<Batch> pooledBatches =
-        requested.stream().map(pool::getServedBatch).filter(Objects::nonNull);
-    for (Batch batch :
-        Stream.concat(
-                pooledBatches,
-                proposedBatches.filter(
-                    batch ->
-                        requested.contains(batch.getDigest())
-                            && pool.getServedBatch(batch.getDigest()) == null))
-            .toList()) {
-      Message answer = new DisseminationMessage.BatchMessage(batch);
-      if (!context.admitWork(peer, answer, Budget.BATCH_BYTES, batch.getEntryBytes().length)) {
-        return;
-      }
-      context.getPeers().send(peer, answer);
-      if (peer.getBank() >= 0) {
-        penalties.recordFetch(batch, peer.getBank());
+    if (pooled != null || addRequested(batch)) {
+      proposers.remove(batch.getDigest());
+      if (fetcher.removeItem(batch.getDigest()) && isFromOrigin) {
+        lateArrivalMillisByOrigin.put(peer.getBank(), context.getTimeMillis());
       }
     }
   }
 
-  public void onAcknowledgement(Peer peer, List<Digest> digests) {
-    if (peer.getBank() < 0) {
-      return;
+  public void onBatchRequest(Peer peer, List<Digest> digests) {
+    for (Digest digest : digests) {
+      PooledBatch pooled = pool.findServedBatch(digest);
+      if (pooled != null) {
+        server.addRequest(peer, pooled);
+        recordFetch(pooled, peer.getBank());
+      }
     }
-    acknowledgements.replaceList(peer.getBank(), digests);
-    digests.stream().filter(this::isHeldByQuorum).forEach(availableDigests::add);
-    // Among f + 1 holders is an honest one, and each of them is tried in turn.
-    fetchBatches(
-        digests.stream()
-            .filter(
-                digest ->
-                    pool.getBatch(digest) == null
-                        && !pool.isOrdered(digest)
-                        && hasCorrectHolder(digest))
-            .toList(),
-        peer);
   }
 
-  /** Asks {@code source} for those of {@code digests} that do not arrive from their origin soon. */
-  public void fetchBatches(List<Digest> digests, Peer source) {
+  /** Takes the acknowledgements of a heartbeat of the current epoch. */
+  public void onAcknowledgements(Peer peer, List<Heartbeat.Acknowledgement> acknowledgements) {
+    if (peer.getBank() >= 0) {
+      acknowledgements.forEach(received -> pool.addAcknowledgement(peer.getBank(), received));
+    }
+  }
+
+  /** Returns the acknowledgements that no heartbeat has carried yet. */
+  public List<Heartbeat.Acknowledgement> pollAcknowledgements() {
+    return createAcknowledgements(pool.pollUnannouncedBatches());
+  }
+
+  /**
+   * If {@code peer} has just connected or entered the epoch, sends it this replica's own batches
+   * and returns all acknowledgements for it. Otherwise returns none.
+   */
+  public List<Heartbeat.Acknowledgement> repeatToNewPeer(Peer peer) {
+    Session session = new Session(peer.getConnectionCount(), context.getEpoch());
+    long nowMillis = context.getTimeMillis();
+    if (peer.getBank() < 0
+        || session.equals(sessions.get(peer))
+        || !peer.hasBudget(Budget.REPEATS, nowMillis)) {
+      return List.of();
+    }
+    peer.chargeBudget(Budget.REPEATS, 1, nowMillis);
+    sessions.put(peer, session);
+    pool.getBatches().stream()
+        .filter(this::isOwn)
+        .forEach(pooled -> context.getPeers().send(peer, new BatchMessage(pooled.batch)));
+    return createAcknowledgements(pool.getBatches());
+  }
+
+  /** Fetches those batches of a proposal of {@code leader} that do not arrive soon. */
+  public void fetchBatches(List<Digest> digests, int leader) {
     for (Digest digest : digests) {
       if (pool.getBatch(digest) == null) {
-        fetcher.addSource(digest, source);
+        proposers.put(digest, leader);
+        fetcher.addItem(digest);
       }
     }
   }
 
   /**
-   * Returns the oldest batches that fit a block, leaving out those that voters would have to fetch.
+   * Returns whether this replica is behind in reading its links: many batches are missing, and
+   * those of most origins are arriving late. Faulty origins alone are too few to feign that.
    */
-  public List<Batch> selectBatches() {
-    List<Batch> selected = new ArrayList<>();
-    int entryCount = 0;
+  public boolean isBacklogged() {
+    int seatCount = context.getCommittee().getSize();
+    long sinceMillis = context.getTimeMillis() - context.getTimeouts().unitMillis();
+    return fetcher.getItemCount() > 2 * seatCount
+        && lateArrivalMillisByOrigin.values().stream().filter(time -> time > sinceMillis).count()
+            > seatCount / 2;
+  }
+
+  /**
+   * Returns when more work is due.
+   *
+   * @param isChainReady false while this replica fetches whole blocks, and so no batches
+   */
+  public long runTasks(int leader, boolean isChainReady) {
+    isCatchingUp = !isChainReady;
+    if (context.getTimeMillis() >= nextExpiryMillis) {
+      nextExpiryMillis = context.getTimeMillis() + context.getTimeouts().unitMillis();
+      pool.removeExpired();
+      resendOwnBatches();
+    }
+    return Math.min(fetcher.sendRequests(isBacklogged()), server.sendBatches(leader));
+  }
+
+  private @Nullable PooledBatch addFromOrigin(Batch batch, BatchQuotas.Reason reason) {
+    return pool.getCommitted().isInLatestBlocks(batch.getDigest(), CommittedBatches.ANCESTOR_COUNT)
+        ? null
+        : pool.addBatch(batch, new BatchQuotas.Account(reason, batch.getOrigin()));
+  }
+
+  private boolean addRequested(Batch batch) {
+    if (pool.getAcknowledgements().hasCorrectHolder(batch.getDigest())
+        && tryAddBatch(batch, BatchQuotas.Reason.ACKNOWLEDGED, batch.getOrigin())) {
+      return true;
+    }
+    int proposer = findProposer(batch.getDigest());
+    return proposer >= 0 && tryAddBatch(batch, BatchQuotas.Reason.PROPOSED, proposer);
+  }
+
+  private boolean tryAddBatch(Batch batch, BatchQuotas.Reason reason, int bank) {
+    return pool.addBatch(batch, new BatchQuotas.Account(reason, bank)) != null;
+  }
+
+  /** Returns -1 if no proposal needs the batch: a fetched block can commit it meanwhile. */
+  private int findProposer(Digest digest) {
+    return pool.getCommitted().isInLatestBlocks(digest, CommittedBatches.ANCESTOR_COUNT / 2)
+        ? -1
+        : proposers.getOrDefault(digest, -1);
+  }
+
+  private BankSet findSources(Digest digest) {
+    Acknowledgements acknowledgements = pool.getAcknowledgements();
+    int proposer = findProposer(digest);
+    if (isCatchingUp
+        || pool.getBatch(digest) != null
+        || (proposer < 0 && !acknowledgements.hasCorrectHolder(digest))) {
+      return BankSet.EMPTY;
+    }
+    BankSet holders = acknowledgements.getHolders(digest);
+    return proposer < 0 ? holders : holders.add(proposer);
+  }
+
+  private void sendRequest(Peer peer, List<Digest> digests) {
+    int count = Math.min(digests.size(), Message.MAXIMUM_DIGEST_COUNT);
+    context.getPeers().send(peer, new BatchRequest(List.copyOf(digests.subList(0, count))));
+  }
+
+  /** Only more requesters than the fault bound count, so faulty seats cannot frame an origin. */
+  private void recordFetch(PooledBatch pooled, int requester) {
+    if (pooled.isOrdered
+        && pooled.isFromOrigin
+        && requester >= 0
+        && !pooled.requesters.contains(requester)) {
+      pooled.requesters = pooled.requesters.add(requester);
+      if (pooled.requesters.size() > Thresholds.getFaultBound(context.getCommittee().getSize())) {
+        pool.getQueue(pooled).penaltyEndMillis =
+            context.getTimeMillis() + context.getTimeouts().getPenaltyMillis();
+      }
+    }
+  }
+
+  /**
+   * A batch that too few replicas received is fetched by nobody. A backlogged peer also lacks it,
+   * so it is sent again only once.
+   */
+  private void resendOwnBatches() {
+    long beforeMillis = context.getTimeMillis() - context.getTimeouts().getResendMillis();
     for (PooledBatch pooled : pool.getBatches()) {
-      Batch batch = pooled.batch();
-      if (!hasSpareRoom(selected.size(), entryCount)) {
-        break;
-      }
-      // The last batches of an origin that has crashed may have reached only some replicas.
-      boolean needsQuorum =
-          pooled.isRelayed()
-              || penalties.isPenalized(batch.getOrigin())
-              || !context.getPeers().isReachable(batch.getOrigin());
-      if (!needsQuorum || availableDigests.contains(batch.getDigest())) {
-        selected.add(batch);
-        entryCount += batch.getEntryCount();
-      }
-    }
-    return selected;
-  }
-
-  /** Forgets which origins caused fetches. */
-  public void beginLeadership() {
-    penalties.clear();
-  }
-
-  /**
-   * Notes a valid block that was free to carry batches. It is judged at {@code receivedMillis},
-   * because a later proposal that still waits for validation may hold what this one omits.
-   */
-  public void recordBlock(EntryPayload payload, long receivedMillis) {
-    if (hasSpareRoom(payload.batchDigests().size(), payload.outcomes().length)) {
-      spareRoomMillis = context.getTimeMillis();
-      if (hasOverdueBatch(receivedMillis)) {
-        omissionMillis = receivedMillis;
+      if (isOwn(pooled)
+          && !pooled.isResent
+          && !pooled.isOrdered
+          && pooled.arrivalMillis < beforeMillis
+          && !pool.getAcknowledgements().hasCorrectHolder(pooled.getDigest())) {
+        pooled.isResent = true;
+        context.getPeers().broadcast(new BatchMessage(pooled.batch));
       }
     }
   }
 
-  /**
-   * Returns whether a block with spare room has omitted, a while into this view, a batch that a
-   * quorum holds.
-   */
-  public boolean isLeaderCensoring(long viewStartMillis) {
-    return omissionMillis >= viewStartMillis + getGraceMillis();
+  private boolean isOwn(PooledBatch pooled) {
+    return pooled.isFromOrigin && pooled.batch.getOrigin() == context.getPeers().getOwnBank();
   }
 
-  /** Sends the requests that cannot wait for {@link #runTimers}. Returns when more are due. */
-  public long runTasks() {
-    return fetcher.askNeighbors();
-  }
-
-  /** Call this periodically. */
-  public void runTimers() {
-    fetcher.sendRequests();
-    if (acknowledgementTimer.tryRestart(context.getTimeMillis())) {
-      acknowledgeUnorderedBatches();
-    }
-  }
-
-  /**
-   * Unless every seat has acknowledged a batch, the leader may not have seen a quorum yet, and the
-   * others get the time to fetch and acknowledge it.
-   */
-  private boolean hasOverdueBatch(long timeMillis) {
-    long deadlineMillis = timeMillis - getGraceMillis();
-    return quorumSinceMillis.entrySet().stream()
-        .anyMatch(
-            entry ->
-                entry.getValue() < deadlineMillis
-                    && pool.getBatch(entry.getKey()) != null
-                    && (entry.getValue() < deadlineMillis - getGraceMillis()
-                        || countHolders(entry.getKey()) + 1 >= context.getCommittee().getSize()));
-  }
-
-  private long getGraceMillis() {
-    return context.getConfig().progressTimeoutMillis() / 2;
-  }
-
-  private static boolean hasSpareRoom(int batchCount, int entryCount) {
-    return batchCount < EntryPayload.MAXIMUM_BATCH_COUNT
-        && entryCount + Batch.MAXIMUM_ENTRY_COUNT <= EntryPayload.MAXIMUM_ENTRY_COUNT;
-  }
-
-  private void acknowledgeUnorderedBatches() {
+  private List<Heartbeat.Acknowledgement> createAcknowledgements(Collection<PooledBatch> batches) {
     long nowMillis = context.getTimeMillis();
-    long timeoutMillis = context.getConfig().progressTimeoutMillis();
-    pool.getBatches().stream()
-        .takeWhile(
-            pooled -> nowMillis - pooled.arrivalMillis() > EXPIRY_TIMEOUT_COUNT * timeoutMillis)
-        .toList()
-        .forEach(pooled -> pool.removeBatch(pooled.batch().getDigest()));
-    Map<Boolean, List<PooledBatch>> byHolders =
-        pool.getBatches().stream()
-            .collect(
-                Collectors.partitioningBy(pooled -> hasCorrectHolder(pooled.batch().getDigest())));
-    List<PooledBatch> unordered =
-        Stream.concat(
-                Objects.requireNonNull(byHolders.get(true)).stream(),
-                Objects.requireNonNull(byHolders.get(false)).stream()
-                    .takeWhile(pooled -> nowMillis - pooled.arrivalMillis() > timeoutMillis / 2))
-            .toList();
-    List<PooledBatch> acknowledged = selectEvenly(unordered);
-    List<Digest> digests = acknowledged.stream().map(pooled -> pooled.batch().getDigest()).toList();
-    if (!digests.isEmpty()) {
-      context.getPeers().broadcast(new DisseminationMessage.BatchAcknowledgement(digests));
-    }
-    Map<Digest, Long> previous = quorumSinceMillis;
-    quorumSinceMillis =
-        digests.stream()
-            .filter(this::isHeldByQuorum)
-            .collect(
-                Collectors.toMap(
-                    digest -> digest, digest -> previous.getOrDefault(digest, nowMillis)));
-    if (spareRoomMillis > nowMillis - timeoutMillis / 2) {
-      resendOwnBatches(acknowledged, nowMillis - timeoutMillis);
-    }
-  }
-
-  /** Takes the first batches of each origin, so that one origin cannot crowd out the others. */
-  private List<PooledBatch> selectEvenly(List<PooledBatch> unordered) {
-    int limit = ACKNOWLEDGED_DIGEST_COUNT / context.getCommittee().getSize();
-    Map<Integer, Integer> counts = new HashMap<>();
-    List<PooledBatch> selected = new ArrayList<>();
-    for (PooledBatch pooled : unordered) {
-      if (counts.merge(pooled.batch().getOrigin(), 1, Integer::sum) <= limit
-          && selected.size() < ACKNOWLEDGED_DIGEST_COUNT) {
-        selected.add(pooled);
-      }
-    }
-    return selected;
-  }
-
-  /**
-   * A batch that was sent while a link was down reaches that peer only this way. A backlogged peer
-   * also lacks it, so each batch is sent again at most once, and only to peers that lack it.
-   */
-  private void resendOwnBatches(List<PooledBatch> acknowledged, long arrivedBeforeMillis) {
-    int ownBank = context.getPeers().getOwnBank();
-    for (PooledBatch pooled : acknowledged) {
-      Digest digest = pooled.batch().getDigest();
-      if (pooled.batch().getOrigin() == ownBank
-          && pooled.arrivalMillis() < arrivedBeforeMillis
-          && !isHeldByQuorum(digest)
-          && resentDigests.add(digest)) {
-        Message message = new DisseminationMessage.BatchMessage(pooled.batch());
-        context.getPeers().getReachablePeers().stream()
-            .filter(peer -> !acknowledgements.getHolders(digest).contains(peer.getBank()))
-            .forEach(peer -> context.getPeers().send(peer, message));
-      }
-    }
-  }
-
-  private int countHolders(Digest digest) {
-    return acknowledgements.getHolders(digest).size();
-  }
-
-  private boolean hasCorrectHolder(Digest digest) {
-    return countHolders(digest) > Thresholds.getFaultBound(context.getCommittee().getSize());
-  }
-
-  private boolean isHeldByQuorum(Digest digest) {
-    return countHolders(digest) + 1 >= context.getCommittee().getQuorum();
+    return batches.stream()
+        .filter(pooled -> pooled.isAuthentic && pooled.expiryMillis > nowMillis)
+        .map(
+            pooled ->
+                new Heartbeat.Acknowledgement(
+                    pooled.getDigest(),
+                    Math.clamp(pooled.expiryMillis - nowMillis, 0, Integer.MAX_VALUE)))
+        .toList();
   }
 }

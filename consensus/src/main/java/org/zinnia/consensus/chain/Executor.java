@@ -167,7 +167,7 @@ public final class Executor {
     while (!speculativeBlocks.isEmpty() && getHeadId().height() > height) {
       FullBlock block = speculativeBlocks.removeLast().block();
       ledger.undo(block.batches(), block.getOutcomes());
-      pool.restoreBatches(block.batches());
+      pool.onBlockUndone(block);
     }
   }
 
@@ -206,7 +206,7 @@ public final class Executor {
     speculativeBlocks.addLast(
         new ExecutedBlock(
             id, block, getHeadHistory().appendLeaf(id.hashHistoryLeaf()), results, snapshot));
-    pool.markOrdered(block.block().getEntryPayload().batchDigests());
+    pool.onBlockExecuted(block);
   }
 
   /** Makes the lowest speculative block the committed tip. */
@@ -215,6 +215,7 @@ public final class Executor {
     committedId = executed.id();
     committedHeader = executed.block().getHeader();
     committedHistory = executed.history();
+    pool.onBlockCommitted(executed.block());
     return executed;
   }
 

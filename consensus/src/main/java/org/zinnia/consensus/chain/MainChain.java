@@ -4,14 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.batch.BatchPool;
+import org.zinnia.consensus.batch.BatchSelector;
+import org.zinnia.consensus.batch.BatchWeight;
 import org.zinnia.consensus.batch.Dissemination;
-import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.BlockSlot;
 import org.zinnia.consensus.engine.InstanceChain;
+import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.BranchDownload;
 import org.zinnia.ledger.Ledger;
@@ -27,8 +30,6 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.ResultsTree;
-import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleTree;
 
@@ -42,14 +43,6 @@ public final class MainChain implements InstanceChain {
   /** Beyond this many uncommitted blocks a leader adds only an empty one to start its view. */
   private static final int UNCOMMITTED_BLOCK_LIMIT = 4 * BlockSlot.PIPELINE_WINDOW;
 
-  /** Each replica holds 6 MB for a replay block until it commits. */
-  private static final int UNCOMMITTED_REPLAY_BLOCK_LIMIT = 16;
-
-  /** An epoch's first view lasts one more progress timeout for this many entries to reconcile. */
-  private static final long ENTRIES_PER_GRACE_TIMEOUT = 1_000_000;
-
-  private static final long MAXIMUM_GRACE_TIMEOUT_COUNT = 30;
-
   private record BuiltBlock(FullBlock block, MerkleTree results) {}
 
   private final ReplicaContext context;
@@ -60,8 +53,9 @@ public final class MainChain implements InstanceChain {
   private final Dissemination dissemination;
   private final Consumer<Certificate> onConflict;
   private final BlockId startId;
-  private final long creationMillis;
-  private long graceMillis = -1;
+  private final BatchSelector selector;
+  private final ReplayWait replayWait;
+  private long replayEndMillis = Long.MIN_VALUE;
 
   /** The branch of the last prepare certificate whose blocks were fetched. */
   private @Nullable Branch preparedBranch;
@@ -87,8 +81,9 @@ public final class MainChain implements InstanceChain {
     this.dissemination = dissemination;
     this.onConflict = onConflict;
     startId = context.getHistory().getStartHeader(context.getEpoch()).computeId();
-    creationMillis = context.getTimeMillis();
-    lastCheckpointMillis = creationMillis;
+    selector = new BatchSelector(context, pool);
+    replayWait = new ReplayWait(context);
+    lastCheckpointMillis = context.getTimeMillis();
   }
 
   @Override
@@ -109,16 +104,25 @@ public final class MainChain implements InstanceChain {
         && executor.getLedger().isReplayPrepared();
   }
 
-  /** The replicas of the losing side must first execute the winner from the fork on. */
   @Override
-  public boolean isAwaitingPeers() {
-    if (context.getEpoch() == 0 || getCommittedHeight() != startId.height()) {
-      return false;
+  public long pollWaitStartMillis() {
+    if (!executor.isReplaying()) {
+      return Math.max(pool.getWaitStartMillis(), replayEndMillis);
     }
-    if (graceMillis < 0) {
-      graceMillis = computeGraceMillis(context.getHistory().getRecords().getLast().decision());
-    }
-    return context.getTimeMillis() - creationMillis < graceMillis;
+    replayEndMillis = context.getTimeMillis();
+    return replayWait.pollWaitStartMillis(getCommittedHeight(), getDerivedHeight());
+  }
+
+  @Override
+  public long getDerivedHeight() {
+    return executor.isReplaying() && isReady()
+        ? getCommittedHeight() + ReplayWait.WINDOW_BLOCK_COUNT
+        : 0;
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return executor.getLedger().isReplaying() || selector.isLastBlockFull();
   }
 
   @Override
@@ -134,20 +138,14 @@ public final class MainChain implements InstanceChain {
   }
 
   @Override
-  public void prefetchProposal(Block block, Peer leader) {
+  public void prefetchProposal(Block block, int leader) {
     // A late proposal's block may have been fetched. Its batches must not enter the pool again.
     if (!block.header().hasFlag(BlockHeader.REPLAY)
+        && BatchWeight.of(block.getEntryPayload()) <= BatchWeight.BLOCK_LIMIT
         && isReady()
         && block.header().height() > getCommittedHeight()
         && !executor.isExecuted(block.header().computeId())) {
       dissemination.fetchBatches(block.getEntryPayload().batchDigests(), leader);
-    }
-  }
-
-  @Override
-  public void recordProposal(Block block, long receivedMillis) {
-    if (!block.header().hasFlag(BlockHeader.REPLAY)) {
-      dissemination.recordBlock(block.getEntryPayload(), receivedMillis);
     }
   }
 
@@ -196,26 +194,21 @@ public final class MainChain implements InstanceChain {
 
   @Override
   public @Nullable Block buildBlock(BlockSlot slot, boolean isDue) {
-    boolean isOverLimit =
-        slot.parentId().height() - getCommittedHeight()
-            >= (executor.getLedger().isReplaying()
-                ? UNCOMMITTED_REPLAY_BLOCK_LIMIT
-                : UNCOMMITTED_BLOCK_LIMIT);
+
     if (!isReady()
         || moveHead(slot.parentId(), slot.justify()) != Validity.VALID
         || !executor.prepareNextBlock()) {
       return null;
     }
-    if (executor.getHeadHeader().getRank(slot.epoch()).view() < slot.view()) {
-      dissemination.beginLeadership();
-    } else if (isOverLimit) {
+    boolean isOverLimit = isOverUncommittedLimit();
+    if (isOverLimit && !startsView(slot)) {
       return null;
     }
     Ledger ledger = executor.getLedger();
     List<Batch> batches =
         ledger.isReplaying()
             ? ledger.getReplayBatches()
-            : isOverLimit ? List.of() : dissemination.selectBatches();
+            : isOverLimit ? List.of() : selectBatches(slot);
     if (batches.isEmpty() && !isDue && !ledger.isReplaying()) {
       return null;
     }
@@ -224,37 +217,13 @@ public final class MainChain implements InstanceChain {
             >= context.getConfig().checkpointIntervalMillis();
     BuiltBlock built = executeBlock(slot, batches, isCheckpointDue);
     storeBlock(built.block.getHeader().computeId(), built);
-    recordProposal(built.block.block(), context.getTimeMillis());
+
     return built.block.block();
   }
 
   @Override
   public void commitBlock(VerifiedCertificate committed) {
     committer.addTarget(committed);
-  }
-
-  @Override
-  public boolean isLeaderCensoring(long viewStartMillis) {
-    return dissemination.isLeaderCensoring(viewStartMillis);
-  }
-
-  @Override
-  public long getOwnBatchWaitMillis() {
-    return pool.getWaitMillis(context.getPeers().getOwnBank());
-  }
-
-  private long computeGraceMillis(Decision decision) {
-    long entryCount = 0;
-    for (DisplacedSegment segment : decision.displaced()) {
-      BlockId forkId = context.getStore().getCommittedId(segment.forkHeight());
-      BlockHeader fork = forkId == null ? null : context.getStore().getHeader(forkId);
-      if (fork != null && segment.isCommitted()) {
-        entryCount = Math.max(entryCount, decision.winner().entryCount() - fork.entryCount());
-      }
-    }
-    return Math.min(entryCount, MAXIMUM_GRACE_TIMEOUT_COUNT * ENTRIES_PER_GRACE_TIMEOUT)
-        * context.getConfig().progressTimeoutMillis()
-        / ENTRIES_PER_GRACE_TIMEOUT;
   }
 
   /**
@@ -319,13 +288,16 @@ public final class MainChain implements InstanceChain {
         context.getEpoch());
     BlockSlot slot = BlockSlot.of(block);
     slot.verifyPosition(executor.getHeadHeader(), this);
-    if (!executor.prepareNextBlock()) {
+    boolean isReplay = executor.getLedger().isReplaying();
+    if (!isReplay) {
+      pool.verifyPayload(block.getEntryPayload(), id.height());
+    }
+    boolean isExempt =
+        startsView(slot) && (isReplay || block.getEntryPayload().batchDigests().isEmpty());
+    if ((isOverUncommittedLimit() && !isExempt) || !executor.prepareNextBlock()) {
       return Validity.PENDING;
     }
-    List<Batch> batches =
-        executor.getLedger().isReplaying()
-            ? executor.getLedger().getReplayBatches()
-            : batchSource.get();
+    List<Batch> batches = isReplay ? executor.getLedger().getReplayBatches() : batchSource.get();
     if (batches == null) {
       return Validity.PENDING;
     }
@@ -337,6 +309,28 @@ public final class MainChain implements InstanceChain {
     }
     storeBlock(id, built);
     return Validity.VALID;
+  }
+
+  private boolean startsView(BlockSlot slot) {
+    return executor.getHeadHeader().getRank(slot.epoch()).view() < slot.view();
+  }
+
+  private boolean isOverUncommittedLimit() {
+    return executor.getHeadHeader().height() - getCommittedHeight()
+        >= (executor.getLedger().isReplaying()
+            ? ReplayWait.WINDOW_BLOCK_COUNT
+            : UNCOMMITTED_BLOCK_LIMIT);
+  }
+
+  private List<Batch> selectBatches(BlockSlot slot) {
+    long preparedHeight = slot.justify() == null ? 0 : slot.justify().getRank().height();
+    Stream<Batch> unprepared =
+        executor
+            .streamSpeculativeBlocks()
+            .filter(block -> block.getHeader().height() > preparedHeight)
+            .flatMap(block -> block.batches().stream());
+    return selector.selectBatches(
+        slot.parentId().height() + 1, unprepared, getCommittedHeight() - startId.height());
   }
 
   /** Returns null while a batch is missing. */

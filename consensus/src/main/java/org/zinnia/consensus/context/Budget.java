@@ -8,9 +8,12 @@ public enum Budget {
   MESSAGES(10_000, 100_000),
   /** Certificates that are verified although they may tell nothing new. */
   CERTIFICATES(50, 1_024),
-  /** Batch acknowledgements, pings, and block requests of an epoch change. */
+  /** Pings, proposal requests, and block requests of an epoch change. */
   LISTS(50, 256),
-  BATCH_BYTES(64 << 20, 128 << 20),
+  /** Acknowledged and requested batches. */
+  DIGESTS(100_000, 131_072),
+  /** New connections and epochs, on each of which the uncommitted batches are sent again. */
+  REPEATS(1, 4),
   /** The answers to requests for headers, blocks and state. */
   SYNC_BYTES(32 << 20, 64 << 20);
 

@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -25,8 +27,10 @@ public final class Peer {
   /** For each budget, when its rate will have paid for all charges. */
   private final long[] debtEndMicros = new long[Budget.values().length];
 
+  private Heartbeat.@Nullable State state;
   private int bank = -1;
   private boolean isConnected;
+  private boolean hasDatagramPath;
   private int connectionCount;
   private boolean isQuarantined;
   private long lastMessageMillis;
@@ -50,6 +54,19 @@ public final class Peer {
   /** Changes with each new connection. Messages in flight on the previous one may be lost. */
   public int getConnectionCount() {
     return connectionCount;
+  }
+
+  /** Returns the state in the peer's last heartbeat on this connection, or null. */
+  public Heartbeat.@Nullable State getState() {
+    return state;
+  }
+
+  public void setDatagramPath(boolean isUp) {
+    hasDatagramPath = isUp;
+  }
+
+  public void setState(Heartbeat.State newState) {
+    state = newState;
   }
 
   /** Keeps the highest vote of each kind and instance, to hand back when the peer restarts. */
@@ -105,11 +122,15 @@ public final class Peer {
     return isConnected;
   }
 
+  boolean hasDatagramPath() {
+    return hasDatagramPath;
+  }
+
   boolean isQuarantined() {
     return isQuarantined;
   }
 
-  long getLastMessageMillis() {
+  public long getLastMessageMillis() {
     return lastMessageMillis;
   }
 
@@ -119,6 +140,8 @@ public final class Peer {
 
   void setConnected(boolean connected, long nowMillis) {
     isConnected = connected;
+    state = null;
+    hasDatagramPath = false;
     connectionCount += connected ? 1 : 0;
     lastMessageMillis = nowMillis;
   }

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
@@ -135,12 +137,36 @@ public final class PeerTable {
     return peer.isConnected()
         && !peer.isQuarantined()
         && peer.getLastMessageMillis() > sinceMillis
-        && peer.getLastIgnoredMillis() <= sinceMillis;
+        && !isIgnored(peer);
+  }
+
+  /** Returns whether a message of the peer was recently dropped because of its invalid ones. */
+  public boolean isIgnored(Peer peer) {
+    return peer.getLastIgnoredMillis() > environment.getTimeMillis() - silenceMillis;
+  }
+
+  /** Returns the connected machines of a seat that are not quarantined. */
+  public List<Peer> getConnectedPeers(int bank) {
+    return peersByBank.getOrDefault(bank, List.of());
+  }
+
+  /** Returns the other seats that have a connected machine for which {@code condition} holds. */
+  public BankSet findSeats(Predicate<Peer> condition) {
+    BankSet seats = BankSet.EMPTY;
+    for (Peer peer : peers.values()) {
+      if (peer.getBank() >= 0
+          && peer.isConnected()
+          && !peer.isQuarantined()
+          && condition.test(peer)) {
+        seats = seats.add(peer.getBank());
+      }
+    }
+    return seats;
   }
 
   /** This machine's own seat counts as reachable. */
   public boolean isReachable(int bank) {
-    for (Peer peer : peersByBank.getOrDefault(bank, List.of())) {
+    for (Peer peer : getConnectedPeers(bank)) {
       if (isReachable(peer)) {
         return true;
       }
@@ -163,7 +189,7 @@ public final class PeerTable {
   }
 
   public void sendToBank(int bank, Message message) {
-    peersByBank.getOrDefault(bank, List.of()).forEach(peer -> send(peer, message));
+    getConnectedPeers(bank).forEach(peer -> send(peer, message));
   }
 
   /** Sends to every connected peer that is not a proven culprit or a replaced machine. */

@@ -30,7 +30,9 @@ public final class ReplicaContext {
   private final ReplicaSetup setup;
   private final PeerTable peers;
   private final RoundTripProbe roundTrips = new RoundTripProbe(this);
+  private final CommitteeClock clock = new CommitteeClock(this);
   private TrustState trust;
+  private boolean isDeclineRequested;
 
   public ReplicaContext(ReplicaSetup setup) {
     this.setup = setup;
@@ -142,6 +144,28 @@ public final class ReplicaContext {
 
   public RoundTripProbe getRoundTrips() {
     return roundTrips;
+  }
+
+  public CommitteeClock getClock() {
+    return clock;
+  }
+
+  /** Returns the timeouts for the measured round trips, without a leader's backoff. */
+  public Timeouts getTimeouts() {
+    return Timeouts.of(getConfig(), roundTrips.getQuorumMillis());
+  }
+
+  public boolean isDeclineRequested() {
+    return isDeclineRequested;
+  }
+
+  public void setDeclineRequested(boolean isRequested) {
+    isDeclineRequested = isRequested;
+  }
+
+  /** Returns whether this replica's seat and those that it has a datagram path to are a quorum. */
+  public boolean hasDatagramQuorum() {
+    return 1 + peers.findSeats(Peer::hasDatagramPath).size() >= getCommittee().getQuorum();
   }
 
   public EpochHistory getHistory() {

@@ -1,72 +1,130 @@
 package org.zinnia.consensus.context;
 
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.consensus.message.OrderingMessage;
+import java.util.WeakHashMap;
+import java.util.function.ToIntFunction;
+import org.zinnia.consensus.message.OrderingMessage.Ping;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.SignerRule;
 
 /**
- * Measures the round trip to each seated peer. An answer must repeat a random nonce, so no peer can
- * appear nearer than it is. The results only choose whom to ask first.
+ * Measures the round trip to each seated peer, as the least of its last three pings: a pause at
+ * either end only lengthens a sample. An answer must repeat a random nonce.
  */
 public final class RoundTripProbe {
-  private static final long UNKNOWN = Long.MAX_VALUE / 4;
+  public static final int UNKNOWN = Integer.MAX_VALUE;
+
+  private static final int SAMPLE_COUNT = 3;
+
+  /** An answer to an older ping is ignored, which bounds the round trip that a peer can claim. */
+  private static final int OUTSTANDING_PING_COUNT = 32;
 
   private static final class Measurement {
-    long nonce;
-    long sentMillis = Long.MIN_VALUE;
-    boolean isOutstanding;
-    long roundTripMillis = UNKNOWN;
+    final ArrayDeque<Integer> samples = new ArrayDeque<>();
+    long answeredPingMillis = Long.MIN_VALUE;
+    int recentMillis = UNKNOWN;
+    int leastMillis = UNKNOWN;
   }
 
   private final ReplicaContext context;
-  private final Map<Peer, Measurement> measurements = new LinkedHashMap<>();
+  private final Map<Long, Long> sentMillisByNonce = new BoundedMap<>(OUTSTANDING_PING_COUNT);
+  private final Map<Peer, Measurement> measurements = new WeakHashMap<>();
+  private List<Peer> nearestPeers = List.of();
+  private long nextPingMillis = Long.MIN_VALUE;
+  private int quorumMillis;
+  private int leastQuorumMillis = UNKNOWN;
 
-  public RoundTripProbe(ReplicaContext context) {
+  RoundTripProbe(ReplicaContext context) {
     this.context = context;
   }
 
-  /** Pings each new peer, and the one that was pinged the longest time ago. */
+  /** Call this periodically. */
   public void sendPings() {
-    List<Peer> peers =
-        context.getPeers().getReachablePeers().stream()
-            .filter(peer -> peer.getBank() >= 0)
-            .toList();
-    measurements.keySet().retainAll(peers);
-    measurements.entrySet().stream()
-        .min(Comparator.comparingLong(entry -> entry.getValue().sentMillis))
-        .ifPresent(entry -> sendPing(entry.getKey()));
-    peers.stream().filter(peer -> !measurements.containsKey(peer)).forEach(this::sendPing);
-  }
-
-  /** A pause at either end only lengthens a sample, so one sample at most doubles the estimate. */
-  public void onPong(Peer peer, long nonce) {
-    Measurement measurement = measurements.get(peer);
-    if (measurement != null && measurement.isOutstanding && measurement.nonce == nonce) {
-      measurement.isOutstanding = false;
-      measurement.roundTripMillis =
-          Math.min(
-              context.getTimeMillis() - measurement.sentMillis,
-              2 * measurement.roundTripMillis + 1);
+    long nowMillis = context.getTimeMillis();
+    if (nowMillis >= nextPingMillis) {
+      nextPingMillis = nowMillis + context.getTimeouts().getPingMillis();
+      long nonce = context.getEnvironment().createNonce();
+      sentMillisByNonce.put(nonce, nowMillis);
+      context.getPeers().broadcast(new Ping(nonce));
+      sortPeers();
     }
   }
 
-  /** Returns up to {@code count} peers within {@code maximumRoundTripMillis}, the nearest first. */
-  public List<Peer> findNearestPeers(int count, long maximumRoundTripMillis) {
-    return measurements.entrySet().stream()
-        .filter(entry -> entry.getValue().roundTripMillis <= maximumRoundTripMillis)
-        .sorted(Comparator.comparingLong(entry -> entry.getValue().roundTripMillis))
+  public void onPong(Peer peer, long nonce) {
+    Long sentMillis = sentMillisByNonce.get(nonce);
+    Measurement measurement = getMeasurement(peer);
+    if (sentMillis == null || sentMillis <= measurement.answeredPingMillis) {
+      return;
+    }
+    measurement.answeredPingMillis = sentMillis;
+    measurement.samples.addLast((int) Math.min(UNKNOWN, context.getTimeMillis() - sentMillis));
+    if (measurement.samples.size() > SAMPLE_COUNT) {
+      measurement.samples.removeFirst();
+    }
+    measurement.recentMillis = Collections.min(measurement.samples);
+    measurement.leastMillis = Math.min(measurement.leastMillis, measurement.recentMillis);
+    if (measurement.samples.size() == 1) {
+      sortPeers();
+    }
+  }
+
+  /** Returns the round trip to a quorum when one was last reachable, or 0. */
+  public int getQuorumMillis() {
+    return quorumMillis;
+  }
+
+  /** Returns the least round trip to a quorum since the start, or {@link #UNKNOWN}. */
+  public int getLeastQuorumMillis() {
+    return leastQuorumMillis;
+  }
+
+  /** Returns the round trip to the nearest seats that satisfy {@code rule}, or {@link #UNKNOWN}. */
+  public int computeRoundTripMillis(SignerRule rule) {
+    return computeRoundTripMillis(rule, nearestPeers, peer -> getMeasurement(peer).recentMillis);
+  }
+
+  /** Returns up to {@code count} reachable peers of {@code banks}, the nearest first. */
+  public List<Peer> findNearestPeers(BankSet banks, int count) {
+    PeerTable peers = context.getPeers();
+    return peers.getReachablePeers().stream()
+        .filter(peer -> banks.contains(peer.getBank()))
+        .sorted(Comparator.comparingInt(peer -> getMeasurement(peer).recentMillis))
         .limit(count)
-        .map(Map.Entry::getKey)
         .toList();
   }
 
-  private void sendPing(Peer peer) {
-    Measurement measurement = measurements.computeIfAbsent(peer, _ -> new Measurement());
-    measurement.nonce = context.getEnvironment().createNonce();
-    measurement.sentMillis = context.getTimeMillis();
-    measurement.isOutstanding = true;
-    context.getPeers().send(peer, new OrderingMessage.Ping(measurement.nonce));
+  private void sortPeers() {
+    Committee committee = context.getCommittee();
+    nearestPeers = findNearestPeers(committee.getBanks(), Integer.MAX_VALUE);
+    int recentMillis = computeRoundTripMillis(committee);
+    quorumMillis = recentMillis == UNKNOWN ? quorumMillis : recentMillis;
+    ToIntFunction<Peer> getLeastMillis = peer -> getMeasurement(peer).leastMillis;
+    List<Peer> sorted =
+        nearestPeers.stream().sorted(Comparator.comparingInt(getLeastMillis)).toList();
+    leastQuorumMillis =
+        Math.min(leastQuorumMillis, computeRoundTripMillis(committee, sorted, getLeastMillis));
+  }
+
+  private int computeRoundTripMillis(
+      SignerRule rule, List<Peer> sortedPeers, ToIntFunction<Peer> getMillis) {
+    int ownBank = context.getPeers().getOwnBank();
+    BankSet seats = ownBank < 0 ? BankSet.EMPTY : BankSet.of(ownBank);
+    int roundTripMillis = 0;
+    for (Peer peer : sortedPeers) {
+      if (peer.getBank() >= 0 && !rule.isSufficient(seats)) {
+        seats = seats.add(peer.getBank());
+        roundTripMillis = Math.max(roundTripMillis, getMillis.applyAsInt(peer));
+      }
+    }
+    return rule.isSufficient(seats) ? roundTripMillis : UNKNOWN;
+  }
+
+  private Measurement getMeasurement(Peer peer) {
+    return measurements.computeIfAbsent(peer, _ -> new Measurement());
   }
 }

@@ -41,6 +41,11 @@ public record BlockSlot(
   /** Throws unless a block may stand in this slot after {@code parent}. */
   public void verifyPosition(BlockHeader parent, InstanceChain chain) {
     BlockId justifyId = getJustifyId(chain);
+    InvalidDataException.require(
+        timestampMillis >= getEarliestTimeMillis(parent),
+        "timestampMillis=%d is before the parent's %d",
+        timestampMillis,
+        parent.timestampMillis());
     long parentView = parent.getRank(epoch).view();
     InvalidDataException.require(
         parentView <= view, "parent view %d is above view %d", parentView, view);
@@ -86,8 +91,13 @@ public record BlockSlot(
             parent.entryCount() + content.resultCount,
             content.isCheckpoint ? height : parent.checkpointHeight(),
             content.flags | BlockHeader.RULES_V2 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
-            timestampMillis);
+            Math.max(timestampMillis, getEarliestTimeMillis(parent)));
     return new Block(header, content.payload, justify);
+  }
+
+  /** Under the first rules one leader could choose any time, so such a block sets no bound. */
+  static long getEarliestTimeMillis(BlockHeader parent) {
+    return parent.hasFlag(BlockHeader.RULES_V2) ? parent.timestampMillis() : 0;
   }
 
   private BlockId getJustifyId(InstanceChain chain) {

@@ -13,6 +13,7 @@ import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.VotingState;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
@@ -21,6 +22,7 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 
 /**
  * One run of consensus in one epoch. It turns votes into certificates and certificates into view
@@ -37,11 +39,11 @@ public final class ConsensusInstance {
   private final Consumer<Certificate> onForeignCertificate;
   private final VotePool votes;
   private final Pacemaker pacemaker;
-  private final ViewDurationPolicy durationPolicy;
+  private final OwnTime ownTime;
   private final Voter voter;
   private final Map<Statement, VerifiedCertificate> certificates =
       new BoundedMap<>(CERTIFICATE_CACHE_SIZE);
-  private InstanceRules rules;
+
   private Proposer proposer;
   private @Nullable Certificate highestPrepare;
   private Rank highestCommitRank = Rank.ZERO;
@@ -60,27 +62,36 @@ public final class ConsensusInstance {
     this.instance = instance;
     this.chain = chain;
     this.signer = signer;
-    this.rules = rules;
+
     this.onForeignCertificate = onForeignCertificate;
     epoch = context.getEpoch();
     votes = new VotePool(context.getVerifier());
-    pacemaker = new Pacemaker(context);
-    durationPolicy = new ViewDurationPolicy(context);
+    ownTime = new OwnTime(context, signer);
+    pacemaker =
+        new Pacemaker(
+            context, chain, rules, new Candidacy(context, instance, chain, signer), ownTime);
     voter =
         new Voter(
             context,
             chain,
             signer,
             pacemaker,
+            ownTime,
+            votes,
             vote -> publishVote(vote, new OrderingMessage.VoteMessage(vote)));
-    proposer = new Proposer(context, chain, pacemaker, durationPolicy);
+    proposer = new Proposer(context, chain, pacemaker);
     if (signer.isInEpoch(epoch)) {
       VotingState voting = signer.getState().getVoting(instance);
       highestPrepare = voting.lock();
       if (voting.viewEntry() != null) {
-        pacemaker.enterView(voting.viewEntry(), rules);
+        signer.reenterView(instance, pacemaker.getSeatCount());
+        pacemaker.enterView(voting.viewEntry(), BankSet.EMPTY);
       }
     }
+  }
+
+  public Instance getInstance() {
+    return instance;
   }
 
   public long getView() {
@@ -103,10 +114,22 @@ public final class ConsensusInstance {
     return chain.isReady();
   }
 
+  public boolean isDeclining() {
+    return pacemaker.isDeclining();
+  }
+
+  public boolean isLeaderSlow() {
+    return pacemaker.isLeaderSlow();
+  }
+
+  public long getDerivedHeight() {
+    return chain.getDerivedHeight();
+  }
+
   /** Applies new proofs or governance documents, which can complete certificates. */
   public void setRules(InstanceRules newRules) {
-    rules = newRules;
-    votes.completeTallies(rules.signerRule()).forEach(this::applyCertificate);
+    pacemaker.setRules(newRules);
+    votes.completeTallies(newRules.signerRule()).forEach(this::applyCertificate);
   }
 
   /** Ends this instance: signatures that are still being synced are not sent. */
@@ -135,26 +158,34 @@ public final class ConsensusInstance {
         && !context.admitWork(sender, proposal, Budget.CERTIFICATES, 1)) {
       return;
     }
-    block.verifyStructure();
-    Certificate justify =
-        block.justify() == null ? null : verifyAndApply(block.justify()).certificate();
-    if (block.justify() != null
-        && block.justify().getRank().view() == getView()
-        && header.view() == getView()) {
-      durationPolicy.recordJustify(block.justify());
-    }
-    voter.addProposal(
-        vote.statement().getBlockId(), new Block(header, block.payload(), justify), sender);
+    voter.addLeaderProposal(vote.statement().getBlockId(), verifyBlock(block), sender);
     onVote(vote);
+  }
+
+  public void onProposalRequest(Peer peer, BlockId id) {
+    voter.getFetcher().onRequest(peer, id);
+  }
+
+  /** The votes for the block replace its leader's signature. */
+  public void onProposalResponse(Peer sender, Block block) {
+    Statement statement = Statement.forBlock(StatementKind.PREPARE, block.header());
+    if (voter.getFetcher().isNeeded(statement)) {
+      voter.addProposal(statement.getBlockId(), verifyBlock(block), sender);
+    }
   }
 
   /** {@code vote} is a PREPARE, COMMIT or TIMEOUT vote from its signer's link. */
   public void onVote(Vote vote) {
-    durationPolicy.recordVote(vote);
-    if (isUseful(vote.statement())) {
-      VerifiedCertificate certificate = votes.addVote(vote, rules.signerRule());
+    Statement statement = vote.statement();
+    if (statement.kind() == StatementKind.TIMEOUT) {
+      pacemaker.recordTimeout(vote);
+    }
+    if (isUseful(statement)) {
+      VerifiedCertificate certificate = votes.addVote(vote, pacemaker.getRules().signerRule());
       if (certificate != null) {
         applyCertificate(certificate);
+      } else if (statement.kind() == StatementKind.PREPARE) {
+        voter.getFetcher().onPrepareVote(statement);
       }
     }
   }
@@ -164,7 +195,7 @@ public final class ConsensusInstance {
     if (newView.highestPrepare() != null) {
       onCertificate(newView.highestPrepare());
     }
-    if (newView.viewEntry().statement().getProvenView() == getView()) {
+    if (pacemaker.getProvenView(newView.viewEntry().statement()) == getView()) {
       proposer.addNewView(bank);
     }
   }
@@ -192,33 +223,26 @@ public final class ConsensusInstance {
     if (highestPrepare != null && highestPrepare.getRank().height() > chain.getCommittedHeight()) {
       chain.holdBlock(highestPrepare);
     }
-    boolean canSign = signer.canSign(epoch, instance);
-    if (!canSign || !chain.isReady() || chain.isAwaitingPeers()) {
-      pacemaker.restartTimers();
-    }
-    long workMillis = voter.hasMoreWork() ? context.getTimeMillis() : Long.MAX_VALUE;
-    if (!canSign) {
+    pacemaker.measureTime();
+    long workMillis = voter.hasMoreWork() ? context.getTimeMillis() : voter.getFetcher().runTasks();
+    if (!signer.canSign(epoch, instance)) {
       return workMillis;
     }
     announceView();
-    if (getLeader() == context.getPeers().getOwnBank()) {
-      proposeBlock();
-    }
-    long view = getView();
-    if (pacemaker.isTimeoutDue(
-        rules, votes.getSenders(Statement.forTimeout(epoch, instance, view)), chain)) {
+    boolean hasProposed = getLeader() == context.getPeers().getOwnBank() && tryProposeBlock();
+    if (pacemaker.isTimeoutDue()) {
       Certificate viewEntry = getViewEntry();
       signer.signTimeout(
           epoch,
           instance,
-          view,
+          getView(),
           vote -> publishVote(vote, new OrderingMessage.Timeout(vote, viewEntry)));
     }
-    return Math.min(workMillis, proposer.getDeadlineMillis());
+    return Math.min(workMillis, proposer.getDeadlineMillis(hasProposed));
   }
 
   private boolean isUseful(Statement statement) {
-    if (statement.getProvenView() > getView()) {
+    if (pacemaker.getProvenView(statement) > getView()) {
       return true;
     }
     return switch (statement.kind()) {
@@ -235,6 +259,14 @@ public final class ConsensusInstance {
         && !isUseful(justify.statement());
   }
 
+  /** Returns the block with a verified justify certificate, which is also applied. */
+  private Block verifyBlock(Block block) {
+    block.verifyStructure();
+    Certificate justify =
+        block.justify() == null ? null : verifyAndApply(block.justify()).certificate();
+    return new Block(block.header(), block.payload(), justify);
+  }
+
   /** Returns a verified certificate of the same statement. */
   private VerifiedCertificate verifyAndApply(Certificate certificate) {
     VerifiedCertificate known = certificates.get(certificate.statement());
@@ -242,7 +274,7 @@ public final class ConsensusInstance {
       return known;
     }
     VerifiedCertificate verified =
-        context.getVerifier().verifyCertificate(certificate, rules.signerRule());
+        context.getVerifier().verifyCertificate(certificate, pacemaker.getRules().signerRule());
     onForeignCertificate.accept(certificate);
     applyCertificate(verified);
     return verified;
@@ -256,7 +288,7 @@ public final class ConsensusInstance {
     } else if (statement.kind() == StatementKind.COMMIT
         && highestCommitRank.isBelow(statement.rank())) {
       highestCommitRank = statement.rank();
-      pacemaker.resetBackoff();
+
       chain.commitBlock(certificate);
     }
     enterView(certificate);
@@ -265,9 +297,6 @@ public final class ConsensusInstance {
   private void applyPrepareCertificate(VerifiedCertificate prepared) {
     if (highestPrepare == null || highestPrepare.getRank().isBelow(prepared.getRank())) {
       highestPrepare = prepared.certificate();
-      if (prepared.getRank().view() == getView()) {
-        pacemaker.recordProgress();
-      }
     }
     voter.addPrepareCertificate(prepared);
     if (prepared.statement().isLastInView()) {
@@ -277,11 +306,12 @@ public final class ConsensusInstance {
   }
 
   private void enterView(VerifiedCertificate entry) {
-    if (entry.statement().getProvenView() > getView()) {
-      signer.enterView(entry);
-      pacemaker.enterView(entry.certificate(), rules);
-      durationPolicy.enterView(entry.certificate());
-      proposer = new Proposer(context, chain, pacemaker, durationPolicy);
+    long view = pacemaker.getProvenView(entry.statement());
+    if (view > getView()) {
+      signer.enterView(entry, pacemaker.getSeatCount());
+      pacemaker.enterView(
+          entry.certificate(), votes.getSenders(Statement.forTimeout(epoch, instance, view)));
+      proposer = new Proposer(context, chain, pacemaker);
     }
   }
 
@@ -294,26 +324,36 @@ public final class ConsensusInstance {
       announcedView = getView();
       proposer.addNewView(context.getPeers().getOwnBank());
       if (entry.statement().kind() != StatementKind.PREPARE) {
-        context
-            .getPeers()
-            .sendToBank(getLeader(), new OrderingMessage.NewView(entry, highestPrepare));
+        Message newView = new OrderingMessage.NewView(entry, highestPrepare);
+        // Faulty seats can complete a timeout certificate at only some replicas.
+        if (getLeader() == context.getPeers().getOwnBank()) {
+          context.getPeers().broadcast(newView);
+        } else {
+          context.getPeers().sendToBank(getLeader(), newView);
+        }
       }
     }
   }
 
-  private void proposeBlock() {
-    Block block = proposer.createProposal(rules, highestPrepare);
-    if (block != null
-        && !signer
-            .signPrepare(
-                block.header(),
-                chain,
-                vote -> publishVote(vote, new OrderingMessage.Proposal(block, vote)))
-            .isSigned()) {
-      // A leader that restarts in its own view must not propose a second chain.
-      proposer.finishView();
-      pacemaker.abandonView();
+  private boolean tryProposeBlock() {
+    long startMillis = context.getTimeMillis();
+    Block block = proposer.createProposal(highestPrepare);
+    if (block == null) {
+      return false;
     }
+    ownTime.recordExecution(block, startMillis);
+    if (signer
+        .signPrepare(
+            block.header(),
+            chain,
+            vote -> publishVote(vote, new OrderingMessage.Proposal(block, vote)))
+        .isSigned()) {
+      return true;
+    }
+    // A leader that restarts in its own view must not propose a second chain.
+    proposer.finishView();
+    pacemaker.abandonView();
+    return false;
   }
 
   private void publishVote(Vote vote, Message message) {

@@ -1,7 +1,6 @@
 package org.zinnia.consensus.engine;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockId;
@@ -26,10 +25,7 @@ public interface InstanceChain extends Ancestry {
   boolean isReady();
 
   /** Announces a proposal that will be validated later, so that its data can be fetched early. */
-  default void prefetchProposal(Block block, Peer leader) {}
-
-  /** Notes a valid proposal, for {@link #isLeaderCensoring}. */
-  default void recordProposal(Block block, long receivedMillis) {}
+  default void prefetchProposal(Block block, int leader) {}
 
   /**
    * Validates and stores a proposal whose justify certificate is verified. Throws {@link
@@ -59,21 +55,19 @@ public interface InstanceChain extends Ancestry {
   /** Commits the block of a commit certificate and its ancestors, fetching them if needed. */
   void commitBlock(VerifiedCertificate committed);
 
-  /** Returns whether correct peers can still be unready, so that no timer should run. */
-  default boolean isAwaitingPeers() {
-    return false;
-  }
-
   /**
-   * Returns whether the leader of the view that began at that time keeps omitting available
-   * batches.
+   * Returns since when the leader has owed a commit, or {@code Long.MAX_VALUE} if it owes none. The
+   * caller counts no time before the leader's term, or while {@link #isReady} is false.
    */
-  default boolean isLeaderCensoring(long viewStartMillis) {
+  long pollWaitStartMillis();
+
+  /** Returns whether the next block can follow the last built one at once. */
+  default boolean hasBacklog() {
     return false;
   }
 
-  /** Returns how long this replica's oldest unordered batch has waited, or 0 if it has none. */
-  default long getOwnBatchWaitMillis() {
+  /** Returns the height up to which this replica can derive replay blocks, or 0. */
+  default long getDerivedHeight() {
     return 0;
   }
 }

@@ -21,6 +21,10 @@ public final class LeaderSchedule {
     leaders = order.values().stream().mapToInt(Integer::intValue).toArray();
   }
 
+  public int getSeatCount() {
+    return leaders.length;
+  }
+
   public int getLeader(long view) {
     return leaders[Math.floorMod(view - 1, leaders.length)];
   }

@@ -1,49 +1,91 @@
 package org.zinnia.consensus.engine;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.api.ReplicaConfig;
-import org.zinnia.consensus.context.IntervalTimer;
+import org.zinnia.consensus.context.PeerTable;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.context.RoundTripProbe;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 
 /**
  * Tracks the view and decides when to time it out. A timeout never unlocks and is never evidence.
+ *
+ * <p>A leader keeps the lead from view to view, and its <i>term</i> ends only by timeouts. Waits
+ * and timeout votes belong to the term, so a leader cannot reset them by ending its view.
  */
 final class Pacemaker {
-  private static final int MAXIMUM_BACKOFF_FACTOR = 8;
-
-  /**
-   * The views after a commit that get the base timeout, at most {@code f + 1}. Faulty leaders in a
-   * row are a likelier cause of so few failures than a slow network; see journal/ten-liars.md.
-   */
-  private static final int BASE_TIMEOUT_VIEW_COUNT = 4;
-
   private final ReplicaContext context;
+  private final InstanceChain chain;
+  private final Candidacy candidacy;
+  private final OwnTime ownTime;
   private final LeaderSchedule schedule;
-  private final IntervalTimer resendTimer;
+  private final Backoff backoff;
+  private InstanceRules rules;
+  private Timeouts timeouts;
+  private int roundTripMillis;
+
   private long view = 1;
+  private long previousView;
   private @Nullable Certificate viewEntry;
   private long viewStartMillis;
-  private long lastProgressMillis;
-  private int failedViewCount;
   private boolean hasTimedOut;
+  private boolean isDistant;
+  private long resendMillis = Long.MIN_VALUE;
 
-  Pacemaker(ReplicaContext context) {
+  private long termFirstView = 1;
+  private long termStartMillis;
+  private BankSet termTimeoutSenders = BankSet.EMPTY;
+  private boolean hasLateBlockTime;
+  private long slowUntilMillis = Long.MIN_VALUE;
+
+  /** Since when this replica has been able to vote. It has no waits before that. */
+  private long readyMillis;
+
+  /** Since when this replica has run without a pause. Its own pause is not a peer's silence. */
+  private long listeningMillis;
+
+  private long lastCheckMillis;
+  private long nextMeasurementMillis = Long.MIN_VALUE;
+
+  Pacemaker(
+      ReplicaContext context,
+      InstanceChain chain,
+      InstanceRules rules,
+      Candidacy candidacy,
+      OwnTime ownTime) {
     this.context = context;
+    this.chain = chain;
+    this.rules = rules;
+    this.candidacy = candidacy;
+    this.ownTime = ownTime;
     schedule =
         new LeaderSchedule(
             context.getHistory().getChainId(),
             context.getEpoch(),
             context.getCommittee().getBanks());
-    resendTimer = new IntervalTimer(context.getConfig().progressTimeoutMillis() / 2);
-    restartTimers();
+    long nowMillis = context.getTimeMillis();
+    backoff = new Backoff(nowMillis);
+    timeouts = context.getTimeouts();
+    roundTripMillis = context.getRoundTrips().getQuorumMillis();
+    viewStartMillis = nowMillis;
+    termStartMillis = nowMillis;
+    readyMillis = nowMillis;
+    listeningMillis = nowMillis;
+    lastCheckMillis = nowMillis;
   }
 
   long getView() {
     return view;
+  }
+
+  /** Returns the view whose last blocks can be ancestors of this view's first, or 0. */
+  long getPreviousView() {
+    return previousView;
   }
 
   @Nullable Certificate getViewEntry() {
@@ -58,72 +100,157 @@ final class Pacemaker {
     return schedule.getLeader(leaderView);
   }
 
-  long getTimeoutMillis() {
-    int baseViewCount =
-        Math.min(
-            BASE_TIMEOUT_VIEW_COUNT,
-            Thresholds.getFaultBound(context.getCommittee().getSize()) + 1);
-    return context.getConfig().progressTimeoutMillis()
-        * Math.clamp(failedViewCount + 2 - baseViewCount, 1, MAXIMUM_BACKOFF_FACTOR);
+  int getSeatCount() {
+    return schedule.getSeatCount();
   }
 
-  void enterView(Certificate entry, InstanceRules rules) {
-    // Skipping an absent leader says nothing about the network's delay.
-    if (entry.statement().kind() == StatementKind.TIMEOUT && isLeaderAvailable(rules)) {
-      failedViewCount =
-          Math.min(failedViewCount + 1, BASE_TIMEOUT_VIEW_COUNT + MAXIMUM_BACKOFF_FACTOR);
+  long getProvenView(Statement statement) {
+    return statement.getProvenView(schedule.getSeatCount());
+  }
+
+  Timeouts getTimeouts() {
+    return timeouts;
+  }
+
+  InstanceRules getRules() {
+    return rules;
+  }
+
+  void setRules(InstanceRules newRules) {
+    rules = newRules;
+  }
+
+  /** {@code timeoutSenders} are the seats whose timeouts of the new view have already arrived. */
+  void enterView(Certificate entry, BankSet timeoutSenders) {
+    long nowMillis = context.getTimeMillis();
+    Statement statement = entry.statement();
+    long nextView = getProvenView(statement);
+    int oldLeader = getLeader(view);
+    boolean isSameTerm =
+        statement.kind() != StatementKind.TIMEOUT && getLeader(nextView) == oldLeader;
+    if (!isSameTerm) {
+      backoff.recordLeaderChange(
+          !rules.activeSeats().contains(oldLeader) || hasLeaderDeclined(),
+          schedule.getSeatCount(),
+          nowMillis);
+      termFirstView = nextView;
+      termStartMillis = nowMillis;
+      termTimeoutSenders = timeoutSenders;
+      hasLateBlockTime = false;
+      slowUntilMillis = Long.MIN_VALUE;
     }
-    view = entry.statement().getProvenView();
+    isDistant = isSameTerm && oldLeader == context.getPeers().getOwnBank() && candidacy.isDistant();
+    previousView = statement.getView() < nextView ? statement.getView() : view;
+    view = nextView;
     viewEntry = entry;
+    viewStartMillis = nowMillis;
     hasTimedOut = false;
-    resendTimer.expire();
-    restartTimers();
+    resendMillis = Long.MIN_VALUE;
   }
 
-  void restartTimers() {
-    viewStartMillis = context.getTimeMillis();
-    lastProgressMillis = viewStartMillis;
+  /** {@code vote} is an unverified TIMEOUT vote from its signer's link. */
+  void recordTimeout(Vote vote) {
+    long timedOutView = vote.statement().getView();
+    if (timedOutView >= termFirstView && getLeader(timedOutView) == getLeader(view)) {
+      termTimeoutSenders = termTimeoutSenders.add(vote.bank());
+    }
   }
 
-  void recordProgress() {
-    lastProgressMillis = context.getTimeMillis();
-  }
-
-  void resetBackoff() {
-    failedViewCount = 0;
+  /**
+   * Notes a block whose time lags the committee's. Faulty seats can make a correct leader choose
+   * such a time if a correct clock is wrong too, so the leader first gets one view's time.
+   */
+  void recordLateBlockTime() {
+    hasLateBlockTime = true;
   }
 
   void abandonView() {
     hasTimedOut = true;
   }
 
-  /** Returns whether to send this view's timeout now, for the first time or again. */
-  boolean isTimeoutDue(InstanceRules rules, BankSet timeoutSenders, InstanceChain chain) {
+  /** Returns whether a correct seat has timed out in this term, so that all follow it. */
+  boolean isTermRejected() {
+    return rules.joinsTimeouts()
+        && termTimeoutSenders.intersect(rules.activeSeats()).size()
+            > Thresholds.getFaultBound(schedule.getSeatCount());
+  }
+
+  boolean isDeclining() {
+    return isDistant || candidacy.isDeclining(timeouts);
+  }
+
+  /** Returns whether the leader has caused a long wait within the duration of a view. */
+  boolean isLeaderSlow() {
+    return context.getTimeMillis() < slowUntilMillis;
+  }
+
+  boolean isSilent(int bank) {
+    PeerTable peers = context.getPeers();
+    long sinceMillis = context.getTimeMillis() - timeouts.getSilenceMillis();
+    return bank != peers.getOwnBank()
+        && peers.getConnectedPeers(bank).stream()
+            .noneMatch(
+                peer ->
+                    !peers.isIgnored(peer)
+                        && Math.max(peer.getLastMessageMillis(), listeningMillis) >= sinceMillis);
+  }
+
+  /** Updates the unit and the timers. Call this after every event. */
+  void measureTime() {
     long nowMillis = context.getTimeMillis();
-    hasTimedOut =
-        hasTimedOut
-            || nowMillis - lastProgressMillis > getTimeoutMillis()
-            || hasOutlivedBound(nowMillis, chain)
-            || !isLeaderAvailable(rules)
-            || timeoutSenders.intersect(rules.activeSeats()).size() >= rules.joinCount()
-            || chain.isLeaderCensoring(viewStartMillis);
-    return hasTimedOut && resendTimer.tryRestart(nowMillis);
+    if (nowMillis >= nextMeasurementMillis) {
+      nextMeasurementMillis = nowMillis + timeouts.getHeartbeatMillis();
+      int measuredMillis = context.getRoundTrips().computeRoundTripMillis(rules.signerRule());
+      roundTripMillis = measuredMillis == RoundTripProbe.UNKNOWN ? roundTripMillis : measuredMillis;
+    }
+    timeouts = Timeouts.of(context.getConfig(), roundTripMillis).withBackoff(backoff.getFactor());
+    if (nowMillis - lastCheckMillis > timeouts.getIdleHeartbeatMillis()) {
+      listeningMillis = nowMillis;
+    }
+    lastCheckMillis = nowMillis;
+    if (!candidacy.isReady()) {
+      readyMillis = nowMillis;
+    }
   }
 
-  /**
-   * A view may last beyond the normal duration only while its leader orders this replica's batches
-   * promptly. Other origins' batches do not count, because an origin can withhold them.
-   */
-  private boolean hasOutlivedBound(long nowMillis, InstanceChain chain) {
-    ReplicaConfig config = context.getConfig();
-    long excessMillis = nowMillis - viewStartMillis - 2 * getTimeoutMillis();
-    return excessMillis > config.viewDurationMillis()
-        && (excessMillis > config.getExtendedViewMillis()
-            || chain.getOwnBatchWaitMillis() > config.progressTimeoutMillis() / 2);
-  }
-
-  private boolean isLeaderAvailable(InstanceRules rules) {
+  /** Returns whether to send this view's timeout now, for the first time or again. */
+  boolean isTimeoutDue() {
+    long nowMillis = context.getTimeMillis();
     int leader = getLeader(view);
-    return rules.activeSeats().contains(leader) && context.getPeers().isReachable(leader);
+    hasTimedOut |=
+        checkWait()
+            || !rules.activeSeats().contains(leader)
+            || isSilent(leader)
+            // Replicas that start together become ready one after another.
+            || (nowMillis - readyMillis > timeouts.getGraceMillis() && hasLeaderDeclined())
+            || nowMillis - Math.max(viewStartMillis, readyMillis) > timeouts.getViewLimitMillis()
+            || (hasLateBlockTime && nowMillis - termStartMillis > timeouts.viewMillis())
+            || isTermRejected();
+    if (!hasTimedOut || nowMillis < resendMillis) {
+      return false;
+    }
+    resendMillis = nowMillis + context.getTimeouts().getResendMillis();
+    return true;
+  }
+
+  /** Records the longest wait, and returns whether it has passed the deadline. */
+  private boolean checkWait() {
+    long nowMillis = context.getTimeMillis();
+    long startMillis =
+        Math.max(chain.pollWaitStartMillis(), Math.max(termStartMillis, readyMillis));
+    long waitMillis = nowMillis - Math.min(nowMillis, startMillis);
+    backoff.recordWait(waitMillis, timeouts, nowMillis);
+    if (waitMillis > timeouts.getSlowWaitMillis()) {
+      slowUntilMillis = nowMillis + timeouts.viewMillis();
+    }
+    return waitMillis > timeouts.getDeadlineMillis(0)
+        && waitMillis > timeouts.getDeadlineMillis(ownTime.computeMillis(startMillis));
+  }
+
+  private boolean hasLeaderDeclined() {
+    int leader = getLeader(view);
+    return leader == context.getPeers().getOwnBank()
+        ? isDeclining()
+        : candidacy.hasDeclined(leader);
   }
 }

@@ -20,7 +20,8 @@ final class ProposalQueue {
 
   private static final int DECISION_WEIGHT = WEIGHT_PER_LEADER / 2;
 
-  record QueuedProposal(BlockId id, Block block, Peer leader, long receivedMillis) {
+  /** {@code sender} is the leader, or a voter that was asked for the block. */
+  record QueuedProposal(BlockId id, Block block, Peer sender) {
     Rank getRank() {
       return new Rank(block.header().view(), id.height());
     }
@@ -46,20 +47,24 @@ final class ProposalQueue {
    * Returns false if the rank is finished or taken. Evicts the leader's lowest proposals if needed.
    */
   boolean add(QueuedProposal proposal) {
-    if (!finishedRank.isBelow(proposal.getRank())
-        || proposals.putIfAbsent(proposal.getRank(), proposal) != null) {
+    if (!isVacant(proposal.getRank())) {
       return false;
     }
-    int weight = weights.merge(proposal.leader, proposal.getWeight(), Integer::sum);
+    proposals.put(proposal.getRank(), proposal);
+    int weight = weights.merge(proposal.sender, proposal.getWeight(), Integer::sum);
     for (Iterator<QueuedProposal> queued = proposals.values().iterator();
         weight > WEIGHT_PER_LEADER; ) {
       QueuedProposal candidate = queued.next();
-      if (candidate.leader.equals(proposal.leader)) {
+      if (candidate.sender.equals(proposal.sender)) {
         queued.remove();
-        weight = weights.merge(candidate.leader, -candidate.getWeight(), Integer::sum);
+        weight = weights.merge(candidate.sender, -candidate.getWeight(), Integer::sum);
       }
     }
     return true;
+  }
+
+  boolean isVacant(Rank rank) {
+    return finishedRank.isBelow(rank) && !proposals.containsKey(rank);
   }
 
   /** Returns the lowest proposal of {@code view}, or null. */
@@ -74,7 +79,7 @@ final class ProposalQueue {
     Map<Rank, QueuedProposal> finished = proposals.headMap(finishedRank, true);
     finished
         .values()
-        .forEach(proposal -> weights.merge(proposal.leader, -proposal.getWeight(), Integer::sum));
+        .forEach(proposal -> weights.merge(proposal.sender, -proposal.getWeight(), Integer::sum));
     finished.clear();
   }
 

@@ -1,6 +1,5 @@
 package org.zinnia.consensus.engine;
 
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -11,30 +10,17 @@ import org.zinnia.protocol.committee.BankSet;
 
 /** The leader's part in one view: when to propose, and on which parent. */
 final class Proposer {
-  /** The grace period for late NewView messages is this fraction of the view timeout. */
-  private static final int GRACE_DIVISOR = 8;
-
   private final ReplicaContext context;
   private final InstanceChain chain;
   private final Pacemaker pacemaker;
-  private final ViewDurationPolicy durationPolicy;
-
-  /** The times of the proposals above the justify block, oldest first. */
-  private final ArrayDeque<Long> uncertifiedMillis = new ArrayDeque<>();
-
   private BankSet newViewSenders = BankSet.EMPTY;
-  private long graceEndMillis = Long.MAX_VALUE;
   private @Nullable BlockId tip;
   private @Nullable Certificate justify;
   private long lastProposalMillis;
+  private long nextProposalMillis;
   private boolean isFinished;
 
-  Proposer(
-      ReplicaContext context,
-      InstanceChain chain,
-      Pacemaker pacemaker,
-      ViewDurationPolicy durationPolicy) {
-    this.durationPolicy = durationPolicy;
+  Proposer(ReplicaContext context, InstanceChain chain, Pacemaker pacemaker) {
     this.context = context;
     this.chain = chain;
     this.pacemaker = pacemaker;
@@ -47,48 +33,43 @@ final class Proposer {
   /**
    * Returns when the next block may follow, or {@code Long.MAX_VALUE} if that does not depend on a
    * timer.
+   *
+   * @param hasProposed whether the last call of {@link #createProposal} returned a block
    */
-  long getDeadlineMillis() {
-    long deadlineMillis = lastProposalMillis + context.getConfig().blockIntervalMillis();
-    return tip == null || isFinished || deadlineMillis <= context.getTimeMillis()
-        ? Long.MAX_VALUE
-        : deadlineMillis;
+  long getDeadlineMillis(boolean hasProposed) {
+    boolean isTimed = hasProposed || nextProposalMillis > context.getTimeMillis();
+    return tip != null && !isFinished && isTimed ? nextProposalMillis : Long.MAX_VALUE;
   }
 
   /** Returns the next block of this view, or null if none is due. */
-  @Nullable Block createProposal(InstanceRules rules, @Nullable Certificate highestPrepare) {
-    long nowMillis = context.getTimeMillis();
-    ReplicaConfig config = context.getConfig();
+  @Nullable Block createProposal(@Nullable Certificate highestPrepare) {
+    if (isFinished) {
+      return null;
+    }
     BlockId parentId =
-        isFinished
-            ? null
-            : tip == null
-                ? chooseFirstParent(rules, highestPrepare)
-                : chooseNextParent(tip, highestPrepare);
+        tip == null ? chooseFirstParent(highestPrepare) : chooseNextParent(tip, highestPrepare);
     if (parentId == null) {
       return null;
     }
+    long nowMillis = context.getTimeMillis();
+    ReplicaConfig config = context.getConfig();
     boolean isLast =
-        durationPolicy.isLastBlockDue(
-            nowMillis - pacemaker.getViewStartMillis(),
-            uncertifiedMillis.isEmpty() ? 0 : nowMillis - uncertifiedMillis.getFirst());
+        nowMillis - pacemaker.getViewStartMillis() >= pacemaker.getTimeouts().viewMillis();
     boolean isDue =
         tip == null || isLast || nowMillis - lastProposalMillis >= config.idleBlockIntervalMillis();
-    long timestampMillis = context.getEnvironment().getWallClockMillis();
-    Block block =
-        chain.buildBlock(
-            new BlockSlot(
-                context.getEpoch(),
-                pacemaker.getView(),
-                parentId,
-                justify,
-                isLast,
-                timestampMillis),
-            isDue);
+    BlockSlot slot =
+        new BlockSlot(
+            context.getEpoch(),
+            pacemaker.getView(),
+            parentId,
+            justify,
+            isLast,
+            context.getClock().getTimeMillis());
+    Block block = chain.buildBlock(slot, isDue);
     if (block != null) {
       tip = block.header().computeId();
       lastProposalMillis = nowMillis;
-      uncertifiedMillis.addLast(nowMillis);
+      nextProposalMillis = nowMillis + (chain.hasBacklog() ? 0 : config.blockIntervalMillis());
       isFinished = isLast;
     }
     return block;
@@ -99,49 +80,39 @@ final class Proposer {
     isFinished = true;
   }
 
-  private @Nullable BlockId chooseFirstParent(
-      InstanceRules rules, @Nullable Certificate highestPrepare) {
+  private @Nullable BlockId chooseFirstParent(@Nullable Certificate highestPrepare) {
     justify = highestPrepare;
     long view = pacemaker.getView();
     if (highestPrepare == null) {
-      return view == 1 || hasEnoughNewViews(rules) ? chain.getStartId() : null;
+      return view == 1 || hasEnoughNewViews() ? chain.getStartId() : null;
     }
-    // No certificate can be higher than that of the previous view's last block.
-    boolean isHighestPossible = highestPrepare.statement().getProvenView() == view;
+    boolean continuesOwnView = pacemaker.getProvenView(highestPrepare.statement()) == view;
     boolean canExtend =
         highestPrepare.getRank().view() < view
-            && (isHighestPossible || hasEnoughNewViews(rules))
+            && (continuesOwnView || hasEnoughNewViews())
             && chain.holdBlock(highestPrepare);
     return canExtend ? highestPrepare.getBlockId() : null;
   }
 
   private @Nullable BlockId chooseNextParent(
       BlockId currentTip, @Nullable Certificate highestPrepare) {
-    if (context.getTimeMillis() - lastProposalMillis < context.getConfig().blockIntervalMillis()) {
+    if (context.getTimeMillis() < nextProposalMillis) {
       return null;
     }
     if (highestPrepare != null && chain.isAncestor(highestPrepare.getBlockId(), currentTip)) {
       justify = highestPrepare;
     }
     long justifyHeight = (justify == null ? chain.getStartId() : justify.getBlockId()).height();
-    while (uncertifiedMillis.size() > currentTip.height() - justifyHeight) {
-      uncertifiedMillis.removeFirst();
-    }
     return currentTip.height() - justifyHeight < BlockSlot.PIPELINE_WINDOW ? currentTip : null;
   }
 
-  private boolean hasEnoughNewViews(InstanceRules rules) {
-    if (!rules.signerRule().isSufficient(newViewSenders)) {
-      return false;
-    }
-    long nowMillis = context.getTimeMillis();
-    graceEndMillis =
-        Math.min(graceEndMillis, nowMillis + pacemaker.getTimeoutMillis() / GRACE_DIVISOR);
-    return nowMillis >= graceEndMillis
-        || rules
-            .activeSeats()
-            .subtract(newViewSenders)
-            .filter(context.getPeers()::isReachable)
-            .isEmpty();
+  /** Faulty seats can hide a lock from any quorum, so the other seats get a grace period. */
+  private boolean hasEnoughNewViews() {
+    InstanceRules rules = pacemaker.getRules();
+    long viewAgeMillis = context.getTimeMillis() - pacemaker.getViewStartMillis();
+    BankSet awaited = rules.activeSeats().subtract(newViewSenders);
+    return rules.signerRule().isSufficient(newViewSenders)
+        && (viewAgeMillis >= pacemaker.getTimeouts().getGraceMillis()
+            || awaited.filter(bank -> !pacemaker.isSilent(bank)).isEmpty());
   }
 }

@@ -3,13 +3,17 @@ package org.zinnia.consensus.engine;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.zinnia.consensus.context.CommitteeClock;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ProposalQueue.QueuedProposal;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -25,6 +29,8 @@ final class Voter {
   private final InstanceChain chain;
   private final Signer signer;
   private final Pacemaker pacemaker;
+  private final OwnTime ownTime;
+  private final ProposalFetcher fetcher;
   private final Consumer<Vote> publishVote;
   private final ProposalQueue proposals = new ProposalQueue();
   private final NavigableMap<Rank, VerifiedCertificate> awaitingCommitVote = new TreeMap<>();
@@ -36,7 +42,11 @@ final class Voter {
       InstanceChain chain,
       Signer signer,
       Pacemaker pacemaker,
+      OwnTime ownTime,
+      VotePool votes,
       Consumer<Vote> publishVote) {
+    this.ownTime = ownTime;
+    fetcher = new ProposalFetcher(context, votes, this::isMissing);
     this.context = context;
     this.chain = chain;
     this.signer = signer;
@@ -44,9 +54,29 @@ final class Voter {
     this.publishVote = publishVote;
   }
 
-  void addProposal(BlockId id, Block block, Peer leader) {
-    if (proposals.add(new QueuedProposal(id, block, leader, context.getTimeMillis()))) {
-      chain.prefetchProposal(block, leader);
+  ProposalFetcher getFetcher() {
+    return fetcher;
+  }
+
+  /** Judges the block's time on receipt, because a proposal can then wait for its data. */
+  void addLeaderProposal(BlockId id, Block block, Peer leader) {
+    BlockHeader header = block.header();
+    CommitteeClock clock = context.getClock();
+    if (isTimeJudged(header) && clock.isBehind(header.timestampMillis())) {
+      if (header.view() == pacemaker.getView()) {
+        pacemaker.recordLateBlockTime();
+      }
+      if (clock.isBehindAll(header.timestampMillis(), leader.getBank())) {
+        return;
+      }
+    }
+    addProposal(id, block, leader);
+  }
+
+  void addProposal(BlockId id, Block block, Peer sender) {
+    if (proposals.add(new QueuedProposal(id, block, sender))
+        && block.header().view() <= pacemaker.getView()) {
+      prefetchProposal(block);
     }
   }
 
@@ -65,10 +95,11 @@ final class Voter {
   void castVotes() {
     remainingEntryCount = STEP_ENTRY_COUNT;
     long view = pacemaker.getView();
-    proposals.finishView(view - 2);
+    long previousView = pacemaker.getPreviousView();
+    proposals.finishView(previousView - 1);
     // A view can end before its last blocks are validated. They are still needed as ancestors.
     QueuedProposal first = proposals.getFirst(view);
-    processProposals(view - 1, first == null ? Long.MAX_VALUE : first.id().height() - 1);
+    processProposals(previousView, first == null ? Long.MAX_VALUE : first.id().height() - 1);
     processProposals(view, Long.MAX_VALUE);
     while (!awaitingCommitVote.isEmpty()) {
       VerifiedCertificate prepared = awaitingCommitVote.firstEntry().getValue();
@@ -91,25 +122,69 @@ final class Voter {
         && (proposal = proposals.getFirst(view)) != null
         && proposal.id().height() <= maximumHeight) {
       try {
-        InstanceChain.Validity validity = chain.acceptProposal(proposal.id(), proposal.block());
-        if (validity == InstanceChain.Validity.PENDING) {
-          // The fetch may have run out of attempts, or a batch may have expired since.
-          chain.prefetchProposal(proposal.block(), proposal.leader());
+        if (!tryVote(proposal.id(), proposal.block())) {
           return;
-        }
-        if (validity == InstanceChain.Validity.VALID) {
-          chain.recordProposal(proposal.block(), proposal.receivedMillis());
-          signer.signPrepare(proposal.block().header(), chain, publishVote);
-          remainingEntryCount -= proposal.block().getEntryPayload().outcomes().length;
         }
         proposals.finishRank(proposal.getRank());
       } catch (InvalidDataException exception) {
-        context.rejectPeerData(proposal.leader(), "Proposal", exception);
+        context.rejectPeerData(proposal.sender(), "Proposal", exception);
         proposals.finishView(view);
         if (view == pacemaker.getView()) {
           pacemaker.abandonView();
         }
       }
     }
+  }
+
+  /** Returns false if the proposal must wait. */
+  private boolean tryVote(BlockId id, Block block) {
+    BlockHeader header = block.header();
+    if (isPremature(header)) {
+      return false;
+    }
+    long startMillis = context.getTimeMillis();
+    InstanceChain.Validity validity = chain.acceptProposal(id, block);
+    if (validity == InstanceChain.Validity.PENDING) {
+      // The fetch may have run out of holders, or a batch may have expired since.
+      prefetchProposal(block);
+      return false;
+    }
+    if (validity == InstanceChain.Validity.VALID) {
+      ownTime.recordExecution(block, startMillis);
+      fetcher.retainBlock(id, block);
+      remainingEntryCount -= block.getEntryPayload().outcomes().length;
+      // The certificate of a last block would give a rejected leader another view.
+      if (!header.hasFlag(BlockHeader.LAST_IN_VIEW) || !pacemaker.isTermRejected()) {
+        signer.signPrepare(header, chain, publishVote);
+      }
+    }
+    return true;
+  }
+
+  /** A block may keep its parent's time, however far ahead that is, because time cannot fall. */
+  private boolean isPremature(BlockHeader header) {
+    if (!isTimeJudged(header) || !context.getClock().isAhead(header.timestampMillis())) {
+      return false;
+    }
+    BlockHeader parent = context.getStore().getHeader(header.getParentId());
+    return parent == null || header.timestampMillis() > BlockSlot.getEarliestTimeMillis(parent);
+  }
+
+  /** An epoch change must end although more clocks than the fault bound lie. It dates no entry. */
+  private static boolean isTimeJudged(BlockHeader header) {
+    return header.instance() == Instance.MAIN;
+  }
+
+  private boolean isMissing(Statement prepare) {
+    return prepare.instance() == Instance.MAIN
+        && prepare.getView() == pacemaker.getView()
+        && pacemaker.getLeader(prepare.getView()) != context.getPeers().getOwnBank()
+        && prepare.getHeight() > chain.getCommittedHeight()
+        && chain.isReady()
+        && proposals.isVacant(prepare.rank());
+  }
+
+  private void prefetchProposal(Block block) {
+    chain.prefetchProposal(block, pacemaker.getLeader(block.header().view()));
   }
 }

@@ -80,8 +80,7 @@ public final class ForkDetector {
   public void examineCertificate(Certificate certificate) {
     if (!isKnown(certificate)) {
       long deadlineMillis =
-          context.getTimeMillis()
-              + CASE_TIMEOUT_COUNT * context.getConfig().progressTimeoutMillis();
+          context.getTimeMillis() + CASE_TIMEOUT_COUNT * context.getTimeouts().getRequestMillis();
       (certificate.statement().epoch() < context.getEpoch() ? lateCases : openCases)
           .put(certificate.statement(), new Case(certificate, deadlineMillis));
       advanceCase(certificate);

@@ -1,37 +1,40 @@
 package org.zinnia.consensus.message;
 
 import java.util.List;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 
-/** Batches, and the requests and acknowledgements for them. */
+/** Batches, the requests for them, and the heartbeats that acknowledge them. */
 public sealed interface DisseminationMessage extends Message {
   static List<MessageType> listTypes() {
     return List.of(
-        new MessageType(11, BatchMessage.class, reader -> new BatchMessage(Batch.read(reader))),
-        new MessageType(12, BatchRequest.class, reader -> new BatchRequest(readDigests(reader))),
-        new MessageType(
-            13,
-            BatchAcknowledgement.class,
-            reader -> new BatchAcknowledgement(readDigests(reader))));
+        new MessageType(12, BatchRequest.class, BatchRequest::read),
+        new MessageType(30, BatchMessage.class, BatchMessage::read),
+        new MessageType(31, Heartbeat.class, Heartbeat::read));
   }
 
-  private static List<Digest> readDigests(ByteReader reader) {
-    return reader.readList("digests", MAXIMUM_DIGEST_COUNT, Digest::read);
-  }
+  /** A batch from its origin, or if {@code isRequested} the answer to a {@link BatchRequest}. */
+  record BatchMessage(Batch batch, boolean isRequested) implements DisseminationMessage {
+    public BatchMessage(Batch batch) {
+      this(batch, false);
+    }
 
-  /** A batch from its origin, or the answer to a {@link BatchRequest}. */
-  record BatchMessage(Batch batch) implements DisseminationMessage {
+    static BatchMessage read(ByteReader reader) {
+      return new BatchMessage(Batch.read(reader), reader.readBoolean());
+    }
+
     @Override
     public void write(ByteWriter writer) {
-      writer.write(batch);
+      writer.write(batch).writeBoolean(isRequested);
     }
 
     @Override
     public Priority getPriority() {
-      return Priority.BATCH;
+      return isRequested ? Priority.REQUIRED : Priority.BATCH;
     }
 
     @Override
@@ -41,22 +44,80 @@ public sealed interface DisseminationMessage extends Message {
   }
 
   record BatchRequest(List<Digest> digests) implements DisseminationMessage {
+    static BatchRequest read(ByteReader reader) {
+      return new BatchRequest(reader.readList("digests", MAXIMUM_DIGEST_COUNT, Digest::read));
+    }
+
     @Override
     public void write(ByteWriter writer) {
       writer.writeList(digests);
     }
   }
 
-  /** The oldest batches that the sender holds and that no block has ordered for a while. */
-  record BatchAcknowledgement(List<Digest> digests) implements DisseminationMessage {
-    @Override
-    public void write(ByteWriter writer) {
-      writer.writeList(digests);
+  /** The sender's state and clock, and the batches that it has newly promised to hold. */
+  record Heartbeat(State state, long wallClockMillis, List<Acknowledgement> acknowledgements)
+      implements DisseminationMessage {
+    /**
+     * What the sender's peers need to judge it, and the leader.
+     *
+     * @param instance the consensus instance that the sender runs in {@code epoch}
+     * @param isDeclining whether it asks not to lead that instance
+     * @param hasDatagramQuorum whether it has a datagram path to a quorum
+     * @param leastQuorumRoundTripMillis the least round trip to a quorum that it has measured
+     * @param derivedHeight in a replay, the height up to which it can derive blocks; else 0
+     */
+    public record State(
+        int epoch,
+        Instance instance,
+        boolean isDeclining,
+        boolean hasDatagramQuorum,
+        int leastQuorumRoundTripMillis,
+        long derivedHeight)
+        implements Encodable {
+      static State read(ByteReader reader) {
+        return new State(
+            reader.readEpoch(),
+            reader.readEnum(Instance.values()),
+            reader.readBoolean(),
+            reader.readBoolean(),
+            reader.readInt(),
+            reader.readCounter("derivedHeight"));
+      }
+
+      @Override
+      public void write(ByteWriter writer) {
+        writer
+            .writeInt(epoch)
+            .writeByte(instance.ordinal())
+            .writeBoolean(isDeclining)
+            .writeBoolean(hasDatagramQuorum)
+            .writeInt(leastQuorumRoundTripMillis)
+            .writeLong(derivedHeight);
+      }
+    }
+
+    /** A promise to hold a batch until it commits, or for {@code remainingMillis}. */
+    public record Acknowledgement(Digest digest, int remainingMillis) implements Encodable {
+      static Acknowledgement read(ByteReader reader) {
+        return new Acknowledgement(Digest.read(reader), reader.readInt());
+      }
+
+      @Override
+      public void write(ByteWriter writer) {
+        writer.write(digest).writeInt(remainingMillis);
+      }
+    }
+
+    static Heartbeat read(ByteReader reader) {
+      return new Heartbeat(
+          State.read(reader),
+          reader.readLong(),
+          reader.readList("acknowledgements", MAXIMUM_DIGEST_COUNT, Acknowledgement::read));
     }
 
     @Override
-    public boolean isBulk() {
-      return true;
+    public void write(ByteWriter writer) {
+      writer.write(state).writeLong(wallClockMillis).writeList(acknowledgements);
     }
   }
 }

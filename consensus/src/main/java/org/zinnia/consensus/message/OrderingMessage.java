@@ -3,6 +3,7 @@ package org.zinnia.consensus.message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteReader;
@@ -17,7 +18,11 @@ public sealed interface OrderingMessage extends Message {
         new MessageType(2, Timeout.class, Timeout::read),
         new MessageType(3, NewView.class, NewView::read),
         new MessageType(24, Ping.class, reader -> new Ping(reader.readLong())),
-        new MessageType(25, Pong.class, reader -> new Pong(reader.readLong())));
+        new MessageType(25, Pong.class, reader -> new Pong(reader.readLong())),
+        new MessageType(
+            32, ProposalRequest.class, reader -> new ProposalRequest(BlockId.read(reader))),
+        new MessageType(
+            33, ProposalResponse.class, reader -> new ProposalResponse(Block.read(reader))));
   }
 
   /** A block with its leader's PREPARE vote. */
@@ -29,6 +34,21 @@ public sealed interface OrderingMessage extends Message {
     @Override
     public void write(ByteWriter writer) {
       writer.write(block).write(leaderVote);
+    }
+  }
+
+  /** Asks a seat for a main-chain block that it has voted for. */
+  record ProposalRequest(BlockId id) implements OrderingMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(id);
+    }
+  }
+
+  record ProposalResponse(Block block) implements OrderingMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(block);
     }
   }
 
@@ -52,7 +72,7 @@ public sealed interface OrderingMessage extends Message {
     }
   }
 
-  /** Sent to the next leader after entering its view by a timeout certificate. */
+  /** Sent on entering a view by a timeout certificate: to its leader, and by the leader to all. */
   record NewView(Certificate viewEntry, @Nullable Certificate highestPrepare)
       implements OrderingMessage {
     static NewView read(ByteReader reader) {

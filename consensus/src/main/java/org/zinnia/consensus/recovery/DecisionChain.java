@@ -72,6 +72,11 @@ final class DecisionChain implements InstanceChain {
   }
 
   @Override
+  public long pollWaitStartMillis() {
+    return Long.MIN_VALUE;
+  }
+
+  @Override
   public boolean isAncestor(BlockId ancestor, BlockId descendant) {
     return blocks.listAncestors(descendant).contains(ancestor);
   }

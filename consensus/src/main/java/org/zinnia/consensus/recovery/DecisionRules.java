@@ -79,8 +79,7 @@ final class DecisionRules {
             .subtract(provenSeats)
             .subtract(ReportPool.collectBanks(usable));
     boolean isGraceOver =
-        context.getTimeMillis() - sufficientSinceMillis
-            >= context.getConfig().progressTimeoutMillis() / 4;
+        context.getTimeMillis() - sufficientSinceMillis >= context.getTimeouts().getGraceMillis();
     if (!isGraceOver && !awaited.filter(context.getPeers()::isReachable).isEmpty()) {
       return null;
     }

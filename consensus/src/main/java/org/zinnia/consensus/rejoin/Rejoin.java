@@ -124,7 +124,7 @@ public final class Rejoin {
     if (!isSynced && hasEnoughAnswers) {
       // A late answer may be the one that shows that the disk is old.
       graceEndMillis =
-          Math.min(graceEndMillis, nowMillis + context.getConfig().progressTimeoutMillis() / 2);
+          Math.min(graceEndMillis, nowMillis + context.getTimeouts().getRejoinGraceMillis());
       isSynced = isCaughtUp && (nowMillis >= graceEndMillis || listSilentPeers().isEmpty());
     }
     if (isRejoining && main != null && hasEnoughAnswers) {
@@ -138,18 +138,19 @@ public final class Rejoin {
   }
 
   /**
-   * The lost state can have entered at most one view above the highest that a quorum of others
-   * proves.
+   * The lost state can have entered at most the view that follows a timeout of the highest view
+   * that a quorum of others proves.
    */
   private void adoptLock(ConsensusInstance main) {
     if (provenView < 0) {
       provenView = main.getView();
     }
     Certificate prepared = main.getHighestPrepare();
+    int seatCount = context.getCommittee().getSize();
     if (prepared != null
-        && prepared.getRank().view() > provenView + 1
+        && prepared.getRank().view() > provenView + seatCount + 1
         && reportedEpoch < context.getEpoch()) {
-      signer.adoptLock(context.verifyCertificate(prepared));
+      signer.adoptLock(context.verifyCertificate(prepared), seatCount);
     }
   }
 

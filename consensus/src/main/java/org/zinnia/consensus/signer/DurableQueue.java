@@ -1,5 +1,6 @@
 package org.zinnia.consensus.signer;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,10 +8,14 @@ import org.zinnia.consensus.api.Environment;
 
 /** Holds back actions until the store and the signer state are on disk, with one sync for many. */
 final class DurableQueue {
+  private static final int MEASURED_SYNC_COUNT = 9;
+
   private final Environment environment;
+  private final ArrayDeque<Long> syncDurationsMillis = new ArrayDeque<>();
   private List<Runnable> waitingActions = new ArrayList<>();
   private @Nullable SignerState syncedState;
   private boolean isSyncing;
+  private long syncStartMillis;
 
   DurableQueue(Environment environment) {
     this.environment = environment;
@@ -30,11 +35,28 @@ final class DurableQueue {
     byte[] encodedState = state == syncedState ? null : state.encode();
     syncedState = state;
     isSyncing = true;
+    syncStartMillis = environment.getTimeMillis();
     environment.syncStorage(
         encodedState,
         () -> {
+          syncDurationsMillis.addLast(getSyncAgeMillis());
+          if (syncDurationsMillis.size() > MEASURED_SYNC_COUNT) {
+            syncDurationsMillis.removeFirst();
+          }
           isSyncing = false;
           actions.forEach(Runnable::run);
         });
+  }
+
+  long getSyncAgeMillis() {
+    return isSyncing ? environment.getTimeMillis() - syncStartMillis : 0;
+  }
+
+  long getMedianSyncMillis() {
+    return syncDurationsMillis.stream()
+        .sorted()
+        .skip(syncDurationsMillis.size() / 2)
+        .findFirst()
+        .orElse(0L);
   }
 }

@@ -95,15 +95,24 @@ public final class Signer {
     return epoch == state.epoch() && !isOfOtherSuccessor;
   }
 
-  public void enterView(VerifiedCertificate entry) {
-    recordViewEntry(entry.certificate());
+  /** {@code seatCount} is the size of the committee of the certificate's epoch. */
+  public void enterView(VerifiedCertificate entry, int seatCount) {
+    recordViewEntry(entry.certificate(), entry.statement().getProvenView(seatCount));
   }
 
-  private void recordViewEntry(Certificate entry) {
+  /** Enters the view that the stored entry proves, which was a lower one under the first rules. */
+  public void reenterView(Instance instance, int seatCount) {
+    Certificate entry = state.getVoting(instance).viewEntry();
+    if (entry != null) {
+      recordViewEntry(entry, entry.statement().getProvenView(seatCount));
+    }
+  }
+
+  private void recordViewEntry(Certificate entry, long view) {
     Statement statement = entry.statement();
     VotingState voting = state.getVoting(statement.instance());
-    if (isInEpoch(statement.epoch()) && statement.getProvenView() > voting.view()) {
-      state = state.withVoting(statement.instance(), voting.enterView(entry));
+    if (isInEpoch(statement.epoch()) && view > voting.view()) {
+      state = state.withVoting(statement.instance(), voting.enterView(entry, view));
     }
   }
 
@@ -143,9 +152,15 @@ public final class Signer {
     return signStatement(statement, release);
   }
 
-  /** A timeout changes no state: it never unlocks, and voting continues after it. */
+  /**
+   * A timeout changes no state: it never unlocks, and voting continues after it. Only the entered
+   * view is timed out, or a certificate could prove a view that a rejoin does not discover.
+   */
   public SignResult signTimeout(int epoch, Instance instance, long view, Consumer<Vote> release) {
     SigningRule violated = findViolation(epoch, instance);
+    if (violated == null && view != state.getVoting(instance).view()) {
+      violated = SigningRule.CURRENT_VIEW;
+    }
     return violated != null
         ? new SignResult.Refused(violated)
         : signStatement(Statement.forTimeout(epoch, instance, view), release);
@@ -249,7 +264,7 @@ public final class Signer {
         SignerState.createEmpty(state.epoch(), state.decisionHash(), true)
             .withCommitted(state.committed());
     if (main.viewEntry() != null) {
-      recordViewEntry(main.viewEntry());
+      recordViewEntry(main.viewEntry(), main.view());
     }
     durableQueue.enqueue(() -> {});
   }
@@ -257,10 +272,10 @@ public final class Signer {
   /**
    * Ends a rejoin. The view of {@code prepared} must be above any that the lost state had entered.
    */
-  public void adoptLock(VerifiedCertificate prepared) {
+  public void adoptLock(VerifiedCertificate prepared, int seatCount) {
     if (state.isRejoining()
         && requireKind(prepared, StatementKind.PREPARE).epoch() == state.epoch()) {
-      enterView(prepared);
+      enterView(prepared, seatCount);
       state = state.withAdoptedLock(prepared.certificate());
     }
   }
@@ -268,6 +283,16 @@ public final class Signer {
   /** Runs {@code action} once every earlier store write is durable. */
   public void runAfterSync(Runnable action) {
     durableQueue.enqueue(action);
+  }
+
+  /** Returns for how long the current sync has run, or 0. */
+  public long getSyncAgeMillis() {
+    return durableQueue.getSyncAgeMillis();
+  }
+
+  /** Returns the median duration of the latest syncs, or 0. */
+  public long getMedianSyncMillis() {
+    return durableQueue.getMedianSyncMillis();
   }
 
   /** Starts a sync for the signatures made since the last one. */

@@ -53,9 +53,8 @@ public record VotingState(
     return lock == null ? Rank.ZERO : lock.getRank();
   }
 
-  VotingState enterView(Certificate entry) {
-    return new VotingState(
-        entry.statement().getProvenView(), entry, null, getLockRank(), lock, highestPrepare);
+  VotingState enterView(Certificate entry, long provenView) {
+    return new VotingState(provenView, entry, null, getLockRank(), lock, highestPrepare);
   }
 
   VotingState recordPrepare(Statement vote) {

@@ -125,7 +125,7 @@ public final class BranchDownload {
   }
 
   boolean isIdle() {
-    return context.getTimeMillis() - lastPollMillis > context.getConfig().progressTimeoutMillis();
+    return context.getTimeMillis() - lastPollMillis > context.getTimeouts().getRequestMillis();
   }
 
   /** Reports and receipts cite many tips of one branch, and only one download reads its headers. */

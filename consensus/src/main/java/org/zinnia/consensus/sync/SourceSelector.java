@@ -49,7 +49,7 @@ final class SourceSelector {
   }
 
   long getRequestTimeoutMillis() {
-    return context.getConfig().progressTimeoutMillis();
+    return context.getTimeouts().getRequestMillis();
   }
 
   private void avoidPeer(Peer peer, long durationMillis) {

@@ -3,6 +3,7 @@ package org.zinnia.consensus.message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -59,7 +60,12 @@ final class MessageSamples {
         new GossipMessage.WaiverMessage(record.waiver()),
         new DisseminationMessage.BatchMessage(batch),
         new DisseminationMessage.BatchRequest(digests),
-        new DisseminationMessage.BatchAcknowledgement(digests),
+        new Heartbeat(
+            new Heartbeat.State(3, Instance.EPOCH_CHANGE, true, false, 170, 12),
+            1_800_000_000_000L,
+            List.of(new Heartbeat.Acknowledgement(id.hash(), 30_000))),
+        new OrderingMessage.ProposalRequest(id),
+        new OrderingMessage.ProposalResponse(new Block(header, EntryPayload.EMPTY, null)),
         new SyncMessage.HeaderRequest(id, 9),
         new SyncMessage.HeaderResponse(id, List.of(header)),
         new SyncMessage.BlockRequest(Instance.EPOCH_CHANGE, List.of(id)),

@@ -56,7 +56,7 @@ final class ManualStorage implements Environment {
 
   @Override
   public long getTimeMillis() {
-    throw new UnsupportedOperationException();
+    return 0;
   }
 
   @Override

@@ -17,6 +17,9 @@ import org.zinnia.protocol.hash.Digest;
 
 /** A signer of epoch 0 with its storage, its blocks and everything that it has released. */
 final class SignerDriver {
+  /** With one seat, a last block leads to the next view, which keeps the numbers small. */
+  static final int SEAT_COUNT = 1;
+
   static final int BANK = 2;
   static final SigningKey KEY =
       SoftwareSigningKey.fromSeed(new byte[SoftwareSigningKey.SEED_LENGTH]);
@@ -51,7 +54,8 @@ final class SignerDriver {
   }
 
   void enterView(Instance instance, long view) {
-    signer.enterView(BlockTree.verifyStatement(Statement.forTimeout(0, instance, view - 1)));
+    Statement timeout = Statement.forTimeout(0, instance, view - SEAT_COUNT - 1);
+    signer.enterView(BlockTree.verifyStatement(timeout), SEAT_COUNT);
   }
 
   void enterView(long view) {

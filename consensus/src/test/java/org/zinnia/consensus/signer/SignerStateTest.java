@@ -99,7 +99,7 @@ class SignerStateTest {
     SignerDriver driver = new SignerDriver();
     BlockHeader adopted = driver.tree.addBlock(BlockTree.ROOT, 3);
     driver.start(null);
-    driver.signer.adoptLock(BlockTree.verifyPrepared(adopted));
+    driver.signer.adoptLock(BlockTree.verifyPrepared(adopted), SignerDriver.SEAT_COUNT);
     driver.signAttestation(adopted);
     driver.signConfirmation(adopted);
     driver.enterView(5);

@@ -92,10 +92,29 @@ class SignerTest {
   @Test
   void theCertificateOfALastBlockEndsItsView() {
     BlockHeader last = tree.addBlock(first, 1, first, BlockHeader.LAST_IN_VIEW);
-    driver.signer.enterView(verifyPrepared(last));
+    driver.signer.enterView(verifyPrepared(last), 7);
 
     assertRefused(driver.signPrepare(first), SigningRule.CURRENT_VIEW);
-    assertSigned(driver.signPrepare(tree.addBlock(last, 2)));
+    assertRefused(driver.signPrepare(tree.addBlock(last, 2)), SigningRule.CURRENT_VIEW);
+    assertSigned(driver.signPrepare(tree.addBlock(last, 8)));
+  }
+
+  @Test
+  void timesOutOnlyTheEnteredView() {
+    driver.enterView(3);
+
+    assertRefused(driver.signTimeout(4), SigningRule.CURRENT_VIEW);
+    assertSigned(driver.signTimeout(3));
+  }
+
+  @Test
+  void reentersTheViewThatItsStoredEntryProvesForTheCommittee() {
+    driver.enterView(3);
+
+    driver.signer.reenterView(Instance.MAIN, 7);
+
+    assertRefused(driver.signTimeout(3), SigningRule.CURRENT_VIEW);
+    assertSigned(driver.signTimeout(9));
   }
 
   @Test
@@ -383,7 +402,7 @@ class SignerTest {
     assertSignsNothingOnMainChain(SigningRule.STATE_IS_KNOWN);
     assertRefused(driver.signReport(BankSet.EMPTY), SigningRule.STATE_IS_KNOWN);
     driver.signer.beginEpoch(1, DECISION_HASH);
-    driver.signer.adoptLock(verifyPrepared(first));
+    driver.signer.adoptLock(verifyPrepared(first), SignerDriver.SEAT_COUNT);
     assertThat(driver.signer.canSign(1, Instance.MAIN)).isFalse();
   }
 
@@ -391,7 +410,7 @@ class SignerTest {
   void anAdoptedLockBindsInItsOwnViewAndIsReported() {
     BlockHeader adopted = tree.addBlock(first, 5);
     driver.start(null);
-    driver.signer.adoptLock(verifyPrepared(adopted));
+    driver.signer.adoptLock(verifyPrepared(adopted), SignerDriver.SEAT_COUNT);
 
     assertRefused(
         driver.signPrepare(tree.addBlock(adopted, 5, first, 0)), SigningRule.JUSTIFY_AT_LEAST_LOCK);
@@ -408,7 +427,7 @@ class SignerTest {
   void aLockAdoptedFromAnEarlierViewDoesNotFixTheChain() {
     driver.start(null);
     driver.enterView(7);
-    driver.signer.adoptLock(verifyPrepared(tree.addBlock(first, 5)));
+    driver.signer.adoptLock(verifyPrepared(tree.addBlock(first, 5)), SignerDriver.SEAT_COUNT);
 
     assertSigned(driver.signPrepare(tree.addBlock(tree.addBlock(first, 6), 7)));
   }
@@ -417,7 +436,7 @@ class SignerTest {
   void adoptsNoLockWhileItHasState() {
     driver.signCommit(second);
     SignerState state = driver.signer.getState();
-    driver.signer.adoptLock(verifyPrepared(first));
+    driver.signer.adoptLock(verifyPrepared(first), SignerDriver.SEAT_COUNT);
 
     assertThat(driver.signer.getState()).isEqualTo(state);
   }

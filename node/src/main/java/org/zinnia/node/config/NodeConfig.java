@@ -115,16 +115,16 @@ public record NodeConfig(
   }
 
   private static ReplicaConfig readReplicaConfig(OptionReader options) {
+    options.ignoreRemovedKey("view_extension_factor", "a leader keeps the lead until it fails");
+    options.ignoreRemovedKey(
+        "progress_timeout_ms", "timeouts follow the measured round trips and timeout_unit_ms");
     ReplicaConfig defaults = ReplicaConfig.DEFAULT;
     return new ReplicaConfig(
         options.readInteger("block_interval_ms", defaults.blockIntervalMillis(), 1, MAXIMUM_MILLIS),
         options.readInteger(
             "idle_block_interval_ms", defaults.idleBlockIntervalMillis(), 1, MAXIMUM_MILLIS),
         options.readInteger("view_duration_ms", defaults.viewDurationMillis(), 0, MAXIMUM_MILLIS),
-        (int)
-            options.readInteger("view_extension_factor", defaults.viewExtensionFactor(), 1, 1_000),
-        options.readInteger(
-            "progress_timeout_ms", defaults.progressTimeoutMillis(), 1, MAXIMUM_MILLIS),
+        options.readInteger("timeout_unit_ms", defaults.timeoutUnitMillis(), 10, MAXIMUM_MILLIS),
         options.readInteger(
             "checkpoint_interval_ms", defaults.checkpointIntervalMillis(), 1, MAXIMUM_MILLIS),
         options.readInteger(

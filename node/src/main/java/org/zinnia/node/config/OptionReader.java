@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.zinnia.io.SocketAddresses;
 import org.zinnia.protocol.codec.InvalidDataException;
 import tools.jackson.databind.JsonNode;
@@ -71,6 +72,14 @@ final class OptionReader {
     return node.valueStream()
         .map(element -> resolvePath(key, requireString(key, element)))
         .toList();
+  }
+
+  /** Lets a file of an earlier version load, and tells the operator to delete {@code key}. */
+  void ignoreRemovedKey(String key, String reason) {
+    if (takeNode(key) != null) {
+      LoggerFactory.getLogger(OptionReader.class)
+          .warn("{} has no effect any more, because {}; delete it from node.toml", key, reason);
+    }
   }
 
   void requireAllKeysRead() {

@@ -135,6 +135,11 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
   }
 
   @Override
+  public void onDatagramPathChanged(PublicKey peer, boolean isUp) {
+    runner.handleEvent(replica -> replica.onDatagramPathChanged(peer, isUp));
+  }
+
+  @Override
   public void onPeerDisconnected(PublicKey peer) {
     LOG.atInfo()
         .addKeyValue("bank", transport.getBank(peer))

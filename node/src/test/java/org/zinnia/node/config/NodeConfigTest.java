@@ -53,6 +53,17 @@ class NodeConfigTest {
     assertThat(config.reserveBytes()).isEqualTo(256 << 20);
   }
 
+  @Test
+  void loadsAFileWithRemovedKeys() throws IOException {
+    String content =
+        GATEWAY_ADDRESS
+            + "peer_listen_address = 'localhost:80'\nview_extension_factor = 1\nprogress_timeout_ms = 4000";
+
+    NodeConfig config = NodeConfig.read(Files.writeString(directory.resolve("node.toml"), content));
+
+    assertThat(config.replica()).isEqualTo(ReplicaConfig.DEFAULT);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

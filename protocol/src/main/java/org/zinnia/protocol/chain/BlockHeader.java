@@ -17,7 +17,7 @@ import org.zinnia.protocol.hash.Merkle;
  * @param historyRoot the root over the ids of all {@code height} earlier blocks
  * @param entryCount the sum of {@code resultCount} over this block and all earlier ones
  * @param checkpointHeight the height of the latest checkpoint block, possibly this one
- * @param timestampMillis the leader's clock; informational
+ * @param timestampMillis the time of the committee's clocks; under {@link #RULES_V2} it never falls
  */
 public record BlockHeader(
     Digest chainId,

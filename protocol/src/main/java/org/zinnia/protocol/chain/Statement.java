@@ -118,9 +118,16 @@ public record Statement(
     return new BlockId(rank.height(), blockHash);
   }
 
-  /** Returns the view that a certificate of this statement proves to have started. */
-  public long getProvenView() {
-    return kind == StatementKind.TIMEOUT || isLastInView ? getView() + 1 : getView();
+  /**
+   * Returns the view that a certificate of this statement proves to have started. Leaders repeat
+   * every {@code seatCount} views, so a last block keeps the leader. A timeout gives the next
+   * leader, and outranks a last block of the same view.
+   */
+  public long getProvenView(int seatCount) {
+    if (kind == StatementKind.TIMEOUT) {
+      return getView() + seatCount + 1;
+    }
+    return isLastInView ? getView() + seatCount : getView();
   }
 
   public byte[] createSignedBytes(Digest chainId) {

@@ -100,7 +100,7 @@ class BlockTest {
       bytes[flagsOffset] = (byte) flags;
       Statement vote =
           Statement.forBlock(StatementKind.PREPARE, ByteReader.decode(bytes, BlockHeader::read));
-      assertThat(vote.getProvenView()).isEqualTo(flags % 2 == 1 ? 2 : 1);
+      assertThat(vote.getProvenView(7)).isEqualTo(flags % 2 == 1 ? 8 : 1);
     }
   }
 

@@ -6,7 +6,7 @@ import org.zinnia.protocol.committee.BankSet;
 public sealed interface AdversaryCommand {
   /**
    * Starts a fork in the current epoch. Every replica in {@code malicious} must get the same
-   * command within five progress timeouts.
+   * command within five request timeouts.
    *
    * @param oneSideOnly the part of {@code malicious} that signs only the first side
    */

@@ -9,13 +9,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.engine.LeaderSchedule;
-import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
@@ -32,8 +34,9 @@ final class AttackContext {
   private final ReplicaConfig config;
   private final AdversaryHost host;
   private final PrepareTracker prepareTracker = new PrepareTracker();
-  private ViewTracker viewTracker = new ViewTracker(0);
+  private @Nullable ViewTracker viewTracker;
   private @Nullable Seating seating;
+  private long clockOffsetMillis;
 
   /** What follows from the committee of one epoch. */
   private record Seating(
@@ -46,10 +49,10 @@ final class AttackContext {
   }
 
   void observeOwnMessage(Message message) {
-    if (message instanceof GossipMessage.Status status && status.epoch() > viewTracker.getEpoch()) {
-      viewTracker = new ViewTracker(status.epoch());
+    if (message instanceof Heartbeat heartbeat) {
+      clockOffsetMillis = heartbeat.wallClockMillis() - getTimeMillis();
     }
-    viewTracker.observeMessage(message);
+    getViewTracker().observeMessage(message);
     observePrepareVotes(message);
   }
 
@@ -63,15 +66,34 @@ final class AttackContext {
 
   /** Returns the main-chain view of the wrapped replica, as far as its messages show it. */
   long getView() {
-    return viewTracker.getEpoch() == getCommittee().getEpoch() ? viewTracker.getView() : 1;
+    return getViewTracker().getView();
   }
 
   ReplicaConfig getConfig() {
     return config;
   }
 
+  /** Returns the timeouts on a network whose round trips are within the least unit. */
+  Timeouts getTimeouts() {
+    return Timeouts.of(config, 0);
+  }
+
+  long getProvenView(Statement statement) {
+    return statement.getProvenView(getCommittee().getSize());
+  }
+
+  /** Returns the view that follows a timeout of {@code view}. */
+  long getSuccessorView(long view) {
+    return getProvenView(Statement.forTimeout(getCommittee().getEpoch(), Instance.MAIN, view));
+  }
+
   long getTimeMillis() {
     return host.getTimeMillis();
+  }
+
+  /** Returns the wrapped replica's wall clock, as far as its heartbeats show it. */
+  long getWallClockMillis() {
+    return getTimeMillis() + clockOffsetMillis;
   }
 
   ChainHead getHead() {
@@ -150,6 +172,13 @@ final class AttackContext {
 
   void reportEvent(AdversaryEvent event) {
     host.reportEvent(event);
+  }
+
+  private ViewTracker getViewTracker() {
+    if (viewTracker == null || viewTracker.getEpoch() != getCommittee().getEpoch()) {
+      viewTracker = new ViewTracker(getCommittee());
+    }
+    return viewTracker;
   }
 
   private Seating getSeating() {

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
 
@@ -20,7 +21,7 @@ final class ForkAgreement {
   private static final long AGREED_TAG = 0x464f_524c_0000_0000L;
   private static final long VIEW_MASK = 0xffff_ffffL;
 
-  /** A replica that has not announced within this many progress timeouts is taken to be down. */
+  /** A replica that has not announced within this many request timeouts is taken to be down. */
   private static final int MAXIMUM_TIMEOUT_COUNT = 5;
 
   private final AttackContext context;
@@ -43,7 +44,10 @@ final class ForkAgreement {
     announcers = BankSet.of(context.getBank());
     ownView = context.getView();
     lastVotedView = ownView;
-    commonPrepare = context.getHighestPrepare();
+    Certificate prepared = context.getHighestPrepare();
+    if (prepared != null) {
+      mergeCertificate(prepared);
+    }
   }
 
   boolean isAgreed() {
@@ -91,8 +95,9 @@ final class ForkAgreement {
     if (isAgreed || elapsedMillis < Adversary.PARTITION_DEADLINE_MILLIS) {
       return;
     }
+    adoptLastBlock();
     if (announcers.containsAll(members)
-        || elapsedMillis > MAXIMUM_TIMEOUT_COUNT * context.getConfig().progressTimeoutMillis()) {
+        || elapsedMillis > MAXIMUM_TIMEOUT_COUNT * context.getTimeouts().getRequestMillis()) {
       announceResult();
     } else if (nowMillis >= nextAnnouncementMillis) {
       nextAnnouncementMillis = nowMillis + context.getConfig().gossipIntervalMillis();
@@ -100,19 +105,34 @@ final class ForkAgreement {
     }
   }
 
+  /** Votes that were under way at the command can still have ended the view. */
+  private void adoptLastBlock() {
+    Certificate prepared = context.getHighestPrepare();
+    if (prepared != null && prepared.statement().isLastInView()) {
+      mergeCertificate(prepared);
+    }
+  }
+
+  private void mergeCertificate(Certificate prepared) {
+    lastVotedView = Math.max(lastVotedView, context.getProvenView(prepared.statement()));
+    if (commonPrepare == null || commonPrepare.getRank().isBelow(prepared.getRank())) {
+      commonPrepare = prepared;
+    }
+  }
+
   private void mergeAnnouncement(int bank, GossipMessage.Status status) {
     announcers = announcers.add(bank);
     lastVotedView = Math.max(lastVotedView, status.nonce() & VIEW_MASK);
-    for (Certificate prepared : status.certificates()) {
-      if (commonPrepare == null || commonPrepare.getRank().isBelow(prepared.getRank())) {
-        commonPrepare = prepared;
-      }
-    }
+    status.certificates().forEach(this::mergeCertificate);
   }
 
   private void announceResult() {
     isAgreed = true;
     sendAnnouncement(members, AGREED_TAG);
+    if (commonPrepare != null && commonPrepare.statement().isLastInView()) {
+      // All replicas must count their timeouts from the same view.
+      context.sendToPeers(context.getAllPeers(), new OrderingMessage.NewView(commonPrepare, null));
+    }
   }
 
   private void sendAnnouncement(BankSet banks, long tag) {

@@ -42,7 +42,7 @@ final class ForkAttack {
     this.context = context;
     isDoubleSigner = plan.getDoubleSigners().contains(context.getBank());
     agreement = new ForkAgreement(plan, context);
-    firstSideView = new ViewTracker(context.getCommittee().getEpoch());
+    firstSideView = new ViewTracker(context.getCommittee());
   }
 
   void endFork() {
@@ -64,7 +64,7 @@ final class ForkAttack {
     } else if (isDoubleSigner
         && message instanceof OrderingMessage.NewView newView
         && firstSideView.isMainChain(newView.viewEntry().statement())
-        && split.views.isSharedView(newView.viewEntry().statement().getProvenView())) {
+        && split.views.isSharedView(context.getProvenView(newView.viewEntry().statement()))) {
       withheldViewEntry = newView.viewEntry();
     } else if (vote == null || !isViewVote || releaseVote(split, vote.statement(), message)) {
       context.sendToPeers(
@@ -206,7 +206,8 @@ final class ForkAttack {
     long view = timeout.vote().statement().getView();
     return timeout.viewEntry() != null
         || !firstSideView.isMainChain(timeout.vote().statement())
-        || (view <= firstSideView.getView() + 1 && !current.views.isVotingOnFirstSide(view));
+        || (view <= context.getSuccessorView(firstSideView.getView())
+            && !current.views.isVotingOnFirstSide(view));
   }
 
   private void skipFirstSideView(Split current) {

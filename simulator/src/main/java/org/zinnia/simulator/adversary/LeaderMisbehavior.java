@@ -9,8 +9,8 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /**
- * A mode that does most harm in a leader. It sends a timeout in each extended view, so that the
- * malicious replicas get their turns. That alone does not count as a deviation.
+ * A mode that does most harm in a leader. It sends a timeout early in each view of another leader,
+ * so that one honest timeout can remove that leader. That alone does not count as a deviation.
  */
 abstract class LeaderMisbehavior extends Misbehavior {
   private long view;
@@ -25,10 +25,10 @@ abstract class LeaderMisbehavior extends Misbehavior {
   void runTasks() {
     if (context.getView() != view) {
       view = context.getView();
-      timeoutDueMillis = context.getTimeMillis() + context.getConfig().viewDurationMillis();
+      timeoutDueMillis = context.getTimeMillis() + context.getTimeouts().getDeadlineMillis(0);
     }
     if (context.getTimeMillis() >= timeoutDueMillis
-        && context.getConfig().viewExtensionFactor() > 1
+        && context.getLeader(view) != context.getBank()
         && context.getBank() >= 0) {
       timeoutDueMillis = Long.MAX_VALUE;
       Statement timeout =

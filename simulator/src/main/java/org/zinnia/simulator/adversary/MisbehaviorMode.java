@@ -17,7 +17,7 @@ public enum MisbehaviorMode {
   WITHHOLD_BATCHES,
   /** Ignores the batches of other replicas while it leads. */
   CENSOR,
-  /** Delays each proposal by three quarters of the progress timeout. */
+  /** Delays each proposal by the deadline of a wait. */
   SLOW_LEADER,
   /** Sends different reports, proposals and votes of an epoch change to different peers. */
   SPLIT_RECOVERY;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
@@ -40,7 +40,8 @@ final class SecondSideSigner {
   private final LinkedHashSet<Statement> signedStatements = new LinkedHashSet<>();
   private final NavigableMap<Long, VoteSet> timeouts = new TreeMap<>();
   private GossipMessage.@Nullable Status status;
-  private DisseminationMessage.@Nullable BatchAcknowledgement acknowledgement;
+  private int heartbeatSource = -1;
+  private long heartbeatMillis;
   private @Nullable ConflictingProposal conflictingProposal;
   private BankSet startViewCommitters = BankSet.EMPTY;
   private Rank lockRank = Rank.ZERO;
@@ -57,7 +58,7 @@ final class SecondSideSigner {
     this.plan = plan;
     this.context = context;
     this.views = views;
-    tracker = new ViewTracker(context.getCommittee().getEpoch());
+    tracker = new ViewTracker(context.getCommittee());
     this.commonPrepare = commonPrepare;
     hiddenCollector =
         plan.mode() == ForkMode.HIDDEN_CERTIFICATE
@@ -74,7 +75,7 @@ final class SecondSideSigner {
     tracker.observeMessage(message);
     switch (message) {
       case GossipMessage.Status latest -> status = latest;
-      case DisseminationMessage.BatchAcknowledgement latest -> acknowledgement = latest;
+      case Heartbeat heartbeat -> repeatHeartbeat(bank, heartbeat);
       case GossipMessage.Hello(long nonce) -> sendStatus(BankSet.of(bank), nonce);
       case OrderingMessage.Timeout timeout -> addTimeout(timeout.vote());
       default -> {}
@@ -137,10 +138,7 @@ final class SecondSideSigner {
     if (context.getTimeMillis() >= gossipMillis + context.getConfig().gossipIntervalMillis()) {
       gossipMillis = context.getTimeMillis();
       sendStatus(plan.secondSide(), 0);
-      if (acknowledgement != null) {
-        context.sendToBanks(plan.secondSide(), acknowledgement);
-        acknowledgement = null;
-      }
+
       if (conflictingProposal != null && tracker.getView() == views.getStartView()) {
         conflictingProposal.sendProposal();
       }
@@ -152,6 +150,21 @@ final class SecondSideSigner {
       newViewView = 0;
     }
     advanceView();
+  }
+
+  /** Repeats the heartbeats of one replica, and of another once that one falls silent. */
+  private void repeatHeartbeat(int bank, Heartbeat heartbeat) {
+    long nowMillis = context.getTimeMillis();
+    if (heartbeatSource < 0
+        || bank == heartbeatSource
+        || nowMillis - heartbeatMillis > context.getTimeouts().unitMillis()) {
+      heartbeatSource = bank;
+      heartbeatMillis = nowMillis;
+      context.sendToBanks(
+          plan.secondSide(),
+          new Heartbeat(
+              heartbeat.state(), context.getWallClockMillis(), heartbeat.acknowledgements()));
+    }
   }
 
   private void repeatVote(Vote vote) {

@@ -21,7 +21,7 @@ final class SlowLeadership extends LeaderMisbehavior {
   @Override
   void sendOutbound(List<PublicKey> peers, Message message) {
     if (message instanceof OrderingMessage.Proposal) {
-      long delayMillis = context.getConfig().progressTimeoutMillis() * 3 / 4;
+      long delayMillis = context.getTimeouts().getDeadlineMillis(0);
       queue.addLast(
           new DelayedProposal(context.getTimeMillis() + delayMillis, List.copyOf(peers), message));
     } else {

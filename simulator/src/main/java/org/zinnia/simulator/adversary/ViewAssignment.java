@@ -12,8 +12,9 @@ final class ViewAssignment {
   private final long startView;
 
   /**
-   * {@code lastVotedView} is the last view with malicious votes. Those can have ended it, so the
-   * next view may have begun before the fork.
+   * {@code lastVotedView} is the highest view that malicious votes have started. They can have
+   * timed it out too, so the next may have begun before the fork. Both sides reach the start view
+   * by timeouts.
    */
   ViewAssignment(AdversaryCommand.Fork plan, AttackContext context, long lastVotedView) {
     this.plan = plan;
@@ -24,10 +25,11 @@ final class ViewAssignment {
           case CROSS_VIEW -> context.getCommittee().getBanks();
           case HIDDEN_CERTIFICATE -> plan.secondSide();
         };
-    long view = lastVotedView + 2;
-    long lastCandidate = view + context.getCommittee().getSize() - 1;
-    while (view < lastCandidate && !startLeaders.contains(context.getLeader(view))) {
-      view++;
+    long view = context.getSuccessorView(context.getSuccessorView(lastVotedView));
+    for (int count = 1;
+        count < context.getCommittee().getSize() && !startLeaders.contains(context.getLeader(view));
+        count++) {
+      view = context.getSuccessorView(view);
     }
     startView = view;
   }

@@ -7,15 +7,18 @@ import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.Committee;
 
 /** Infers the main-chain view of honest replicas from their messages, without verifying them. */
 final class ViewTracker {
   private final int epoch;
+  private final int seatCount;
   private long view = 1;
   private @Nullable Certificate timeoutCertificate;
 
-  ViewTracker(int epoch) {
-    this.epoch = epoch;
+  ViewTracker(Committee committee) {
+    epoch = committee.getEpoch();
+    seatCount = committee.getSize();
   }
 
   int getEpoch() {
@@ -28,7 +31,8 @@ final class ViewTracker {
 
   /** Returns the timeout certificate that ended the previous view, if one is known. */
   @Nullable Certificate getViewEntry() {
-    return timeoutCertificate != null && timeoutCertificate.statement().getProvenView() == view
+    return timeoutCertificate != null
+            && timeoutCertificate.statement().getProvenView(seatCount) == view
         ? timeoutCertificate
         : null;
   }
@@ -46,7 +50,7 @@ final class ViewTracker {
           Math.max(
               view,
               statement.kind() == StatementKind.COMMIT
-                  ? statement.getProvenView()
+                  ? statement.getProvenView(seatCount)
                   : statement.getView());
     }
     Messages.listCertificates(message).forEach(this::observeCertificate);
@@ -54,8 +58,8 @@ final class ViewTracker {
 
   void observeCertificate(Certificate certificate) {
     Statement statement = certificate.statement();
-    if (isMainChain(statement) && statement.getProvenView() >= view) {
-      view = statement.getProvenView();
+    if (isMainChain(statement) && statement.getProvenView(seatCount) >= view) {
+      view = statement.getProvenView(seatCount);
       if (statement.kind() == StatementKind.TIMEOUT) {
         timeoutCertificate = certificate;
       }

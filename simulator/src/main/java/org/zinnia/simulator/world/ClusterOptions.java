@@ -19,7 +19,7 @@ public record ClusterOptions(
     boolean isEncodingMessages) {
   /** Long intervals keep the number of events in a simulated second low. */
   public static final ReplicaConfig DEFAULT_CONFIG =
-      new ReplicaConfig(150, 400, 1_500, 1, 1_500, 2_000, 400, 4_096, 1 << 20);
+      new ReplicaConfig(150, 400, 1_500, 300, 2_000, 400, 4_096, 1 << 20);
 
   public ClusterOptions(long seed, int replicaCount, BankSet malicious) {
     this(seed, replicaCount, malicious, DEFAULT_CONFIG, 30, true);

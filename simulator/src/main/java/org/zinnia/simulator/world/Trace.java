@@ -83,7 +83,7 @@ public final class Trace {
                       status.nonce(), status.epoch(), status.provenSeats(), status.reporters());
           case OrderingMessage.Proposal proposal ->
               " results=" + proposal.block().header().resultCount();
-          case DisseminationMessage.BatchMessage(Batch batch) -> " " + batch.getDigest();
+          case DisseminationMessage.BatchMessage(Batch batch, _) -> " " + batch.getDigest();
           case SyncMessage.BlockResponse response ->
               " " + response.firstId() + " count=" + response.blocks().size();
           case SyncMessage.HeaderResponse response ->
@@ -92,7 +92,8 @@ public final class Trace {
               SyncMessage.HeaderRequest _,
               SyncMessage.BlockRequest _,
               DisseminationMessage.BatchRequest _,
-              DisseminationMessage.BatchAcknowledgement _,
+              DisseminationMessage.Heartbeat _,
+              OrderingMessage.ProposalRequest _,
               SyncMessage.ChunkRequest _ ->
               " " + message;
           default -> "";

@@ -116,11 +116,16 @@ class ForkModeTest {
     // Replica 5 gets the command while it is still in the view before that of leader 1.
     var history = simulation.getCluster().getGenesisHistory();
     var schedule = new LeaderSchedule(history.getChainId(), 0, history.getCommittee().getBanks());
-    simulation.runUntil(() -> schedule.getLeader(simulation.getStatus(0).view() + 1) == 1, 60_000);
+    long firstView =
+        LongStream.rangeClosed(1, 7).filter(view -> schedule.getLeader(view) == 1).sum();
+    simulation.moveLeadTo(schedule.getLeader(firstView - 1));
     var network = simulation.getNetwork();
     network.addFilter(
         (_, receiver, _) ->
             receiver.getBank() == 5 ? MessageFilter.Verdict.HOLD : MessageFilter.Verdict.DELIVER);
+    simulation
+        .getHost(simulation.getStatus(0).leader())
+        .callReplica(replica -> replica.setDeclining(true));
     simulation.runUntil(() -> simulation.getStatus(0).leader() == 1, 10_000);
     long commonView = simulation.getStatus(0).view();
 

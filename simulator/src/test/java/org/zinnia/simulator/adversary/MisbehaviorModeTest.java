@@ -24,9 +24,9 @@ class MisbehaviorModeTest {
   @EnumSource(names = {"SILENT", "FLOOD", "ACCUSE", "WITHHOLD_BATCHES", "CENSOR", "SLOW_LEADER"})
   void leavesNoProofAndDoesNotStopWrites(MisbehaviorMode mode) {
     var simulation = Clusters.startCluster(1, 7, MALICIOUS);
+    simulation.moveLeadTo(5);
     Clusters.setMode(simulation, mode);
-    long finalView = simulation.getStatus(0).view() + 8;
-    simulation.runUntil(() -> simulation.getStatus(0).view() >= finalView, 60_000);
+    simulation.runFor(12_000);
 
     assertThat(simulation.finishRun()).isEmpty();
     assertThat(simulation.getCluster().getAdversaryEvents())
@@ -47,7 +47,7 @@ class MisbehaviorModeTest {
 
   @Test
   void syncsAnEmptyReplicaDespiteCorruptAnswers() {
-    var config = new ReplicaConfig(150, 400, 1_500, 1, 1_500, 1_000, 400, 4, 1 << 20);
+    var config = new ReplicaConfig(150, 400, 1_500, 300, 1_000, 400, 4, 1 << 20);
     var simulation = Clusters.startCluster(new ClusterOptions(1, 7, MALICIOUS).withConfig(config));
     Clusters.setMode(simulation, MisbehaviorMode.CORRUPT_SYNC);
     simulation.runFor(6_000);

@@ -83,8 +83,7 @@ class ForkRecoveryTest {
     var options = ScriptedCluster.createOptions(7, BankSet.of(4, 5, 6));
     var script =
         new ScriptedCluster(
-            options.withConfig(
-                new ReplicaConfig(10, 10, 1_500, 1, 1_500, 2_000, 400, 4_096, 1 << 20)));
+            options.withConfig(new ReplicaConfig(10, 10, 1_500, 300, 2_000, 400, 4_096, 1 << 20)));
     script.simulation.runUntilCommitted(1_000);
     TwinFork.startFork(script);
     script.healNetwork();

@@ -137,7 +137,7 @@ class InvalidVoteTest {
     Certificate valid = script.simulation.signCertificate(script.getBanks(), timeout);
     script.injectMessage(
         sender, target, ScriptedCluster.createStatus(0, List.of(valid), List.of()));
-    script.runUntilAll(target, status -> status.view() == 11);
+    script.runUntilAll(target, status -> status.view() == 10 + 7 + 1);
     script.assertNothingIsDisplaced();
     script.assertProvenBanks(BankSet.EMPTY);
   }

@@ -11,10 +11,12 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -48,6 +50,10 @@ class OldAbandonedBlockTest {
     Certificate recentCertificate = abandonPreparedBlock(simulation);
     simulation.runFor(5_000);
 
+    simulation.getHost(FAULTY_BANK).crashReplica();
+    // A report that omits the lock would be proof against its signer.
+    byte[] state = simulation.getHost(FAULTY_BANK).getDisk().getSignerState();
+    Certificate lock = ByteReader.decode(state, SignerState::read).main().lock();
     var body =
         new Report.Body(
             0,
@@ -56,14 +62,14 @@ class OldAbandonedBlockTest {
             null,
             null,
             citesOldBlock
-                ? List.of(oldCertificate, recentCertificate)
-                : List.of(recentCertificate));
+                ? List.of(oldCertificate, recentCertificate, lock)
+                : List.of(recentCertificate, lock));
     var report =
         new Report(
             body,
             FAULTY_BANK,
             simulation.signVote(FAULTY_BANK, body.createStatement()).signature());
-    simulation.getHost(FAULTY_BANK).crashReplica();
+
     simulation.getHost(5).pauseReplica(1_000);
     simulation.getGovernor().submitChange(0, List.of());
     simulation.runFor(500);

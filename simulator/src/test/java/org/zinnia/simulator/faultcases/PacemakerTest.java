@@ -20,7 +20,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.Instance;
@@ -63,13 +65,17 @@ class PacemakerTest {
               && newView.viewEntry().statement().instance() == instance) {
             long view = newView.viewEntry().getRank().view();
             BankSet senders =
-                newViewSenders.merge(
-                    view, BankSet.of(sender.getBank(), receiver.getBank()), BankSet::union);
+                newViewSenders.merge(view, BankSet.of(sender.getBank()), BankSet::union);
             Statement withheld = withheldStatements.get(view);
-            if (withheld != null && senders.equals(script.getBanks())) {
+            if (withheld != null
+                && senders.equals(script.getBanks())
+                && !attackedViews.contains(view)) {
               attackedViews.add(view);
               sendVotes(script, withheld, BankSet.of(LEADERS[6]));
             }
+          }
+          if (message instanceof OrderingMessage.ProposalResponse(Block block)) {
+            return withheldStatements.containsKey(block.header().view());
           }
           Vote vote = Messages.findVote(message);
           if (vote == null
@@ -90,23 +96,17 @@ class PacemakerTest {
               : receiver.isMalicious() && withheldStatements.containsKey(statement.getView());
         });
     script.startInstance(instance);
+    script.cluster.setTransferRate(2);
     script.runUntilAll(
-        script.cluster.getHonestBanks(), status -> status.view() > 15 || status.epoch() > 0);
+        script.cluster.getHonestBanks(), status -> status.view() > 9 || status.epoch() > 0);
 
-    assertThat(attackedViews)
-        .isEqualTo(instance == Instance.MAIN ? List.of(1L, 3L, 8L, 10L, 15L) : List.of(1L));
-    for (long view : attackedViews.subList(0, Math.min(4, attackedViews.size()))) {
-      Predicate<Statement> isCommit =
-          vote ->
-              vote.instance() == instance
-                  && vote.epoch() == 0
-                  && vote.kind() == StatementKind.COMMIT;
-      assertThat(script.listHonestVotes(isCommit.and(vote -> vote.getView() == view))).isEmpty();
-      assertThat(
-              script.listVotes(
-                  BankSet.of(LEADERS[6]), isCommit.and(vote -> vote.getView() == view + 1)))
-          .isNotEmpty();
-    }
+    assertThat(attackedViews).containsExactly(1L);
+    Predicate<Statement> isCommit =
+        vote ->
+            vote.instance() == instance && vote.epoch() == 0 && vote.kind() == StatementKind.COMMIT;
+    assertThat(script.listHonestVotes(isCommit.and(vote -> vote.getView() == 1))).isEmpty();
+    assertThat(script.listVotes(BankSet.of(LEADERS[6]), isCommit.and(vote -> vote.getView() == 9)))
+        .isNotEmpty();
     script.assertNothingIsDisplaced();
   }
 
@@ -124,13 +124,15 @@ class PacemakerTest {
         new ScriptedCluster(
             options.withConfig(
                 Records.replaceComponent(options.config(), "viewDurationMillis", 5_000L)));
+    script.hideDistances();
     script.simulation.runUntilCommitted(1);
     var withheldCount = new AtomicInteger();
     // The malicious replicas repeat each acknowledgement, so that theirs arrive last.
     script.dropMessages(
         (sender, receiver, message) -> {
           if (!sender.isMalicious()
-              && message instanceof DisseminationMessage.BatchAcknowledgement
+              && message instanceof Heartbeat heartbeat
+              && !heartbeat.acknowledgements().isEmpty()
               && script.getStatus(origin).leader() == receiver.getBank()) {
             script
                 .cluster
@@ -154,7 +156,7 @@ class PacemakerTest {
                 && withheldCount.incrementAndGet() > 0);
     Host host = script.getHost(origin);
     int entryCount = 0;
-    while (script.getStatus(origin).view() < 4) {
+    while (script.getStatus(origin).view() < 1 + 3L * replicaCount) {
       var content =
           new EntryContent(Ids.createGatewayId(0, 1), entryCount++, new Operation.Cancel());
       Entries.submitEntries(host, List.of(Entries.signEntry(host, 0, content)));
@@ -211,7 +213,7 @@ class PacemakerTest {
   void fetchesNoBatchOfItsOwnAbandonedBlocksAfterAFailedView() {
     var script = new ScriptedCluster(7, BankSet.EMPTY);
     script.runUnderLoad(5);
-    long failedView = script.getStatus(0).view() + 1;
+    long failedView = script.getStatus(0).view();
     Set<Digest> abandonedDigests = new HashSet<>();
     Set<Digest> requestedDigests = new HashSet<>();
     script.dropMessages(
@@ -227,7 +229,7 @@ class PacemakerTest {
               && ScriptedCluster.hasVote(
                   message, vote -> vote.kind().isBlockVote() && vote.rank().view() == failedView);
         });
-    script.runUntilAll(script.getBanks(), status -> status.view() > failedView + 1);
+    script.runUntilAll(script.getBanks(), status -> status.view() > failedView + 7 + 1);
 
     assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT)).isNotEmpty();
     assertThat(abandonedDigests).isNotEmpty();
@@ -257,6 +259,9 @@ class PacemakerTest {
   @Test
   void servesTheBatchesOfABlockThatIsAlreadyCommitted() {
     var script = new ScriptedCluster(7, BankSet.of(6));
+    // A batch is not served to a replica that has acknowledged it.
+    script.dropMessages(
+        (sender, _, message) -> sender.isMalicious() && message instanceof Heartbeat);
     script.runUnderLoad(20);
     var disk = script.getHost(0).getDisk();
     var batch =
@@ -325,7 +330,7 @@ class PacemakerTest {
 
   @Test
   void keepsItsMessageRateAndResumesAfterADayWithoutAQuorum() {
-    var config = new ReplicaConfig(150, 400, 1_500, 1, 8_000, 2_000, 4_000, 4_096, 1 << 20);
+    var config = new ReplicaConfig(150, 400, 1_500, 5_000, 2_000, 4_000, 4_096, 1 << 20);
     var script =
         new ScriptedCluster(ScriptedCluster.createOptions(4, BankSet.EMPTY).withConfig(config));
     script.simulation.runUntilCommitted(3);
@@ -344,8 +349,7 @@ class PacemakerTest {
 
     long height = script.getHeight(0);
     script.getHost(2).startReplica();
-    script.simulation.runUntil(
-        () -> script.getHeight(0) > height, 3 * config.progressTimeoutMillis());
+    script.simulation.runUntil(() -> script.getHeight(0) > height, 24_000);
     script.assertNothingIsDisplaced();
   }
 
@@ -359,15 +363,20 @@ class PacemakerTest {
                 && proposal.block().header().instance() == instance);
     script.startInstance(instance);
     script.runUntil(() -> script.getStatus(0).isStale() == (instance == Instance.EPOCH_CHANGE));
-    script.cluster.setTransferRate(0);
-    long timeoutMillis = ClusterOptions.DEFAULT_CONFIG.progressTimeoutMillis();
-    for (int view = 1; view <= 100; view++) {
+    script.cluster.setTransferRate(instance == Instance.MAIN ? 0.2 : 0);
+    Timeouts longest =
+        Timeouts.of(ClusterOptions.DEFAULT_CONFIG, 0).withBackoff(Timeouts.MAXIMUM_BACKOFF);
+    List<Long> durationsMillis = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
       long startMillis = script.simulation.getTimeMillis();
-      long nextView = view + 1L;
-      script.runUntilAll(BankSet.of(0), status -> status.view() == nextView);
-      assertThat(script.simulation.getTimeMillis() - startMillis)
-          .isBetween(timeoutMillis / 2, 9 * timeoutMillis);
+      long view = script.getStatus(0).view();
+      script.runUntilAll(BankSet.of(0), status -> status.view() > view);
+      durationsMillis.add(script.simulation.getTimeMillis() - startMillis);
     }
+
+    assertThat(durationsMillis)
+        .allMatch(millis -> millis >= 750 && millis <= longest.getViewLimitMillis() + 1_000)
+        .anyMatch(millis -> millis >= longest.getDeadlineMillis(0));
     script.assertNothingIsDisplaced();
   }
 

@@ -2,10 +2,11 @@ package org.zinnia.simulator.faultcases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.Block;
@@ -55,7 +56,11 @@ class PeerBudgetTest {
   @Test
   void dropsAcknowledgementsBeyondTheBudgetAndAcceptsThemLater() {
     script.runUnderLoad(2);
-    var message = new DisseminationMessage.BatchAcknowledgement(List.of(Digest.ZERO));
+    var message =
+        new Heartbeat(
+            new Heartbeat.State(0, Instance.MAIN, false, true, 0, 0),
+            0,
+            Collections.nCopies(512, new Heartbeat.Acknowledgement(Digest.ZERO, 1_000)));
     for (int count = 0; count < 1_000; count++) {
       deliverMessage(message);
     }

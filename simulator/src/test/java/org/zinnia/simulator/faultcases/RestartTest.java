@@ -175,7 +175,7 @@ class RestartTest {
         status ->
             status.reason().startsWith("Not signing yet")
                 || status.state() == ReplicaState.NO_QUORUM);
-    firstView.set(script.getStatus(bank).view() + 2);
+    firstView.set(script.getStatus(bank).view() + 7 + 2);
     script.runUntilAll(target, ReplicaStatus::isSigning);
     script.simulation.runUntilCommitted(5);
 

@@ -17,6 +17,7 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.engine.LeaderSchedule;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
@@ -162,6 +163,11 @@ final class ScriptedCluster {
           }
           return isRewritten;
         });
+  }
+
+  /** Makes all replicas report an unknown round trip, so that no leader declines as distant. */
+  void hideDistances() {
+    dropMessages((_, _, message) -> message instanceof OrderingMessage.Pong);
   }
 
   void injectMessage(int sender, BankSet receivers, Message message) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
@@ -82,7 +83,8 @@ class SyncTest {
     var source = sources.getFirst().getTransportKey();
     script.getHost(0).callReplica(replica -> replica.onPeerDisconnected(source));
     script.getHost(0).callReplica(replica -> replica.onPeerConnected(source));
-    script.simulation.runFor(script.cluster.getOptions().config().progressTimeoutMillis() / 2);
+    script.simulation.runFor(
+        Timeouts.of(script.cluster.getOptions().config(), 0).getRequestMillis() / 2);
 
     assertThat(Collections.frequency(requestedIds, requestedIds.getFirst())).isEqualTo(2);
   }

@@ -60,7 +60,7 @@ public final class ClusterInitializer {
                   options.put(key, Math.round((double) millis * scenario.timingScale())));
       Map.of(
               "idle_block_interval_ms", defaults.idleBlockIntervalMillis(),
-              "progress_timeout_ms", defaults.progressTimeoutMillis(),
+              "timeout_unit_ms", defaults.timeoutUnitMillis(),
               "gossip_interval_ms", defaults.gossipIntervalMillis(),
               "peer_timeout_ms", NodeConfig.DEFAULT_PEER_TIMEOUT_MILLIS)
           .forEach((key, millis) -> options.put(key, scenario.scaleTimeout(millis)));

@@ -1,0 +1,64 @@
+package org.zinnia.consensus.batch;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.zinnia.protocol.entry.Batch;
+
+/**
+ * Bounds the memory of held batches. Each is charged to a seat that provably caused it, so no seat
+ * can use up another's quota.
+ */
+final class BatchQuotas {
+  /** A batch is charged at least this fraction of a peer's quota, which bounds their number. */
+  private static final int BATCHES_PER_QUOTA = 1_024;
+
+  /** Why a batch is held, and the quota for that reason in quarters of the configured size. */
+  enum Reason {
+    /** Peers commit a little later than the origin, which therefore leaves them a margin. */
+    SUBMITTED(1),
+    SENT_BY_ORIGIN(4),
+    /** More seats than the fault bound hold it, which proves its origin. */
+    ACKNOWLEDGED(8),
+    /** A proposal names it. It is charged to the leader until it executes. */
+    PROPOSED(8);
+
+    private final int quarterCount;
+
+    Reason(int quarterCount) {
+      this.quarterCount = quarterCount;
+    }
+  }
+
+  record Account(Reason reason, int bank) {}
+
+  private final long quotaBytes;
+  private final Map<Account, Long> usedBytes = new HashMap<>();
+
+  BatchQuotas(long quotaBytes) {
+    this.quotaBytes = quotaBytes;
+  }
+
+  boolean tryCharge(Account account, Batch batch) {
+    long totalBytes = usedBytes.getOrDefault(account, 0L) + getSize(batch);
+    if (totalBytes > quotaBytes / 4 * account.reason.quarterCount) {
+      return false;
+    }
+    usedBytes.put(account, totalBytes);
+    return true;
+  }
+
+  void releaseCharge(PooledBatch pooled) {
+    if (pooled.account != null) {
+      usedBytes.merge(pooled.account, -getSize(pooled.batch), Long::sum);
+      pooled.account = null;
+    }
+  }
+
+  void clear() {
+    usedBytes.clear();
+  }
+
+  private long getSize(Batch batch) {
+    return Math.max(batch.getEntryBytes().length, quotaBytes / BATCHES_PER_QUOTA);
+  }
+}

@@ -1,0 +1,100 @@
+package org.zinnia.consensus.batch;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.entry.Batch;
+
+/**
+ * Fills a leader's blocks by self-clocked fair queueing of the origins' weight. An origin's finish
+ * tag carries over to the next block, so neither small nor large batches gain an advantage.
+ */
+public final class BatchSelector {
+  private final ReplicaContext context;
+  private final BatchPool pool;
+  private long virtualTime;
+  private boolean isLastBlockFull;
+
+  public BatchSelector(ReplicaContext context, BatchPool pool) {
+    this.context = context;
+    this.pool = pool;
+  }
+
+  /** Returns whether the last selection ended at a batch that did not fit. */
+  public boolean isLastBlockFull() {
+    return isLastBlockFull;
+  }
+
+  /**
+   * Returns the batches of the block at {@code height}, which the caller must execute.
+   *
+   * @param unprepared the batches of the ancestors that have no prepare certificate
+   * @param epochBlockCount how many blocks of this epoch are committed
+   */
+  public List<Batch> selectBatches(long height, Stream<Batch> unprepared, long epochBlockCount) {
+    Selection selection = new Selection(height, pool.getCommitted().isComplete(epochBlockCount));
+    unprepared.forEach(selection::addUnprepared);
+    pool.getQueues().forEach(selection::addCandidate);
+    List<Batch> selected = new ArrayList<>();
+    int weight = 0;
+    PooledBatch next;
+    while ((next = selection.candidates.poll()) != null
+        && weight + BatchWeight.of(next.batch) <= BatchWeight.BLOCK_LIMIT) {
+      weight += BatchWeight.of(next.batch);
+      selected.add(next.batch);
+      selection.addUnprepared(next.batch);
+      pool.setOrdered(next, true);
+      OriginQueue queue = pool.getQueue(next);
+      virtualTime = Math.max(virtualTime, queue.finishTag);
+      queue.finishTag = 0;
+      selection.addCandidate(queue);
+    }
+    isLastBlockFull = next != null;
+    return selected;
+  }
+
+  private final class Selection {
+    final PriorityQueue<PooledBatch> candidates =
+        new PriorityQueue<>(
+            Comparator.<PooledBatch>comparingLong(pooled -> pool.getQueue(pooled).finishTag)
+                .thenComparingLong(pooled -> pooled.sequence));
+    private final Map<Integer, Integer> unpreparedWeights = new HashMap<>();
+    private final long height;
+    private final boolean knowsAncestors;
+
+    Selection(long height, boolean knowsAncestors) {
+      this.height = height;
+      this.knowsAncestors = knowsAncestors;
+    }
+
+    void addUnprepared(Batch batch) {
+      unpreparedWeights.merge(batch.getOrigin(), BatchWeight.of(batch), Integer::sum);
+    }
+
+    void addCandidate(OriginQueue queue) {
+      long nowMillis = context.getTimeMillis();
+      // A due batch repeats no ancestor's, and needs no fetch if its origin has crashed.
+      boolean mustBeDue =
+          nowMillis < queue.penaltyEndMillis
+              || !knowsAncestors
+              || !context.getPeers().isReachable(queue.origin);
+      PooledBatch next =
+          queue.findNextBatch(mustBeDue, nowMillis - context.getTimeouts().unitMillis());
+      if (next == null
+          || unpreparedWeights.getOrDefault(queue.origin, 0) >= BatchWeight.ORIGIN_SHARE
+          || pool.isRepeated(next.getDigest(), height)) {
+        queue.finishTag = 0;
+        return;
+      }
+      if (queue.finishTag == 0) {
+        queue.finishTag = virtualTime + BatchWeight.of(next.batch);
+      }
+      candidates.add(next);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package org.zinnia.consensus.batch;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.Digest;
+
+/** A batch that this replica holds, and its progress towards a commit. */
+final class PooledBatch {
+  final Batch batch;
+
+  /** The order of arrival. */
+  final long sequence;
+
+  final long arrivalMillis;
+  long expiryMillis;
+
+  /** Since when a quorum has acknowledged it. */
+  long dueMillis = Acknowledgements.NOT_DUE;
+
+  /** Whether it came on its origin's link. The origin field itself is not signed. */
+  boolean isFromOrigin;
+
+  /** Whether its origin is known to have sent it, so that it may be acknowledged and proposed. */
+  boolean isAuthentic;
+
+  /** Whether an executed block contains it. */
+  boolean isOrdered;
+
+  boolean isResent;
+
+  /** The seats that have acknowledged it. Unlike the tally, this outlives the commit. */
+  BankSet holders = BankSet.EMPTY;
+
+  /** The seats that have requested it since it was ordered. */
+  BankSet requesters = BankSet.EMPTY;
+
+  BatchQuotas.@Nullable Account account;
+
+  PooledBatch(Batch batch, long sequence, long arrivalMillis, long expiryMillis) {
+    this.batch = batch;
+    this.sequence = sequence;
+    this.arrivalMillis = arrivalMillis;
+    this.expiryMillis = expiryMillis;
+  }
+
+  Digest getDigest() {
+    return batch.getDigest();
+  }
+
+  boolean isDue() {
+    return dueMillis != Acknowledgements.NOT_DUE;
+  }
+}
