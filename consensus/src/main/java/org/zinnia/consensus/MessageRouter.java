@@ -67,7 +67,9 @@ final class MessageRouter {
           context.admitWork(peer, message, Budget.CERTIFICATES, status.certificates().size());
       case DisseminationMessage.Heartbeat heartbeat when !heartbeat.acknowledgements().isEmpty() ->
           context.admitWork(peer, message, Budget.DIGESTS, heartbeat.acknowledgements().size());
-      case GossipMessage.DecisionList _, OrderingMessage.Ping _, OrderingMessage.ProposalRequest _ ->
+      case GossipMessage.DecisionList _,
+          OrderingMessage.Ping _,
+          OrderingMessage.ProposalRequest _ ->
           context.admitWork(peer, message, Budget.LISTS, 1);
       case SyncMessage.BlockRequest request when request.instance() == Instance.EPOCH_CHANGE ->
           context.admitWork(peer, message, Budget.LISTS, 1);

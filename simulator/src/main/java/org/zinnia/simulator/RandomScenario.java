@@ -95,10 +95,13 @@ public final class RandomScenario {
     if (malicious.isEmpty() && random.nextInt(8) == 0) {
       runSignerRollback();
     } else if (countSpareSeats() >= 0) {
-      if (!malicious.isEmpty() && random.nextInt(5) == 0) {
+      int choice = malicious.isEmpty() ? -1 : random.nextInt(5);
+      if (choice == 0) {
         runRetiredKeyAttack();
       }
-      runWithinFaultBound();
+      if (choice < 2 || runTimedAttack()) {
+        runWithinFaultBound();
+      }
     } else {
       runForkAndRecovery();
       if (random.nextInt(3) == 0
@@ -117,6 +120,26 @@ public final class RandomScenario {
     } else {
       runWithinFaultBound();
     }
+  }
+
+  /** Returns whether the malicious replicas still have their seats. */
+  private boolean runTimedAttack() {
+    simulation.runUntilCommitted(3);
+    TimedAttack timed = new TimedAttack(simulation);
+    MisbehaviorMode mode = RandomChoices.selectElement(random, List.of(MisbehaviorMode.values()));
+    var command = new AdversaryCommand.Misbehave(mode, FLOOD_RATE);
+    recordAttack(mode.getName());
+    if (mode == MisbehaviorMode.RECOVERY_TIMEOUTS) {
+      timed.attackEpochChange(command);
+      return false;
+    }
+    if (mode.needsLeadership() || random.nextBoolean()) {
+      simulation.moveLeadTo(
+          RandomChoices.selectElement(random, cluster.getHosts(malicious)).getBank());
+    }
+    timed.attackOrdering(command, random.nextInt(5_000, 13_000));
+    return cluster.getHonestHosts().stream()
+        .noneMatch(host -> host.getReplica().getHead().isStale());
   }
 
   private void runWithinFaultBound() {

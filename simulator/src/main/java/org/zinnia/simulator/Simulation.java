@@ -161,8 +161,15 @@ public final class Simulation {
   boolean tryMoveLeadTo(int bank, long timeoutMillis) {
     setDeclining(host -> host.getBank() != bank);
     List<Host> hosts = cluster.getHonestHosts().stream().filter(Host::isRunning).toList();
-    boolean isLeading = tryRunUntil(() -> hosts.stream().filter(Host::isRunning).allMatch(host -> host.getReplica().getStatus().leader() == bank),
-timeoutMillis); setDeclining(_ -> false); return isLeading;
+    boolean isLeading =
+        tryRunUntil(
+            () ->
+                hosts.stream()
+                    .filter(Host::isRunning)
+                    .allMatch(host -> host.getReplica().getStatus().leader() == bank),
+            timeoutMillis);
+    setDeclining(_ -> false);
+    return isLeading;
   }
 
   /** Signs with the genesis key of {@code bank}, under no signing rule. */
@@ -234,7 +241,7 @@ timeoutMillis); setDeclining(_ -> false); return isLeading;
     cluster.getTrace().recordEvent("script", banks + " " + command);
     cluster.getHosts().stream()
         .filter(host -> host.isMalicious() && banks.contains(host.getBank()))
-        .forEach(host -> host.executeCommand(command));
+        .forEach(host -> host.executeCommand(command.withAccomplices(banks)));
   }
 
   /** Commands the malicious replicas, and partitions the honest ones and the gateways. */

@@ -79,7 +79,7 @@ class CommitStarvationTest {
     if (!sender.isMalicious() || isInjecting) {
       return Verdict.DELIVER;
     }
-    switch (message) {
+    return switch (message) {
       case OrderingMessage.Proposal proposal when ISOLATED_BANKS.contains(receiver.getBank()) -> {
         Block block = proposal.block();
         if (block.justify() != null && splitViews.add(block.header().view())) {
@@ -88,18 +88,13 @@ class CommitStarvationTest {
                   sender.getDisk(), block.justify(), block.header().view(), false, 1);
           injectMessage(ISOLATED_BANKS, simulation.signProposal(FAULTY_BANK, otherBlock));
         }
-        return Verdict.DROP;
+        yield Verdict.DROP;
       }
-      case GossipMessage.Status status -> {
-        return Verdict.DROP;
-      }
-      case OrderingMessage.VoteMessage _, OrderingMessage.Timeout _, OrderingMessage.NewView _ -> {
-        return Verdict.DROP;
-      }
-      default -> {
-        return Verdict.DELIVER;
-      }
-    }
+      case OrderingMessage.VoteMessage _, OrderingMessage.Timeout _, OrderingMessage.NewView _ ->
+          Verdict.DROP;
+      case GossipMessage.Status status -> status.nonce() == 0 ? Verdict.DROP : Verdict.DELIVER;
+      default -> Verdict.DELIVER;
+    };
   }
 
   private void injectMessage(BankSet receivers, Message message) {

@@ -29,7 +29,6 @@ import org.zinnia.protocol.hash.Digest;
 
 class MessageCodecTest {
 
-
   private static final String SAMPLES =
       "org.zinnia.consensus.message.MessageSamples#createMessages";
 
@@ -43,7 +42,8 @@ class MessageCodecTest {
                 .flatMap(group -> Arrays.stream(group.getPermittedSubclasses()))
                 .toList());
     assertThat(messages.stream().map(message -> (int) encodeMessage(message)[1]))
-        .startsWith(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 30, 12, 31, 32, 33, 14, 15, 16, 17, 18, 19, 20, 21,
+        .startsWith(
+            0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 30, 12, 31, 32, 33, 14, 15, 16, 17, 18, 19, 20, 21,
             22, 23, 24, 25);
   }
 

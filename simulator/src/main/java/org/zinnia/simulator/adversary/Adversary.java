@@ -47,7 +47,13 @@ public final class Adversary {
           fork.endFork();
         }
       }
-      case AdversaryCommand.Misbehave misbehave -> misbehavior = createMisbehavior(misbehave);
+      case AdversaryCommand.Misbehave misbehave -> {
+        Misbehavior created = createMisbehavior(misbehave);
+        misbehavior =
+            misbehave.leadingCount() == 0
+                ? created
+                : new LeadingLimit(context, this::sendThroughFork, misbehave, created);
+      }
     }
   }
 
@@ -88,9 +94,13 @@ public final class Adversary {
       case FLOOD -> new EvidenceFlood(context, output, command.floodRate());
       case ACCUSE -> new FalseAccusation(context, output);
       case CORRUPT_SYNC -> new SyncCorruption(context, output);
-      case WITHHOLD_BATCHES -> new BatchWithholding(context, output);
-      case CENSOR -> new Censorship(context, output);
-      case SLOW_LEADER -> new SlowLeadership(context, output);
+      case WITHHOLD_BATCHES -> new BatchWithholding(context, output, command);
+      case CENSOR -> new Censorship(context, output, command);
+      case SLOW_LEADER -> new SlowLeadership(context, output, command);
+      case STARVE_COMMITS -> new CommitStarvation(context, output, command);
+      case JUNK_BATCHES, UNEQUAL_JUNK, WITHHELD_JUNK -> new JunkBatches(context, output, command);
+      case NO_VOTES -> new VoteWithholding(context, output);
+      case RECOVERY_TIMEOUTS -> new RecoveryTimeouts(context, output);
       case SPLIT_RECOVERY -> new RecoverySplit(context, output);
     };
   }

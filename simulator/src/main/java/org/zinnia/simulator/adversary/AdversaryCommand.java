@@ -40,14 +40,27 @@ public sealed interface AdversaryCommand {
   /**
    * Replaces the previous mode.
    *
-   * @param floodRate the messages a second to each peer in mode {@code FLOOD}
+   * @param floodRate the messages a second to each peer in mode {@code FLOOD}; below the default,
+   *     it also scales the junk down
+   * @param accomplices the replicas that get this command
+   * @param leadingCount if positive, the mode starts when an accomplice leads, and lasts for at
+   *     most this many leaders
    */
-  record Misbehave(MisbehaviorMode mode, int floodRate) implements AdversaryCommand {
+  record Misbehave(MisbehaviorMode mode, int floodRate, BankSet accomplices, int leadingCount)
+      implements AdversaryCommand {
     /** One hundred times the 130 messages a second that a replica sends to each peer under load. */
     public static final int DEFAULT_FLOOD_RATE = 13_000;
 
     public Misbehave(MisbehaviorMode mode) {
       this(mode, DEFAULT_FLOOD_RATE);
+    }
+
+    public Misbehave(MisbehaviorMode mode, int floodRate) {
+      this(mode, floodRate, BankSet.EMPTY, 0);
+    }
+
+    public Misbehave withAccomplices(BankSet banks) {
+      return new Misbehave(mode, floodRate, banks, leadingCount);
     }
   }
 }

@@ -9,8 +9,11 @@ import org.zinnia.protocol.entry.Batch;
 
 /** See {@link MisbehaviorMode#WITHHOLD_BATCHES}. */
 final class BatchWithholding extends LeaderMisbehavior {
-  BatchWithholding(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
-    super(MisbehaviorMode.WITHHOLD_BATCHES, context, output);
+  BatchWithholding(
+      AttackContext context,
+      BiConsumer<List<PublicKey>, Message> output,
+      AdversaryCommand.Misbehave command) {
+    super(command, context, output);
   }
 
   @Override

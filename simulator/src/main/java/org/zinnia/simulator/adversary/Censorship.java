@@ -8,8 +8,11 @@ import org.zinnia.protocol.crypto.PublicKey;
 
 /** See {@link MisbehaviorMode#CENSOR}. */
 final class Censorship extends LeaderMisbehavior {
-  Censorship(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
-    super(MisbehaviorMode.CENSOR, context, output);
+  Censorship(
+      AttackContext context,
+      BiConsumer<List<PublicKey>, Message> output,
+      AdversaryCommand.Misbehave command) {
+    super(command, context, output);
   }
 
   @Override

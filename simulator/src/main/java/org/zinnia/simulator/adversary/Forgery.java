@@ -1,9 +1,12 @@
 package org.zinnia.simulator.adversary;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.hash.Digest;
 
 /** Altered copies of protocol values. */
@@ -51,5 +54,14 @@ final class Forgery {
     byte[] copy = Arrays.copyOf(bytes, Math.max(1, bytes.length));
     copy[copy.length - 1] ^= 1;
     return copy;
+  }
+
+  /** The entries are of a later epoch, so each is skipped without a signature check. */
+  static Batch createJunkBatch(int epoch, int origin, int entryCount, long nonce) {
+    ByteBuffer entries = ByteBuffer.allocate(entryCount * Entry.LENGTH);
+    for (int offset = 0; offset < entries.capacity(); offset += Entry.LENGTH) {
+      entries.putInt(offset, epoch + 1).putLong(offset + 2 * Integer.BYTES, nonce);
+    }
+    return new Batch(epoch, origin, entries.array());
   }
 }

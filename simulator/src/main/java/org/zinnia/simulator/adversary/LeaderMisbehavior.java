@@ -6,35 +6,62 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /**
- * A mode that does most harm in a leader. It sends a timeout early in each view of another leader,
- * so that one honest timeout can remove that leader. That alone does not count as a deviation.
+ * A mode that attacks the choice of the leader too. It times out each view of an honest leader at
+ * once, so that one honest timeout removes that leader, and no view of an accomplice. That alone
+ * does not count as a deviation.
  */
 abstract class LeaderMisbehavior extends Misbehavior {
-  private long view;
-  private long timeoutDueMillis = Long.MAX_VALUE;
+  private final BankSet accomplices;
+  private long timedOutView;
 
   LeaderMisbehavior(
-      MisbehaviorMode mode, AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
-    super(mode, context, output);
+      AdversaryCommand.Misbehave command,
+      AttackContext context,
+      BiConsumer<List<PublicKey>, Message> output) {
+    super(command.mode(), context, output);
+    accomplices = command.accomplices();
+  }
+
+  @Override
+  void sendOutbound(List<PublicKey> peers, Message message) {
+    boolean isMainTimeout =
+        message instanceof OrderingMessage.Timeout timeout
+            && timeout.vote().statement().instance() == Instance.MAIN;
+    if (!(isMainTimeout && isAccompliceLeading() && isWithinFaultBound())) {
+      super.sendOutbound(peers, message);
+    }
   }
 
   @Override
   void runTasks() {
-    if (context.getView() != view) {
-      view = context.getView();
-      timeoutDueMillis = context.getTimeMillis() + context.getTimeouts().getDeadlineMillis(0);
-    }
-    if (context.getTimeMillis() >= timeoutDueMillis
-        && context.getLeader(view) != context.getBank()
+    long view = context.getView();
+    if (view != timedOutView
+        && !isAccompliceLeading()
+        && isWithinFaultBound()
         && context.getBank() >= 0) {
-      timeoutDueMillis = Long.MAX_VALUE;
+      timedOutView = view;
       Statement timeout =
           Statement.forTimeout(context.getCommittee().getEpoch(), Instance.MAIN, view);
       sendOutbound(
           context.getAllPeers(), new OrderingMessage.Timeout(context.signStatement(timeout), null));
     }
+  }
+
+  final boolean isAccompliceLeading() {
+    int leader = context.getLeader(context.getView());
+    return leader == context.getBank() || accomplices.contains(leader);
+  }
+
+  /** More accomplices would choose the leader alone, which tests nothing. */
+  private boolean isWithinFaultBound() {
+    Committee committee = context.getCommittee();
+    return accomplices.intersect(committee.getBanks()).size()
+        <= Thresholds.getFaultBound(committee.getSize());
   }
 }

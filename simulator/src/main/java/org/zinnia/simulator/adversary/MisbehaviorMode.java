@@ -20,7 +20,25 @@ public enum MisbehaviorMode {
   /** Delays each proposal by the deadline of a wait. */
   SLOW_LEADER,
   /** Sends different reports, proposals and votes of an epoch change to different peers. */
-  SPLIT_RECOVERY;
+  SPLIT_RECOVERY,
+  /** As a leader, gets its blocks prepared but never committed. */
+  STARVE_COMMITS,
+  /** Sends batches of one skipped entry, and one batch again and again. */
+  JUNK_BATCHES,
+  /**
+   * Keeps a backlog of skipped entries: the lowest replica in the largest batches, the others in
+   * smaller ones.
+   */
+  UNEQUAL_JUNK,
+  /**
+   * Sends the largest batches of skipped entries to just enough replicas that all others fetch
+   * them.
+   */
+  WITHHELD_JUNK,
+  /** Stays connected and leads, but votes for no block of another leader. */
+  NO_VOTES,
+  /** Times out every view of an epoch change in advance. */
+  RECOVERY_TIMEOUTS;
 
   public static MisbehaviorMode parseName(String name) {
     return ModeNames.parseName(values(), name);
@@ -28,7 +46,7 @@ public enum MisbehaviorMode {
 
   /** Returns whether the mode changes nothing until the replica leads a view. */
   public boolean needsLeadership() {
-    return this == CENSOR || this == SLOW_LEADER;
+    return this == CENSOR || this == SLOW_LEADER || this == STARVE_COMMITS;
   }
 
   public String getName() {

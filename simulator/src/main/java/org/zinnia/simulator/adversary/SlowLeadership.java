@@ -14,8 +14,11 @@ final class SlowLeadership extends LeaderMisbehavior {
 
   private record DelayedProposal(long dueMillis, List<PublicKey> peers, Message message) {}
 
-  SlowLeadership(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
-    super(MisbehaviorMode.SLOW_LEADER, context, output);
+  SlowLeadership(
+      AttackContext context,
+      BiConsumer<List<PublicKey>, Message> output,
+      AdversaryCommand.Misbehave command) {
+    super(command, context, output);
   }
 
   @Override

@@ -22,6 +22,13 @@ public enum Invariant {
   /** Once writes have resumed with a supermajority of honest seats, each gets new checkpoints. */
   FINALITY_RESUMES(Invariant::getSupermajorityBound),
 
+  /**
+   * During an attack on a healthy network, honest batches commit and epochs end within the derived
+   * bound.
+   */
+  PAUSE_IS_BOUNDED(Thresholds::getFaultBound),
+  /** No committed block exceeds the weight limit or repeats a recent batch. */
+  BLOCKS_ARE_BOUNDED(Thresholds::getFaultBound),
   CHECKPOINT_IS_NEVER_REVERTED(Invariant::getSupermajorityBound),
   EPOCH_HAS_ONE_SUCCESSOR(Invariant::getSupermajorityBound),
   /** After a recovery, all honest replicas hold the same blocks from the genesis on. */

@@ -187,6 +187,7 @@ class PacemakerTest {
         new ScriptedCluster(
             options.withConfig(
                 Records.replaceComponent(options.config(), "viewDurationMillis", 8_000L)));
+    script.hideDistances();
     script.simulation.runUntilCommitted(1);
     Host host = script.getHost(origin);
     for (int index = 0; hasBacklog && index < 200; index++) {
