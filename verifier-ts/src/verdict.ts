@@ -53,6 +53,11 @@ function describeOperation(operation: Operation): string {
   );
 }
 
+function describeTime(timestampMillis: bigint): string {
+  const time = new Date(Number(timestampMillis));
+  return Number.isNaN(time.getTime()) ? "" : `, dated ${time.toISOString()}`;
+}
+
 function describeReceipt({
   receipt,
   epoch,
@@ -63,7 +68,7 @@ function describeReceipt({
   const { signers } = block_proof.certificate;
   return (
     `Sequence number ${content.sequence} of gateway ${content.gateway_id} is ${describeOperation(content.operation)}. ` +
-    `Its outcome is ${outcome}, in block ${block_proof.header.height}. ` +
+    `Its outcome is ${outcome}, in block ${block_proof.header.height}${describeTime(block_proof.header.timestamp_millis)}. ` +
     `The keys of ${signers.length} of the ${seatCount} seats of epoch ${epoch} certified it: banks ${signers.join(", ")}.` +
     (unconfirmedSigners.length > 0
       ? ` Unconfirmed: the trusted file does not tie the keys of banks ${unconfirmedSigners.join(", ")} to them.`

@@ -5,19 +5,21 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { type TestContext, test } from "node:test";
-import { verifyDocument, verifyGenesis } from "../src/index.js";
+import { type Chain, verifyDocument, verifyGenesis } from "../src/index.js";
 import { createInvalidVerdict } from "../src/verdict.js";
 import { resolveRepositoryPath, resolveVectorPath, startJava, VECTORS } from "./fixtures.js";
 import { listMutations } from "./mutations.js";
 
+type Verifier = (chain: Chain, bytes: Uint8Array) => Promise<unknown>;
+
 /** Returns a function that gives the verdict of both verifiers, as [Java, TypeScript]. */
-async function startVerifiers(context: TestContext, genesisFile: string) {
+async function startVerifiers(context: TestContext, genesisFile: string, verify: Verifier) {
   const chain = await verifyGenesis(readFileSync(genesisFile));
   const java = startJava(context, "verifier-ts/test/PrintVerdicts.java", genesisFile);
   const javaVerdicts = createInterface(java.stdout)[Symbol.asyncIterator]();
   return async (bytes: Uint8Array): Promise<[string, string]> => {
     java.stdin.write(`${Buffer.from(bytes).toString("base64")}\n`);
-    const verdict = await verifyDocument(chain, bytes).then(
+    const verdict = await verify(chain, bytes).then(
       () => "valid",
       (error) => createInvalidVerdict(error).verdict,
     );
@@ -29,8 +31,10 @@ async function checkAgreement(
   context: TestContext,
   genesisFile: string,
   expectedVerdicts: Map<string, string>,
+  verify: Verifier = verifyDocument,
+  minimumInvalidCount = 1000,
 ): Promise<void> {
-  const getVerdicts = await startVerifiers(context, genesisFile);
+  const getVerdicts = await startVerifiers(context, genesisFile, verify);
   const disagreements = [];
   const counts = { valid: 0, invalid: 0 };
   for (const [file, expected] of expectedVerdicts) {
@@ -46,7 +50,7 @@ async function checkAgreement(
   }
   context.diagnostic(`tampered copies: ${JSON.stringify(counts)}`);
   assert.deepEqual(disagreements, []);
-  assert.ok(counts.valid > 0 && counts.invalid > 1000);
+  assert.ok(counts.valid > 0 && counts.invalid > minimumInvalidCount);
 }
 
 test("both verifiers agree on the test vectors and on tampered copies", (context) =>
@@ -65,3 +69,14 @@ test("both verifiers agree on files from a fork of a real cluster and on tampere
     new Map(files.map((file) => [directory + file, "valid"])),
   );
 });
+
+test("both verifiers agree on tampered copies of a genesis file and of a trust anchor", (context) =>
+  checkAgreement(
+    context,
+    resolveVectorPath("genesis.json"),
+    new Map(
+      ["genesis.json", "trust-anchor.json"].map((file) => [resolveVectorPath(file), "valid"]),
+    ),
+    (_, bytes) => verifyGenesis(bytes),
+    200,
+  ));

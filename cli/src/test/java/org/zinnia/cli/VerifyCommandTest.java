@@ -57,6 +57,15 @@ class VerifyCommandTest {
   }
 
   @Test
+  void showsTheCurrencyAndTheTimeOfAReceipt() {
+    JsonNode result =
+        runJson(0, "verify @vectors/valid/receipt-saved.json --genesis @vectors/genesis.json");
+
+    assertThat(result.get("findings").toString())
+        .contains("dated 2027-01-15T08:00:00.025Z", "minor units of EUR (1.0");
+  }
+
+  @Test
   void judgesEachFileOfACaseAgainstTheNewestRecord() {
     JsonNode result =
         verifyCase(

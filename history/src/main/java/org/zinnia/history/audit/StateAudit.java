@@ -1,6 +1,7 @@
 package org.zinnia.history.audit;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.history.incident.IncidentAnalysis;
 import org.zinnia.history.incident.Reversal;
@@ -41,9 +42,7 @@ final class StateAudit {
     if (reversal.direction() != 0
         && reversal.entry().previous().getContent().operation()
             instanceof Operation.Transfer transfer) {
-      hasUnconfirmedCurrency |=
-          !isConfirmedCurrency(transfer.debitAccount())
-              || !isConfirmedCurrency(transfer.creditAccount());
+      hasUnconfirmedCurrency |= !isConfirmedCurrency(transfer, reversal.currency());
     }
   }
 
@@ -64,12 +63,19 @@ final class StateAudit {
             .formatted(checkpoint.statement().epoch());
   }
 
-  private boolean isConfirmedCurrency(long accountId) {
-    if (genesisState == null) {
-      return true;
-    }
-    Account original = genesisState.getAccount(accountId);
-    Account stated = state.getAccount(accountId);
-    return original != null && stated != null && original.currency() == stated.currency();
+  /** An applied transfer has one currency, so the genesis need give that of only one account. */
+  private boolean isConfirmedCurrency(Operation.Transfer transfer, int currency) {
+    return genesisState == null
+        || (listCurrencies(genesisState, transfer).equals(List.of(currency))
+            && listCurrencies(state, transfer).equals(List.of(currency)));
+  }
+
+  private static List<Integer> listCurrencies(
+      LedgerSnapshot snapshot, Operation.Transfer transfer) {
+    return Stream.of(transfer.debitAccount(), transfer.creditAccount())
+        .flatMap(accountId -> Stream.ofNullable(snapshot.getAccount(accountId)))
+        .map(Account::currency)
+        .distinct()
+        .toList();
   }
 }

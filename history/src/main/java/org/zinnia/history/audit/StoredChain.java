@@ -79,9 +79,15 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
         .reduce(findWinnerHeight(history), Math::max);
   }
 
-  /** Returns whether the stored proofs name {@code replicaKey}, which ends that replica's log. */
+  /**
+   * Returns whether a stored proof or epoch record names {@code replicaKey}, which ends that
+   * replica's log.
+   */
   public boolean isProvenFaulty(PublicKey replicaKey) {
-    return Proof.collectKeys(listProofs()).contains(replicaKey);
+    Stream<Proof> recorded =
+        history.getRecords().stream().flatMap(record -> record.getAllProofs().stream());
+    return Proof.collectKeys(Stream.concat(recorded, listProofs().stream()).toList())
+        .contains(replicaKey);
   }
 
   /** Returns the height of the highest winner of {@code epochs} on the stored chain, or 0. */

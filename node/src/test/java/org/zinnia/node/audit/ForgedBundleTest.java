@@ -122,9 +122,14 @@ class ForgedBundleTest {
     var bundle = new EditableBundle(exported);
     assertThat(verifyWithMatchingSummary(bundle, 2).finality())
         .isEqualTo(BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH);
-    bundle.manifest.set("end_path", toJson(findEndPath()));
+    var output = new ByteArrayOutputStream();
+    new BundleExporter(new StoredChain(chain.store(), closeEpochOne(), closeEpochOne()), 0)
+        .writeBundle(output, _ -> {});
 
-    var result = verifyWithMatchingSummary(bundle, 2);
+    var result = verifyWithMatchingSummary(new EditableBundle(output.toByteArray()), 2);
+
+    assertThat(result.manifest().endPath()).isEqualTo(findEndPath());
+    assertThat(result.isConfirmed()).isTrue();
 
     assertThat(result.finality()).isEqualTo(BlockVerdict.FINAL);
     assertThat(result.findings()).noneMatch(line -> line.contains(CONSERVATION_FINDING));

@@ -2,6 +2,7 @@ package org.zinnia.protocol.document;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -10,11 +11,13 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Offense;
 import org.zinnia.protocol.evidence.Proof;
@@ -33,6 +36,37 @@ public final class Findings {
             describeOperation(content.operation()),
             receipt.outcome(),
             receipt.blockProof().header().height());
+  }
+
+  /** Says when the entry executed, and in which currency if the genesis shows that. */
+  static String describeCircumstances(Receipt receipt, Genesis genesis) {
+    String time =
+        "Its block is dated %s."
+            .formatted(Instant.ofEpochMilli(receipt.blockProof().header().timestampMillis()));
+    if (!(receipt.content().operation() instanceof Operation.Transfer transfer)) {
+      return time;
+    }
+    // An applied transfer is between accounts of one currency.
+    boolean isApplied = receipt.outcome() == Outcome.APPLIED;
+    return time
+        + genesis.accounts().stream()
+            .filter(
+                range ->
+                    containsAccount(range, transfer.debitAccount())
+                        || (isApplied && containsAccount(range, transfer.creditAccount())))
+            .findFirst()
+            .map(
+                range ->
+                    " The amount is %s."
+                        .formatted(
+                            describeAmount(
+                                BigInteger.valueOf(transfer.amount()), range.currency())))
+            .orElse(
+                " The file does not show the currency, because the account was opened after the genesis or does not exist.");
+  }
+
+  private static boolean containsAccount(Genesis.AccountRange range, long accountId) {
+    return Long.compareUnsigned(accountId - range.firstAccountId(), range.count()) < 0;
   }
 
   /** Returns, for example, "1250 minor units of EUR (12.50 EUR)". */
@@ -96,11 +130,11 @@ public final class Findings {
     return switch (history.classifyBlockProof(receipt.blockProof())) {
       case FINAL ->
           epoch == history.getEpoch()
-              ? "The receipt is final: a certified checkpoint covers its block."
+              ? "The receipt is final: a supermajority has confirmed its block."
               : "The receipt is final: its block is in the history that the change of epoch %d kept."
                   .formatted(epoch);
       case SAVED ->
-          "The receipt is saved. It becomes final when a certified checkpoint covers its block.";
+          "The receipt is saved. It becomes final when a supermajority confirms its block.";
       case CERTIFIED_IN_CLOSED_EPOCH ->
           "The receipt is only certified in epoch %d, which is closed. It does not show that its block is in the history; 'zinnia receipt finalize' adds that proof if there is one."
               .formatted(epoch);

@@ -28,6 +28,7 @@ public record ReceiptDocument(Digest chainId, Receipt receipt, List<EpochRecord>
     List<String> findings =
         List.of(
             Findings.describeEntry(receipt),
+            Findings.describeCircumstances(receipt, history.getGenesis()),
             Findings.describeCertificate(receipt, history, anchor),
             Findings.describeFinality(receipt, history),
             Findings.describeTrust(history, anchor));

@@ -55,6 +55,8 @@ public record TrustAnchorDocument(
    * Returns the epochs of this anchor, or throws if an approval, a record or an address is wrong.
    */
   public EpochHistory verifyHistory(SignatureVerifier verifier) {
+    // The quorum of an empty committee is 0, so it would accept a certificate without signatures.
+    InvalidDataException.require(!genesis.members().isEmpty(), "the genesis has no members");
     toGenesisDocument().verifyApprovals(LibraryVerifier.INSTANCE);
     EpochHistory history = new EpochHistory(genesis, verifier).mergeRecords(epochRecords);
     InvalidDataException.require(

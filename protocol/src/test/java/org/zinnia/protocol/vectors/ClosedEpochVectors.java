@@ -4,6 +4,7 @@ import static org.zinnia.protocol.fixture.ChainBlock.createTransfer;
 import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
 import static org.zinnia.protocol.fixture.Scenario.DISPLACED;
 import static org.zinnia.protocol.fixture.Scenario.EQUIVOCATION;
+import static org.zinnia.protocol.fixture.Scenario.FIRST;
 import static org.zinnia.protocol.fixture.Scenario.OTHER_QUORUM;
 import static org.zinnia.protocol.fixture.Scenario.QUORUM;
 import static org.zinnia.protocol.fixture.Scenario.REPLAY;
@@ -51,7 +52,14 @@ final class ClosedEpochVectors {
                 .withKind(StatementKind.CONFIRM),
             SUPERMAJORITY);
     ChainBlock childOfLaterEpoch = REPLAY.appendEntries(0, 1);
+    Certificate withoutStateRoot =
+        CONSORTIUM.createCertificate(
+            Statement.forAttestation(0, FIRST.getId(), Digest.ZERO).withKind(StatementKind.CONFIRM),
+            SUPERMAJORITY);
     return Stream.of(
+        createValid(
+            "receipt-final-without-state-root",
+            ReceiptDocument.of(FIRST.createReceipt(0, FIRST, withoutStateRoot), createHistory(0))),
         withPath,
         createValid("closed-without-winner-path", createDocument(saved)),
         createValid("closed-winner", createDocument(createSavedReceipt(WINNER, 0, QUORUM))),

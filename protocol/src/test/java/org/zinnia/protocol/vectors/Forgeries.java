@@ -93,7 +93,7 @@ final class Forgeries {
   static Stream<Forgery> generateForgeries(Random random, boolean hasClosedKeys) {
     Stream<Document> documents =
         Stream.concat(
-            createGenuineDocuments(), hasClosedKeys ? createSignedForgeries() : Stream.empty());
+            createKeylessDocuments(), hasClosedKeys ? createSignedForgeries() : Stream.empty());
     var mixer = new DocumentMixer(documents.map(Documents::toJson).toList(), random);
     List<EpochHistory> anchors = List.of(createHistory(0), createHistory(NEWEST_EPOCH));
     return Stream.generate(mixer::createMix)
@@ -129,14 +129,19 @@ final class Forgeries {
     }
   }
 
-  private static Stream<Document> createGenuineDocuments() {
+  private static Stream<Document> createKeylessDocuments() {
     Receipt surviving = createSavedReceipt(SURVIVING, 1, QUORUM);
     Receipt withPath =
         surviving.withBlockProof(surviving.blockProof().withWinnerPath(WINNER.getHistoryPath(3)));
     EpochHistory history = createHistory(NEWEST_EPOCH);
+    Receipt displaced = createSavedReceipt(DISPLACED, 1, OTHER_QUORUM);
+    Receipt withCopiedPath =
+        displaced.withBlockProof(
+            displaced.blockProof().withWinnerPath(withPath.blockProof().winnerPath()));
     return Stream.of(
         ReceiptDocument.of(withPath, history),
-        ReceiptDocument.of(createSavedReceipt(DISPLACED, 1, OTHER_QUORUM), history),
+        ReceiptDocument.of(withCopiedPath, history),
+        ReceiptDocument.of(displaced, history),
         ReceiptDocument.of(createConfirmedReceipt(FIRST, SUPERMAJORITY), createHistory(0)),
         ReceiptDocument.of(createSavedReceipt(REPLAY, 0, SURVIVORS), createHistory(1)),
         ReceiptDocument.of(createSavedReceipt(EPOCH_3_BLOCK, 0, QUORUM), history),
