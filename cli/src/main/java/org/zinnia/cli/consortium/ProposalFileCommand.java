@@ -1,6 +1,8 @@
 package org.zinnia.cli.consortium;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.zinnia.cli.base.BaseCommand;
@@ -15,9 +17,10 @@ import tools.jackson.databind.node.ObjectNode;
 abstract class ProposalFileCommand extends BaseCommand {
   @Mixin GenesisOption genesis;
 
-  final int printProposal(Path file, VerifiedProposal proposal) {
+  final int printProposal(Path file, VerifiedProposal proposal) throws IOException {
     ProposalDocument document = proposal.document();
-    List<String> lines = proposal.listSentences();
+    List<String> lines = new ArrayList<>(proposal.listSentences());
+    lines.addAll(document.describeUntrustedKeys(genesis.readHistory()));
     BankSet signers = document.getConfirmedSigners(proposal.history());
     int requiredCount = ProposalDocument.getRequiredCount(proposal.history());
     ObjectNode json =

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
@@ -109,7 +110,27 @@ public record ProposalDocument(
 
   @Override
   public List<String> verify(EpochHistory anchor) {
-    return new ProposalText(this, verifyHistory(anchor)).listSentences();
+    List<String> sentences = new ProposalText(this, verifyHistory(anchor)).listSentences();
+    return Stream.concat(sentences.stream(), describeUntrustedKeys(anchor).stream()).toList();
+  }
+
+  /**
+   * Returns a sentence if only this file's epoch records make a signer's key an admin key. A
+   * supermajority of replica keys can forge those. Call it on a verified document.
+   */
+  public List<String> describeUntrustedKeys(EpochHistory anchor) {
+    if (epochRecords.size() <= anchor.getEpoch()) {
+      return List.of();
+    }
+    List<PublicKey> recordedKeys = epochRecords.getLast().decision().adminKeys();
+    List<PublicKey> trustedKeys = anchor.getCommittee().getAdminKeys();
+    BankSet banks =
+        getSigners().filter(bank -> !recordedKeys.get(bank).equals(trustedKeys.get(bank)));
+    return banks.isEmpty()
+        ? List.of()
+        : List.of(
+            "Unconfirmed: the signatures of banks %s are under admin keys that the trusted file lacks. They count only if this file's epoch records are genuine; check with a newer trust anchor."
+                .formatted(banks));
   }
 
   private void verifyApproval(Approval approval, EpochHistory history) {
