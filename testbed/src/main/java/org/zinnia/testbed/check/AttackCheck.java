@@ -9,6 +9,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Offense;
+import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.scenario.Event;
@@ -38,7 +39,8 @@ record AttackCheck(
         checkAttack(fork, forkedEpochs.hasNext(), "gateways hold no conflicting receipts");
         if (forkedEpochs.hasNext()) {
           int epoch = forkedEpochs.next();
-          checkResponse(epoch);
+          checkResponse(
+              fork.mode() == ForkMode.HIDDEN_CERTIFICATE ? findRevealEpoch(epoch, events) : epoch);
           checkMode(fork, epoch, events);
         }
       } else if (timed.event() instanceof Event.Misbehave misbehave
@@ -50,6 +52,20 @@ record AttackCheck(
             "no message was dropped, changed or injected");
       }
     }
+  }
+
+  /** A hidden certificate has its effect in the epoch in which it is revealed. */
+  private int findRevealEpoch(int forkEpoch, List<Scenario.TimedEvent> events) {
+    long revealMicros =
+        events.stream()
+            .filter(timed -> timed.event() instanceof Event.Reveal)
+            .mapToLong(window::toMicros)
+            .findFirst()
+            .orElse(0);
+    return streamSamples(input.getHonestReplicas())
+        .filter(sample -> sample.timeMicros() < revealMicros && sample.provenFaulty().isEmpty())
+        .mapToInt(StatusSample::epoch)
+        .reduce(forkEpoch, Math::max);
   }
 
   /** The other conflict checks cover only the time in which a replica reported a conflict. */

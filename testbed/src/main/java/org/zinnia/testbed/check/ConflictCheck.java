@@ -1,6 +1,9 @@
 package org.zinnia.testbed.check;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.committee.BankSet;
@@ -48,7 +51,7 @@ final class ConflictCheck {
     }
   }
 
-  void checkRead(GatewayRecord.BalanceRead read) {
+  void checkRead(GatewayRecord.Read read) {
     StatusTimeline.Freeze freeze =
         timelines.get(read.replica()).findFreeze(read.requestMicros(), read.timeMicros());
     if (freeze != null) {
@@ -61,7 +64,49 @@ final class ConflictCheck {
               "%s came during a conflict with certified checkpoints at heights %d to %d"
                   .formatted(
                       read, freeze.first().checkpointHeight(), freeze.last().checkpointHeight()));
+      long lowestHeight = findLowestCheckpointHeight(read.requestMicros());
+      verdicts.checkCase(
+          Promise.CONFLICT_READS_ARE_STALE,
+          read.height() >= lowestHeight,
+          () ->
+              "%s is older than the checkpoint at height %d, which every replica that never restarted had"
+                  .formatted(read, lowestHeight));
     }
+  }
+
+  /** The state between a winner and the end of its replay lacks saved transfers. */
+  void checkReplays(Map<Integer, Long> lastReplayHeights, List<GatewayRecord.Read> reads) {
+    for (GatewayRecord.Read read : reads) {
+      if (read.height() < lastReplayHeights.getOrDefault(read.epoch(), 0L)) {
+        verdicts.checkCase(
+            Promise.CONFLICT_READS_ARE_STALE,
+            read.isStale(),
+            () -> read + " precedes the end of the replay and is not stale");
+      }
+    }
+    for (int replica : honestReplicas.toArray()) {
+      for (StatusSample sample : timelines.get(replica).getSamples()) {
+        if (sample.state() == ReplicaState.ACTIVE
+            && sample.height() < lastReplayHeights.getOrDefault(sample.epoch(), 0L)) {
+          verdicts.checkCase(
+              Promise.CONFLICT_READS_ARE_STALE,
+              sample.isStale(),
+              () ->
+                  "replica %d is not stale at height %d, before the end of the replay"
+                      .formatted(replica, sample.height()));
+        }
+      }
+    }
+  }
+
+  /** A replica's own checkpoint is no bound if it started from an old or empty disk. */
+  private long findLowestCheckpointHeight(long timeMicros) {
+    return Arrays.stream(honestReplicas.toArray())
+        .mapToObj(replica -> timelines.get(replica).findSampleOfFirstProcess(timeMicros))
+        .filter(Objects::nonNull)
+        .mapToLong(StatusSample::checkpointHeight)
+        .min()
+        .orElse(0);
   }
 
   private void checkSamples(int replica) {

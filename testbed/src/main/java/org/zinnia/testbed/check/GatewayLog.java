@@ -20,8 +20,9 @@ final class GatewayLog {
   private final Verdicts verdicts;
   private final BankSet honestReplicas;
   private final Map<Integer, FeedCheck> feeds = new HashMap<>();
+  private final Map<Integer, FeedCheck> finalFeeds = new HashMap<>();
   private final TransferTable transfers;
-  private final List<GatewayRecord.BalanceRead> reads = new ArrayList<>();
+  private final List<GatewayRecord.Read> reads = new ArrayList<>();
   private final List<GatewayRecord.Reversed> reversals = new ArrayList<>();
   private final Map<ReplicaState, Long> refusalCounts = new EnumMap<>(ReplicaState.class);
   private final List<GatewayRecord.Started> starts = new ArrayList<>();
@@ -60,11 +61,12 @@ final class GatewayLog {
     return transfers;
   }
 
-  FeedCheck getFeed(int bank) {
-    return feeds.computeIfAbsent(bank, FeedCheck::new);
+  FeedCheck getFeed(int bank, boolean isFinalFeed) {
+    return (isFinalFeed ? finalFeeds : feeds)
+        .computeIfAbsent(bank, _ -> new FeedCheck(bank, isFinalFeed));
   }
 
-  List<GatewayRecord.BalanceRead> getReads() {
+  List<GatewayRecord.Read> getReads() {
     return reads;
   }
 
@@ -114,11 +116,12 @@ final class GatewayLog {
               Promise.REFUSALS_ARE_RETRYABLE, refused.isRetryable(), refused::toString);
         }
       }
-      case GatewayRecord.FeedEvent event -> getFeed(event.bank()).addEvent(event);
+      case GatewayRecord.FeedEvent event ->
+          getFeed(event.bank(), event.isFinalFeed()).addEvent(event);
       case GatewayRecord.FeedCursor cursor ->
-          getFeed(cursor.bank()).setDeliveredHeight(cursor.height());
+          getFeed(cursor.bank(), cursor.isFinalFeed()).setCursor(cursor);
       case GatewayRecord.Reversed reversed -> reversals.add(reversed);
-      case GatewayRecord.BalanceRead read -> reads.add(read);
+      case GatewayRecord.Read read -> reads.add(read);
       case GatewayRecord.Finished finished -> {
         finishMicros = Math.max(finishMicros, finished.timeMicros());
         cpuMicros += finished.cpuMicros();

@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.Outcome;
@@ -24,7 +26,9 @@ final class LedgerReplay {
   private final ConflictCheck conflictCheck;
   private final Verdicts verdicts;
   private final long[] balances;
-  private final Deque<GatewayRecord.BalanceRead> reads;
+  private final Deque<GatewayRecord.Read> reads;
+  private final long[] usedSequenceCounts;
+  private final Map<Integer, Long> lastReplayHeights = new HashMap<>();
   private long height;
   private long lastTransferHeight;
 
@@ -33,7 +37,7 @@ final class LedgerReplay {
       ClusterShape shape,
       TransferTable transfers,
       ChainExport chain,
-      List<GatewayRecord.BalanceRead> reads,
+      List<GatewayRecord.Read> reads,
       ConflictCheck conflictCheck,
       Verdicts verdicts) {
     this.shape = shape;
@@ -43,11 +47,13 @@ final class LedgerReplay {
     this.verdicts = verdicts;
     this.reads =
         reads.stream()
-            .sorted(Comparator.comparingLong(GatewayRecord.BalanceRead::height))
+            .sorted(Comparator.comparingLong(GatewayRecord.Read::height))
             .collect(Collectors.toCollection(ArrayDeque::new));
     height = shape.getHistoryHeight() - 1;
     balances = new long[shape.accountCount()];
     Arrays.fill(balances, shape.openingBalance());
+    usedSequenceCounts = new long[shape.gatewayCount()];
+    Arrays.fill(usedSequenceCounts, shape.getHistorySequenceCount());
   }
 
   void executeBlock(ExportedBlock block) {
@@ -61,6 +67,9 @@ final class LedgerReplay {
         header.height() == height + 1 && chain.containsBlock(header.computeId()),
         () -> "the exported entries do not continue the chain at height " + header.height());
     height = header.height();
+    if (header.hasFlag(BlockHeader.REPLAY)) {
+      lastReplayHeights.put(header.epoch(), height);
+    }
     for (ExportedBlock.Result result : block.results()) {
       executeResult(header, result);
       lastTransferHeight = height;
@@ -72,7 +81,12 @@ final class LedgerReplay {
 
   /** Other replicas can be ahead of the exported one, but only by empty blocks. */
   void checkRemainingReads() {
-    reads.forEach(this::checkBalance);
+    reads.forEach(this::checkValue);
+  }
+
+  /** Returns the height of the last replay block of each epoch that has one. */
+  Map<Integer, Long> getLastReplayHeights() {
+    return lastReplayHeights;
   }
 
   long getLastTransferHeight() {
@@ -103,6 +117,10 @@ final class LedgerReplay {
           transfer + " executed at heights " + transfer.getHeight() + " and " + height);
     }
     transfer.setExecution(height, result.outcome());
+    usedSequenceCounts[result.gateway()]++;
+    if (header.hasFlag(BlockHeader.REPLAY)) {
+      transfer.setFlag(TransferTable.Flag.IN_REPLAY_BLOCK);
+    }
     conflictCheck.checkAcceptance(transfer, result.origin(), header);
     boolean staysRejected =
         header.hasFlag(BlockHeader.REPLAY)
@@ -135,24 +153,36 @@ final class LedgerReplay {
         : Outcome.REJECTED_INSUFFICIENT_FUNDS;
   }
 
-  private void checkRead(GatewayRecord.BalanceRead read, BlockHeader header) {
-    long expected = balances[read.account()];
+  private void checkRead(GatewayRecord.Read read, BlockHeader header) {
     if (read.isStale()) {
       verdicts.checkCase(
           Promise.CONFLICT_READS_ARE_STALE,
-          (height == 0 || header.isCheckpoint()) && read.balance() == expected,
-          () ->
-              read + " is not from a checkpoint of the history, where the balance is " + expected);
-    } else {
-      checkBalance(read);
+          height == 0 || header.isCheckpoint(),
+          () -> read + " is not from a checkpoint of the history");
     }
+    checkValue(read);
   }
 
-  private void checkBalance(GatewayRecord.BalanceRead read) {
-    long expected = balances[read.account()];
-    verdicts.checkCase(
-        Promise.LEDGER_IS_CORRECT,
-        read.balance() == expected,
-        () -> read + " differs from the balance " + expected);
+  private void checkValue(GatewayRecord.Read read) {
+    Promise promise = read.isStale() ? Promise.CONFLICT_READS_ARE_STALE : Promise.LEDGER_IS_CORRECT;
+    switch (read) {
+      case GatewayRecord.BalanceRead balanceRead -> {
+        long expected = balances[balanceRead.account()];
+        verdicts.checkCase(
+            promise,
+            balanceRead.balance() == expected,
+            () -> read + " differs from the balance " + expected);
+      }
+      case GatewayRecord.GatewayRead gatewayRead -> {
+        long expected = usedSequenceCounts[gatewayRead.gateway()];
+        // A current answer also counts the numbers of uncommitted blocks.
+        verdicts.checkCase(
+            promise,
+            read.isStale()
+                ? gatewayRead.usedCount() == expected
+                : gatewayRead.usedCount() >= expected,
+            () -> read + " differs from the count of used sequence numbers " + expected);
+      }
+    }
   }
 }

@@ -62,7 +62,7 @@ public final class PromiseChecker {
     ExclusionCheck exclusions = new ExclusionCheck(input, histories, timelines, verdicts);
     log.visitReceipts(this::noteReceiptTime);
     replayHistory(histories);
-    ReceiptCheck receipts = new ReceiptCheck(input, log, chain, verdicts);
+    ReceiptCheck receipts = new ReceiptCheck(input, log, chain, exclusions.getHistory(), verdicts);
     log.visitReceipts(receipts::checkReceipt);
     receipts.checkAccounting(
         log.getUnaccountedCount(),
@@ -75,7 +75,11 @@ public final class PromiseChecker {
       new AttackCheck(input, window, timelines, exclusions, receipts, sameViews, verdicts)
           .checkEvents(input.scenario().events());
       for (int bank : input.scenario().getFeedBanks().intersect(running).toArray()) {
-        log.getFeed(bank).checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+        FeedCheck savedFeed = log.getFeed(bank, false);
+        FeedCheck finalFeed = log.getFeed(bank, true);
+        savedFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+        finalFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+        finalFeed.checkReversals(savedFeed, log.getTransfers(), verdicts);
       }
     }
     List<StatusTimeline> honestTimelines =
@@ -139,7 +143,7 @@ public final class PromiseChecker {
   private void replayHistory(HistoryCheck histories) throws IOException {
     ChainExport chain = histories.getReferenceChain();
     ConflictCheck conflicts = new ConflictCheck(input.getHonestReplicas(), timelines, verdicts);
-    List<GatewayRecord.BalanceRead> reads =
+    List<GatewayRecord.Read> reads =
         log.getReads().stream()
             .filter(read -> input.getHonestReplicas().contains(read.replica()))
             .toList();
@@ -164,12 +168,13 @@ public final class PromiseChecker {
                   : 0;
         });
     replay.checkRemainingReads();
+    conflicts.checkReplays(replay.getLastReplayHeights(), reads);
     evidenceBytes += chain.getAllProofs().stream().mapToInt(proof -> proof.encode().length).sum();
     histories.checkTips(replay.getLastTransferHeight());
   }
 
   /** An answer does not name its block, so above a fork it can be of either branch. */
-  private static boolean isInForkedRange(ChainExport chain, GatewayRecord.BalanceRead read) {
+  private static boolean isInForkedRange(ChainExport chain, GatewayRecord.Read read) {
     return read.epoch() < chain.epochRecords().size()
         && chain.epochRecords().get(read.epoch()).decision().displaced().stream()
             .anyMatch(

@@ -4,7 +4,11 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.GatewayRecord;
 
@@ -15,18 +19,30 @@ final class ReceiptCheck {
   private final CheckInput input;
   private final TransferTable transfers;
   private final ChainExport chain;
+  private final EpochHistory history;
+  private final BankSet unreliableReporters;
   private final Verdicts verdicts;
   private final boolean isBeyondFaultBound;
   private final Map<Disposition, Long> dispositionCounts = new EnumMap<>(Disposition.class);
   private final Map<Integer, Long> lowestDisplacedHeightByEpoch = new HashMap<>();
   private final Map<Integer, Long> highestSurvivingHeightByEpoch = new HashMap<>();
 
-  ReceiptCheck(CheckInput input, GatewayLog log, ChainExport chain, Verdicts verdicts) {
+  ReceiptCheck(
+      CheckInput input,
+      GatewayLog log,
+      ChainExport chain,
+      EpochHistory history,
+      Verdicts verdicts) {
+    this.history = history;
     this.input = input;
     this.transfers = log.getTransfers();
     this.chain = chain;
     this.verdicts = verdicts;
     isBeyondFaultBound = input.getMaliciousReplicas().size() > input.getFaultBound();
+    unreliableReporters =
+        input.scenario() == null
+            ? BankSet.EMPTY
+            : input.getMaliciousReplicas().union(input.scenario().getReplicasWithLostDisk());
     log.getReversals().forEach(this::checkReversal);
   }
 
@@ -92,6 +108,16 @@ final class ReceiptCheck {
             && saved.block().epoch() < chain.epochRecords().size(),
         () -> "the history lacks the block of a receipt: " + describeChange(transfer, saved));
     Disposition disposition = findDisposition(transfer, saved);
+    if (saved.outcome() == Outcome.APPLIED && isEverySavedTransferFound(saved.block().epoch())) {
+      // A gateway sends a displaced transfer again, which would hide an incomplete replay.
+      verdicts.checkCase(
+          Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
+          transfer.hasFlag(TransferTable.Flag.IN_REPLAY_BLOCK)
+              || (transfer.getHeight() > 0
+                  && transfer.getHeight()
+                      <= history.getStartHeader(saved.block().epoch() + 1).height()),
+          () -> "neither the winner nor a replay block has it: " + describeChange(transfer, saved));
+    }
     if (disposition == Disposition.REVERTED) {
       verdicts.checkCase(
           Promise.REVERSAL_HAS_PROOF,
@@ -102,6 +128,16 @@ final class ReceiptCheck {
       transfer.setFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT);
       dispositionCounts.merge(disposition, 1L, Long::sum);
     }
+  }
+
+  /** Returns whether a reliable seat is in both each quorum and each sufficient set of reports. */
+  private boolean isEverySavedTransferFound(int epoch) {
+    if (epoch >= history.getEpoch()) {
+      return false;
+    }
+    BankSet seats = history.getCommittee(epoch).getBanks();
+    return seats.intersect(unreliableReporters).size()
+        <= Thresholds.getMaximumFreshSeats(seats.size());
   }
 
   private Disposition findDisposition(TransferTable.Row transfer, GatewayRecord.Saved saved) {

@@ -56,6 +56,15 @@ public final class StatusTimeline {
     return samples.stream().filter(sample -> sample.timeMicros() >= timeMicros).toList();
   }
 
+  /** Returns the last sample before {@code timeMicros}, or null if it is of a restarted process. */
+  @Nullable StatusSample findSampleOfFirstProcess(long timeMicros) {
+    return samples.reversed().stream()
+        .filter(sample -> sample.timeMicros() < timeMicros - Freeze.MARGIN_MICROS)
+        .findFirst()
+        .filter(sample -> sample.processId() == samples.getFirst().processId())
+        .orElse(null);
+  }
+
   /** Returns the freeze that covers the whole span, or null. */
   @Nullable Freeze findFreeze(long fromMicros, long toMicros) {
     for (Freeze freeze : freezes) {

@@ -27,6 +27,7 @@ final class TransferTable {
     HAS_REVERSAL_PROOF,
     HAS_DISPLACED_RECEIPT,
     HAS_CURRENT_RECEIPT,
+    IN_REPLAY_BLOCK,
     /** A displaced block rejected the transfer, so a replay rejects it whatever the balance. */
     REJECTED_WHEN_DISPLACED
   }

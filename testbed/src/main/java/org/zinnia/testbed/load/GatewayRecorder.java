@@ -121,11 +121,14 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     }
   }
 
-  void recordFeedBatch(int bank, EventFeed.Batch batch) {
-    batch.reversals().forEach(proof -> recordFeedEvent(bank, proof.displacedReceipt(), true));
-    batch.transfers().forEach(receipt -> recordFeedEvent(bank, receipt, false));
+  void recordFeedBatch(int bank, boolean isFinalFeed, EventFeed.Batch batch) {
+    batch
+        .reversals()
+        .forEach(proof -> recordFeedEvent(bank, proof.displacedReceipt(), true, isFinalFeed));
+    batch.transfers().forEach(receipt -> recordFeedEvent(bank, receipt, false, isFinalFeed));
     writer.writeRecord(
-        new GatewayRecord.FeedCursor(WallClock.getMicros(), bank, batch.cursor().getHeight()));
+        new GatewayRecord.FeedCursor(
+            WallClock.getMicros(), bank, batch.cursor().getHeight(), isFinalFeed));
   }
 
   /** Counts the first receipt of a transfer. */
@@ -193,7 +196,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     writer.close();
   }
 
-  private void recordFeedEvent(int bank, Receipt receipt, boolean isReversal) {
+  private void recordFeedEvent(int bank, Receipt receipt, boolean isReversal, boolean isFinalFeed) {
     writer.writeRecord(
         new GatewayRecord.FeedEvent(
             WallClock.getMicros(),
@@ -201,7 +204,8 @@ final class GatewayRecorder implements GatewayListener, Closeable {
             shape.toGatewayNumber(receipt.content().gatewayId()),
             receipt.content().sequence(),
             describeBlock(receipt.blockProof()),
-            isReversal));
+            isReversal,
+            isFinalFeed));
   }
 
   private GatewayRecord.CertifiedBlock describeBlock(BlockProof proof) {

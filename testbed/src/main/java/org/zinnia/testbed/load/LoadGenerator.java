@@ -158,11 +158,14 @@ public final class LoadGenerator implements Closeable {
     startTask(() -> new ReadProbe(scenario.shape(), pool, recorder).runReads(readIntervalMillis));
     // Gateway number b is the first gateway of bank b.
     for (int bank : scenario.getFeedBanks().filter(clients::containsKey).toArray()) {
-      FeedProbe feed =
-          new FeedProbe(
-              bank, scenario.shape().getHistoryHeight(), pool.createQueryClient(bank), recorder);
-      feeds.add(feed.getProgress());
-      startTask(feed::runFeed);
+      long startHeight = scenario.shape().getHistoryHeight();
+      FeedProbe savedFeed =
+          new FeedProbe(bank, false, startHeight, pool.createQueryClient(bank), recorder);
+      // The drain does not wait for the final feed, which stops without a supermajority.
+      feeds.add(savedFeed.getProgress());
+      startTask(savedFeed::runFeed);
+      startTask(
+          new FeedProbe(bank, true, startHeight, pool.createQueryClient(bank), recorder)::runFeed);
     }
   }
 

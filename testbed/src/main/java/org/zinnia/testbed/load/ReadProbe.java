@@ -10,7 +10,7 @@ import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.scenario.ClusterShape;
 
-/** Reads the balances of busy accounts from random replicas, so that the checker can test reads. */
+/** Reads busy accounts and gateways from random replicas, so that the checker can test reads. */
 record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder) {
   private static final int BUSY_ACCOUNT_COUNT = 16;
 
@@ -18,39 +18,63 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
   void runReads(long intervalMillis) throws InterruptedException {
     while (true) {
       Thread.sleep(ThreadLocalRandom.current().nextLong(2 * intervalMillis));
-      Thread.startVirtualThread(this::readBalance);
+      Thread.startVirtualThread(this::recordRead);
     }
   }
 
-  private void readBalance() {
+  private void recordRead() {
     RandomGenerator random = ThreadLocalRandom.current();
     int gateway = pool.getGateways()[random.nextInt(pool.getGateways().length)];
+    int replica = random.nextInt(shape.replicaCount());
+    try {
+      recorder.writeRecord(
+          random.nextInt(4) == 0 ? readGateway(gateway, replica) : readBalance(gateway, replica));
+    } catch (UnavailableException | InvalidDataException | RejectedExecutionException exception) {
+      // The replica is down, cut off, syncing or malicious, or the load has ended. No promise
+      // covers that.
+    }
+  }
+
+  private GatewayRecord readBalance(int gateway, int replica) {
     int bank = shape.getBank(gateway);
     int account =
         bank
             + shape.replicaCount()
-                * random.nextInt(Math.min(BUSY_ACCOUNT_COUNT, shape.countAccounts(bank)));
-    int replica = random.nextInt(shape.replicaCount());
+                * ThreadLocalRandom.current()
+                    .nextInt(Math.min(BUSY_ACCOUNT_COUNT, shape.countAccounts(bank)));
     long requestMicros = WallClock.getMicros();
-    Wire.GetAccountResponse response;
-    try {
-      response =
-          pool.createQueryClient(gateway).atBank(replica).getAccount(shape.toAccountId(account));
-    } catch (UnavailableException | InvalidDataException | RejectedExecutionException exception) {
-      // The replica is down, cut off, syncing or malicious, or the load has ended. No promise
-      // covers that.
-      return;
-    }
+    Wire.GetAccountResponse response =
+        pool.createQueryClient(gateway).atBank(replica).getAccount(shape.toAccountId(account));
     Wire.ReplicaView view = response.getView();
-    recorder.writeRecord(
-        new GatewayRecord.BalanceRead(
-            WallClock.getMicros(),
-            requestMicros,
-            replica,
-            account,
-            response.hasAccount() ? response.getAccount().getBalance() : -1,
-            view.getEpoch(),
-            view.getHeight(),
-            view.getStale()));
+    return new GatewayRecord.BalanceRead(
+        WallClock.getMicros(),
+        requestMicros,
+        replica,
+        account,
+        response.hasAccount() ? response.getAccount().getBalance() : -1,
+        view.getEpoch(),
+        view.getHeight(),
+        view.getStale());
+  }
+
+  private GatewayRecord readGateway(int gateway, int replica) {
+    long requestMicros = WallClock.getMicros();
+    Wire.GetGatewayResponse response =
+        pool.createQueryClient(gateway).atBank(replica).getGateway(shape.toGatewayId(gateway));
+    long usedCount =
+        response.getGatewaysList().stream()
+            .flatMap(state -> state.getUsedSequencesList().stream())
+            .mapToLong(interval -> interval.getEnd() - interval.getStart())
+            .sum();
+    Wire.ReplicaView view = response.getView();
+    return new GatewayRecord.GatewayRead(
+        WallClock.getMicros(),
+        requestMicros,
+        replica,
+        gateway,
+        usedCount,
+        view.getEpoch(),
+        view.getHeight(),
+        view.getStale());
   }
 }

@@ -38,17 +38,43 @@ public sealed interface GatewayRecord {
       int gateway,
       long sequence,
       CertifiedBlock block,
-      boolean isReversal)
+      boolean isReversal,
+      boolean isFinalFeed)
       implements GatewayRecord {}
 
   /** The feed of {@code bank} has delivered its events up to {@code height}. */
-  record FeedCursor(long timeMicros, int bank, long height) implements GatewayRecord {}
+  record FeedCursor(long timeMicros, int bank, long height, boolean isFinalFeed)
+      implements GatewayRecord {}
 
   /** A reversal proof for a changed outcome, which verified against {@code culprits}. */
   record Reversed(long timeMicros, int gateway, long sequence, BankSet culprits)
       implements GatewayRecord {}
 
-  /** One replica's answer to a balance query that was sent at {@code requestMicros}. */
+  /** One replica's answer to a query that was sent at {@code requestMicros}. */
+  sealed interface Read extends GatewayRecord {
+    long requestMicros();
+
+    int replica();
+
+    int epoch();
+
+    long height();
+
+    boolean isStale();
+  }
+
+  /** {@code usedCount} is how many of the gateway's sequence numbers are used. */
+  record GatewayRead(
+      long timeMicros,
+      long requestMicros,
+      int replica,
+      int gateway,
+      long usedCount,
+      int epoch,
+      long height,
+      boolean isStale)
+      implements Read {}
+
   record BalanceRead(
       long timeMicros,
       long requestMicros,
@@ -58,7 +84,7 @@ public sealed interface GatewayRecord {
       int epoch,
       long height,
       boolean isStale)
-      implements GatewayRecord {}
+      implements Read {}
 
   /**
    * The drain is over.

@@ -79,9 +79,21 @@ public final class GatewayRecordReader {
               input.readInt(),
               input.readNumber(),
               readBlock(),
+              input.readBoolean(),
               input.readBoolean());
       case FEED_CURSOR ->
-          new GatewayRecord.FeedCursor(timeMicros, input.readInt(), input.readNumber());
+          new GatewayRecord.FeedCursor(
+              timeMicros, input.readInt(), input.readNumber(), input.readBoolean());
+      case GATEWAY_READ ->
+          new GatewayRecord.GatewayRead(
+              timeMicros,
+              input.readNumber(),
+              input.readInt(),
+              input.readInt(),
+              input.readNumber(),
+              input.readInt(),
+              input.readNumber(),
+              input.readBoolean());
       case REVERSED ->
           new GatewayRecord.Reversed(
               timeMicros, input.readInt(), input.readNumber(), input.readValue(BankSet::read));

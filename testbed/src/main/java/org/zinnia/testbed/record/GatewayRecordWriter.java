@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** Writes about 26 bytes for a transfer with its receipt. Thread-safe. */
 public final class GatewayRecordWriter implements Closeable {
-  static final String FORMAT = "zinnia-gateway-records-3";
+  static final String FORMAT = "zinnia-gateway-records-4";
 
   /** Ordinals are part of the format. {@code BLOCK} defines the next block index. */
   enum Tag {
@@ -21,7 +21,8 @@ public final class GatewayRecordWriter implements Closeable {
     FINISHED,
     BLOCK,
     FEED_EVENT,
-    FEED_CURSOR
+    FEED_CURSOR,
+    GATEWAY_READ
   }
 
   private final VarintOutput output;
@@ -73,24 +74,23 @@ public final class GatewayRecordWriter implements Closeable {
             .writeNumber(event.gateway())
             .writeNumber(event.sequence())
             .writeNumber(blockIndexes.size() - 1 - blockIndex)
-            .writeBoolean(event.isReversal());
+            .writeBoolean(event.isReversal())
+            .writeBoolean(event.isFinalFeed());
       }
       case GatewayRecord.FeedCursor cursor ->
-          writeTag(Tag.FEED_CURSOR, record).writeNumber(cursor.bank()).writeNumber(cursor.height());
+          writeTag(Tag.FEED_CURSOR, record)
+              .writeNumber(cursor.bank())
+              .writeNumber(cursor.height())
+              .writeBoolean(cursor.isFinalFeed());
       case GatewayRecord.Reversed reversed ->
           writeTag(Tag.REVERSED, record)
               .writeNumber(reversed.gateway())
               .writeNumber(reversed.sequence())
               .writeValue(reversed.culprits());
       case GatewayRecord.BalanceRead read ->
-          writeTag(Tag.BALANCE_READ, record)
-              .writeNumber(read.requestMicros())
-              .writeNumber(read.replica())
-              .writeNumber(read.account())
-              .writeNumber(read.balance())
-              .writeNumber(read.epoch())
-              .writeNumber(read.height())
-              .writeBoolean(read.isStale());
+          writeRead(Tag.BALANCE_READ, read, read.account(), read.balance());
+      case GatewayRecord.GatewayRead read ->
+          writeRead(Tag.GATEWAY_READ, read, read.gateway(), read.usedCount());
       case GatewayRecord.Finished finished ->
           writeTag(Tag.FINISHED, record)
               .writeNumber(finished.cpuMicros())
@@ -104,6 +104,17 @@ public final class GatewayRecordWriter implements Closeable {
       isClosed = true;
       output.close();
     }
+  }
+
+  private void writeRead(Tag tag, GatewayRecord.Read read, int key, long value) {
+    writeTag(tag, read)
+        .writeNumber(read.requestMicros())
+        .writeNumber(read.replica())
+        .writeNumber(key)
+        .writeNumber(value)
+        .writeNumber(read.epoch())
+        .writeNumber(read.height())
+        .writeBoolean(read.isStale());
   }
 
   private int defineBlock(GatewayRecord.CertifiedBlock block, GatewayRecord record) {

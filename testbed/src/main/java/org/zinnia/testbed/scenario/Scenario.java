@@ -61,6 +61,23 @@ public record Scenario(
             .reduce(BankSet.EMPTY, BankSet::union);
   }
 
+  /** Returns every replica that an event may give an empty or an old disk. */
+  public BankSet getReplicasWithLostDisk() {
+    BankSet replicas = BankSet.EMPTY;
+    for (TimedEvent timed : events) {
+      if (timed.event() instanceof Event.ProcessFault fault
+          && (fault.action() == Event.ProcessAction.WIPE
+              || fault.action() == Event.ProcessAction.RESTORE_DISK)) {
+        replicas =
+            replicas.union(fault.replicas() == null ? shape.getAllBanks() : fault.replicas());
+      } else if (timed.event() instanceof Event.ChangeSeats change
+          && change.action() == Event.SeatAction.REPLACE) {
+        replicas = replicas.union(change.replicas());
+      }
+    }
+    return replicas;
+  }
+
   /** Returns every replica that any event makes malicious. */
   public BankSet getMaliciousReplicas() {
     BankSet malicious = BankSet.EMPTY;

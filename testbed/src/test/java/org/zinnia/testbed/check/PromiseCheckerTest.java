@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.document.Documents;
@@ -280,6 +282,86 @@ class PromiseCheckerTest {
         record ->
             record instanceof GatewayRecord.FeedEvent event && event.isReversal() ? null : record);
     assertViolation(Promise.FEED_MATCHES_HISTORY, "never withdrew");
+  }
+
+  @Test
+  void findsAFinalFeedThatOmitsItsReversals() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            switch (record) {
+              case GatewayRecord.FeedEvent event when event.isFinalFeed() && event.isReversal() ->
+                  null;
+              // The run ends before the delay that a final feed's reversal may have.
+              case GatewayRecord.FeedCursor cursor ->
+                  new GatewayRecord.FeedCursor(
+                      cursor.timeMicros() + 60_000_000,
+                      cursor.bank(),
+                      cursor.height(),
+                      cursor.isFinalFeed());
+              case GatewayRecord.FeedEvent event when event.isFinalFeed() -> {
+                var block = event.block();
+                yield new GatewayRecord.FeedEvent(
+                    event.timeMicros(),
+                    event.bank(),
+                    event.gateway(),
+                    event.sequence(),
+                    new GatewayRecord.CertifiedBlock(block.id(), 1, block.isReplay(), true),
+                    false,
+                    true);
+              }
+              default -> record;
+            });
+    assertViolation(Promise.FEED_MATCHES_HISTORY, "lacks the reversal");
+  }
+
+  @Test
+  void findsAStaleGatewayReadWithLiveState() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.GatewayRead read
+                ? new GatewayRecord.GatewayRead(
+                    read.timeMicros(),
+                    read.requestMicros(),
+                    read.replica(),
+                    read.gateway(),
+                    5,
+                    0,
+                    0,
+                    true)
+                : record);
+    assertViolation(Promise.CONFLICT_READS_ARE_STALE, "usedCount=5");
+  }
+
+  @Test
+  void findsACurrentReadDuringTheReplay() throws IOException {
+    long winnerHeight = run.history().getStartHeader(1).height();
+    editor.editGatewayRecords(
+        record ->
+            record instanceof GatewayRecord.BalanceRead read
+                ? new GatewayRecord.BalanceRead(
+                    read.timeMicros(),
+                    read.requestMicros(),
+                    read.replica(),
+                    read.account(),
+                    read.balance(),
+                    1,
+                    winnerHeight,
+                    false)
+                : record);
+    assertViolation(Promise.CONFLICT_READS_ARE_STALE, "precedes the end of the replay");
+  }
+
+  @Test
+  void findsASavedTransferThatTheReplaySkipped() throws IOException {
+    var replayed =
+        editor.readBlocks().stream()
+            .filter(block -> !block.isDisplaced() && block.header().hasFlag(BlockHeader.REPLAY))
+            .flatMap(block -> block.results().stream())
+            .filter(result -> result.outcome() == Outcome.APPLIED)
+            .toList();
+    editor.editResults(result -> replayed.contains(result) ? Stream.of() : Stream.of(result));
+    assertViolation(
+        Promise.SAVED_TRANSFER_IS_NEVER_REVERTED, "neither the winner nor a replay block");
   }
 
   @Test

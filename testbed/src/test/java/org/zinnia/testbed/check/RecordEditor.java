@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +56,11 @@ record RecordEditor(RecordDirectory records) {
   /** Replaces one result of the history by any number of others. */
   void replaceResult(ExportedBlock.Result original, ExportedBlock.Result... replacements)
       throws IOException {
+    editResults(result -> result.equals(original) ? Stream.of(replacements) : Stream.of(result));
+  }
+
+  void editResults(Function<ExportedBlock.Result, Stream<ExportedBlock.Result>> edit)
+      throws IOException {
     ExportedBlock.writeFile(
         findBlockFile(),
         readBlocks().stream()
@@ -64,13 +70,7 @@ record RecordEditor(RecordDirectory records) {
                         block.header(),
                         block.isDisplaced(),
                         block.evidenceBytes(),
-                        block.results().stream()
-                            .flatMap(
-                                result ->
-                                    result.equals(original)
-                                        ? Stream.of(replacements)
-                                        : Stream.of(result))
-                            .toList())));
+                        block.results().stream().flatMap(edit).toList())));
   }
 
   void editLinks(int replica, Consumer<List<ChainExport.Link>> edit) throws IOException {

@@ -32,7 +32,8 @@ class GatewayRecordTest {
             new GatewayRecord.Saved(999, 1, 3, second, Outcome.REJECTED_INSUFFICIENT_FUNDS),
             new GatewayRecord.Saved(1001, 1, 4, first, Outcome.APPLIED),
             new GatewayRecord.Refused(1002, 30, ReplicaState.CONFLICT, 12, true),
-            new GatewayRecord.FeedCursor(1002, 30, 77),
+            new GatewayRecord.FeedCursor(1002, 30, 77, true),
+            new GatewayRecord.GatewayRead(5, 4, 3, 2, 7, 1, 9, true),
             new GatewayRecord.Reversed(1003, 1, 2, BankSet.of(1, 99)),
             new GatewayRecord.BalanceRead(1004, 990, 3, 17, -1, 1, 44, true),
             new GatewayRecord.Finished(1005, 77, 2));
