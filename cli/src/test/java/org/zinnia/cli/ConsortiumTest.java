@@ -251,7 +251,7 @@ class ConsortiumTest {
         3,
         "proposal submit @change.json" + GENESIS,
         "closing the epoch needs 4; banks [3] are unavailable");
-    banks.runJson(0, "transfer submit --from 0:0 --to 3:0 --amount 5" + GATEWAY);
+    banks.runJson(0, "transfer submit --from 0:0 --to 3:0 --amount 5 --wait saved" + GATEWAY);
     banks.assertError(
         3, "proposal submit @change.json --force --timeout 1" + GENESIS, "has not closed");
     TestConsortium.waitUntil(

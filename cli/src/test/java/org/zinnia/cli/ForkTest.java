@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.cli.base.FileTrees;
 import tools.jackson.databind.JsonNode;
 
 /** Banks 2 and 3 of four commit with bank 0, and then from copies of their disks with bank 1. */
@@ -22,7 +21,6 @@ class ForkTest {
       banks.startChain();
       assertThat(listReversals(banks, 0)).isEmpty();
       spendTwice(banks);
-      banks.waitUntilSigning(1, 2);
 
       List<String> files = listReversals(banks, 2);
 
@@ -49,29 +47,16 @@ class ForkTest {
   }
 
   private void spendTwice(TestConsortium banks) throws IOException {
-    List.of("bank0", "bank1", "bank2", "bank3").forEach(banks::stopNode);
-    for (String machine : List.of("bank2", "bank3")) {
-      FileTrees.copyTree(directory.resolve(machine), directory.resolve("copy-" + machine));
-    }
+    var fork = new ForkedConsortium(banks, directory);
     for (int payee = 0; payee < 2; payee++) {
-      List<String> branch = List.of("bank" + payee, "bank2", "bank3");
-      for (String machine : List.of("bank2", "bank3")) {
-        FileTrees.copyTree(directory.resolve("copy-" + machine), directory.resolve(machine));
-      }
-      for (String machine : branch) {
-        banks.startNode(machine);
-      }
-      TestConsortium.waitUntil(() -> banks.streamSigningNodes(0).count() == 3);
-      banks.runJson(
-          0,
-          "transfer submit --from 2:0 --to "
-              + payee
-              + ":0 --amount 1000 --timeout 120"
-              + formatCaller(2));
-      branch.forEach(banks::stopNode);
+      // A shared journal would show the first branch's receipt to the second, and end the fork.
+      String payment =
+          "transfer submit --from 2:0 --amount 1000 --wait saved --timeout 120"
+              + TestConsortium.formatEach(
+                  "--to %d:0 --journal @journal%d --first-sequence %d", payee);
+      fork.runBranch(payee, () -> banks.runJson(0, payment + formatCaller(2)));
     }
-    banks.startNode("bank0");
-    banks.startNode("bank1");
+    fork.recoverFromFork();
   }
 
   private static List<String> listReversals(TestConsortium banks, int bank) {

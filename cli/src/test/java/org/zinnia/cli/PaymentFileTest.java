@@ -106,8 +106,11 @@ class PaymentFileTest {
 
     // Three of four replicas commit blocks, but a checkpoint needs all four.
     consortium.startNode("bank2");
-    consortium.runJson(1, submit + " --wait saved --timeout 120");
-    consortium.runJson(3, submit + " --timeout 5");
+    // A rejection that is not final must not look like one.
+    TestConsortium.waitUntil(
+        () ->
+            consortium.runJson(3, submit + " --wait saved --timeout 3").get("unknown_count").asInt()
+                == 0);
     assertThat(readStatuses())
         .extracting(PaymentTransaction110::getTxSts)
         .containsExactly("ACSP", "PDNG");

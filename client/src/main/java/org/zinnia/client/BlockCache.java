@@ -3,6 +3,7 @@ package org.zinnia.client;
 import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.LongSupplier;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -19,32 +20,51 @@ final class BlockCache {
   private static final int HEADER_LENGTH =
       BlockHeader.createRoot(Digest.ZERO, 0, Instance.MAIN).encode().length;
 
-  private record Key(ByteString header, int certificateEpoch, boolean isFinal) {}
+  private record Key(
+      ByteString header, int certificateEpoch, boolean isFinal, boolean hasWinnerPath) {}
 
   private final ConcurrentMap<Key, TrackedBlock> blocks = new MapMaker().weakValues().makeMap();
+
+  private final LongSupplier clock;
+
+  BlockCache(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   /** Throws {@link InvalidDataException} if the block is not cached and its proof is invalid. */
   TrackedBlock verifyBlock(Wire.BlockReceipts receipts, EpochHistory history) {
     ByteString bytes = receipts.getBlockProof();
     ByteString header = bytes.substring(0, Math.min(HEADER_LENGTH, bytes.size()));
     boolean isFinal = receipts.getFinality() == Wire.Finality.FINALITY_FINAL;
-    TrackedBlock block = blocks.get(new Key(header, receipts.getCertificateEpoch(), isFinal));
+    // The proof of a closed epoch may have a winner path, which only decoding shows.
+    TrackedBlock block =
+        receipts.getCertificateEpoch() == history.getEpoch()
+            ? blocks.get(new Key(header, receipts.getCertificateEpoch(), isFinal, false))
+            : null;
     return block != null
         ? block
         : verifyBlock(WireCodec.decodeValue(bytes, BlockProof::read), history);
   }
 
   TrackedBlock verifyBlock(BlockProof proof, EpochHistory history) {
+    TrackedBlock block = blocks.get(createKey(proof));
+    if (block != null) {
+      return block;
+    }
     history.verifyBlockProof(proof);
     return addVerifiedBlock(proof);
   }
 
   TrackedBlock addVerifiedBlock(BlockProof proof) {
-    Key key =
-        new Key(
-            WireCodec.encodeValue(proof.header()),
-            proof.certificate().statement().epoch(),
-            proof.isFinal());
-    return blocks.computeIfAbsent(key, _ -> new TrackedBlock(proof));
+    return blocks.computeIfAbsent(
+        createKey(proof), _ -> new TrackedBlock(proof, clock.getAsLong()));
+  }
+
+  private static Key createKey(BlockProof proof) {
+    return new Key(
+        WireCodec.encodeValue(proof.header()),
+        proof.certificate().statement().epoch(),
+        proof.isFinal(),
+        proof.winnerPath() != null);
   }
 }

@@ -1,15 +1,14 @@
 package org.zinnia.client;
 
-import io.grpc.CallOptions;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 
 /** Makes calls as one gateway, or anonymously. Everything runs and completes on one loop. */
@@ -57,7 +56,24 @@ final class Caller {
   Metadata createHeaders(ReplicaIdentity replica) {
     return credentials == null
         ? new Metadata()
-        : credentials.createHeaders(runtime.getHistory().getChainId(), replica);
+        : credentials.createHeaders(
+            runtime.getHistory().getChainId(), replica, runtime.getClock().instant());
+  }
+
+  /**
+   * Like {@link ClientRuntime#acceptEpochRecords}. If the replica seems to follow another successor
+   * of some epoch, this also fetches its records, which prove that. Any thread.
+   */
+  void acceptView(int bank, Wire.ReplicaView view) {
+    boolean isContradicted = true;
+    try {
+      runtime.acceptEpochRecords(view);
+      isContradicted = runtime.getEpochs().isContradictedBy(view);
+    } finally {
+      if (isContradicted && runtime.getEpochs().claimComparison(bank, loop.getNowMillis())) {
+        loop.execute(() -> fetchAllRecords(bank));
+      }
+    }
   }
 
   /** Makes a unary call on the runtime's shared connection to the replica of {@code bank}. */
@@ -68,21 +84,21 @@ final class Caller {
       boolean sendsToken,
       long timeoutMillis) {
     ReplicaIdentity replica = runtime.findReplica(bank);
-    ManagedChannel channel = runtime.getChannels().getSharedChannel(replica);
+    String conflict = runtime.findEpochConflict();
+    if (conflict != null) {
+      return CompletableFuture.failedFuture(new UnavailableException(conflict));
+    }
+
     CompletableFuture<ResponseT> result = new CompletableFuture<>();
     ShapedCall<RequestT, ResponseT> call =
         new ShapedCall<>(
-            channel.newCall(
-                method,
-                CallOptions.DEFAULT.withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS)),
+            runtime.getTransport().createCall(replica, method, timeoutMillis),
             this,
             bank,
             result::complete,
             status -> {
               if (status.getCode() == Status.Code.UNAVAILABLE) {
-                // Callers pace their own retries. gRPC's backoff would hide a restart for 2
-                // minutes.
-                channel.resetConnectBackoff();
+                runtime.getTransport().resetBackoff(replica);
               }
               if (!result.isDone()) {
                 result.completeExceptionally(status.asRuntimeException());
@@ -91,5 +107,17 @@ final class Caller {
     call.start(sendsToken ? createHeaders(replica) : new Metadata());
     call.sendLast(request);
     return result;
+  }
+
+  private void fetchAllRecords(int bank) {
+    callReplica(
+            bank,
+            GatewayServiceGrpc.getListEpochsMethod(),
+            Wire.ListEpochsRequest.getDefaultInstance(),
+            false,
+            FanOut.CALL_TIMEOUT_MILLIS)
+        .thenAcceptAsync(
+            response -> runtime.getEpochs().acceptRecords(response.getView().getEpochRecordsList()),
+            runtime.getWorkers());
   }
 }

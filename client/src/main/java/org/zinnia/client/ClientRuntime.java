@@ -1,91 +1,115 @@
 package org.zinnia.client;
 
-import com.google.protobuf.ByteString;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.grpc.WireCodec;
-import org.zinnia.io.NettyTransport;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.LibraryVerifier;
-import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.epoch.EpochRecord;
 
 /**
  * The threads, connections and verified data that the clients of one process share. Thread-safe.
  * Close the clients before the runtime.
  */
 public final class ClientRuntime implements AutoCloseable {
-  private final EventLoopGroup eventLoops;
-  private final List<ClientLoop> loops = new ArrayList<>();
-  private final AtomicInteger loopCounter = new AtomicInteger();
-  private final ExecutorService workers;
-  private final ReplicaChannels channels;
+  /** Shared by the runtime's clients; see {@link FinalReceiptAuditor}. */
+  private static final int RETAINED_RECEIPT_COUNT = 32_768;
+
+  private final ClientEnvironment environment;
   private final LinkShaper shaper;
-  private final BlockCache blocks = new BlockCache();
+  private final EpochFollower epochs;
+  private final BlockCache blocks;
   private final StatusProbes probes = new StatusProbes();
+  private final AtomicInteger loopCounter = new AtomicInteger();
+  private final AtomicInteger clientCount = new AtomicInteger();
   private final AtomicLong lastPresentationRound = new AtomicLong(-1);
-  private volatile EpochHistory history;
 
   public ClientRuntime(Genesis genesis) {
-    this(new EpochHistory(genesis, LibraryVerifier.INSTANCE), 1, LinkShaper.NONE);
+    this(new EpochHistory(genesis, LibraryVerifier.INSTANCE));
+  }
+
+  /** {@code anchor} is the root of trust, as from {@link Documents#readAnchor}. */
+  public ClientRuntime(EpochHistory anchor) {
+    this(anchor, 1, LinkShaper.NONE);
   }
 
   /**
-   * @param history the root of trust; its verifier checks every signature. It must reach an epoch
-   *     in which at least one honest replica has its present address and transport key.
+   * @param anchor the root of trust; its verifier checks every signature. It must reach an epoch in
+   *     which at least one honest replica has its present address and transport key.
    */
-  public ClientRuntime(EpochHistory history, int threadCount, LinkShaper shaper) {
-    this.history = history;
+  public ClientRuntime(EpochHistory anchor, int threadCount, LinkShaper shaper) {
+    this(anchor, ClientEnvironment.create(threadCount), shaper);
+  }
+
+  /** The runtime shuts {@code environment} down when it closes. */
+  public ClientRuntime(EpochHistory anchor, ClientEnvironment environment, LinkShaper shaper) {
+    this.environment = environment;
     this.shaper = shaper;
-    eventLoops =
-        NettyTransport.createDeferringLoops(
-            "zinnia-client", threadCount, Duration.ofMillis(ClientLoop.TICK_MILLIS), true);
-    eventLoops.forEach(executor -> loops.add(new ClientLoop((EventLoop) executor)));
-    workers =
-        Executors.newFixedThreadPool(
-            threadCount + 1, new DefaultThreadFactory("zinnia-client-worker", true));
-    channels = new ReplicaChannels(eventLoops, workers);
-    registerReplicaKeys();
+    epochs = new EpochFollower(anchor);
+    blocks = new BlockCache(this::getNowMillis);
   }
 
   /** Returns the verified epochs, which grow as replicas send epoch records. */
   public EpochHistory getHistory() {
-    return history;
+    return epochs.getState().getHistory();
+  }
+
+  /**
+   * Continues from the epoch records in {@code file}, and stores each new one there, so that no
+   * closed epoch's keys are trusted again after a restart. A client's journal has such a file.
+   */
+  public void persistEpochs(Path file) throws IOException {
+    epochs.addFile(file);
+  }
+
+  /**
+   * Returns why this runtime's clients have stopped: an epoch has two successors. Otherwise null.
+   */
+  public @Nullable String findEpochConflict() {
+    return epochs.getState().findStopReason();
   }
 
   @Override
   public void close() {
-    channels.close();
-    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
-    workers.shutdownNow();
+    environment.shutdown().run();
   }
 
   /**
-   * Verifies and appends the new epoch records in {@code view}, or throws {@link
-   * InvalidDataException}.
+   * Verifies and appends the new epoch records in {@code view}. Throws {@link InvalidDataException}
+   * if one is invalid, or if an epoch has two successors.
    */
   void acceptEpochRecords(Wire.ReplicaView view) {
-    if (view.getEpochRecordsCount() > 0 && view.getEpoch() > history.getEpoch()) {
-      appendRecords(view.getEpochRecordsList());
+    if (view.getEpochRecordsCount() > 0 && view.getEpoch() > getHistory().getEpoch()) {
+      epochs.acceptRecords(view.getEpochRecordsList());
     }
+    String conflict = findEpochConflict();
+    if (conflict != null) {
+      throw new InvalidDataException(conflict);
+    }
+  }
+
+  /** Returns whether a verified {@code proof} is of the newest epoch, or survived its own. */
+  boolean isInHistory(BlockProof proof) {
+    EpochHistory history = getHistory();
+    int epoch = proof.certificate().statement().epoch();
+    return epoch < history.getEpoch()
+        ? history.classifyBlockProof(proof) == BlockVerdict.FINAL
+        : epoch == history.getEpoch();
   }
 
   /** Returns the newest replica that held the seat of {@code bank}. */
   ReplicaIdentity findReplica(int bank) {
-    EpochHistory current = history;
+    EpochHistory current = getHistory();
     for (int epoch = current.getEpoch(); epoch >= 0; epoch--) {
       ReplicaIdentity replica = current.getCommittee(epoch).getSeats().get(bank);
       if (replica != null) {
@@ -101,16 +125,41 @@ public final class ClientRuntime implements AutoCloseable {
   }
 
   ClientLoop selectLoop() {
+    List<? extends ClientLoop> loops = environment.loops();
     return loops.get(Math.floorMod(loopCounter.getAndIncrement(), loops.size()));
   }
 
-  /** For name resolution and bulk verification, which must not stall an event loop. */
-  Executor getWorkers() {
-    return workers;
+  void addClientCount(int difference) {
+    clientCount.addAndGet(difference);
   }
 
-  ReplicaChannels getChannels() {
-    return channels;
+  int getRetainedReceiptLimit() {
+    return Math.max(1, RETAINED_RECEIPT_COUNT / Math.max(1, clientCount.get()));
+  }
+
+  /** Returns the monotonic time of the loops. */
+  long getNowMillis() {
+    return environment.loops().getFirst().getNowMillis();
+  }
+
+  InstantSource getClock() {
+    return environment.clock();
+  }
+
+  Executor getWorkers() {
+    return environment.workers();
+  }
+
+  Executor getJournalWriter() {
+    return environment.journalWriter();
+  }
+
+  ClientTransport getTransport() {
+    return environment.transport();
+  }
+
+  EpochFollower getEpochs() {
+    return epochs;
   }
 
   LinkShaper getShaper() {
@@ -123,24 +172,5 @@ public final class ClientRuntime implements AutoCloseable {
 
   StatusProbes getProbes() {
     return probes;
-  }
-
-  private synchronized void appendRecords(List<ByteString> records) {
-    for (ByteString bytes : records) {
-      EpochRecord record = WireCodec.decodeValue(bytes, EpochRecord::read);
-      if (record.getClosedEpoch() >= history.getEpoch()) {
-        history = history.appendRecord(record);
-        registerReplicaKeys();
-      }
-    }
-  }
-
-  private void registerReplicaKeys() {
-    SignatureVerifier verifier = history.getVerifier().signatureVerifier();
-    history
-        .getCommittee()
-        .getSeats()
-        .values()
-        .forEach(replica -> verifier.registerKey(replica.replicaKey()));
   }
 }

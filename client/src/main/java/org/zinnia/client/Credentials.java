@@ -13,8 +13,8 @@ public record Credentials(int gatewayId, SigningKey key) {
   /** Half of the maximum tolerates the same clock difference in both directions. */
   private static final Duration TOKEN_LIFETIME = AccessToken.MAXIMUM_LIFETIME.dividedBy(2);
 
-  Metadata createHeaders(Digest chainId, ReplicaIdentity replica) {
-    Instant expiry = Instant.now().plus(TOKEN_LIFETIME);
+  Metadata createHeaders(Digest chainId, ReplicaIdentity replica, Instant now) {
+    Instant expiry = now.plus(TOKEN_LIFETIME);
     Metadata headers = new Metadata();
     headers.put(
         AccessToken.HEADER,

@@ -55,7 +55,7 @@ final class EntrySender implements ReplicaSelector.Handler {
   }
 
   void start() {
-    onReplicaFound(selector.listCandidates(ClientLoop.getTimeMillis()).getFirst());
+    onReplicaFound(selector.listCandidates(caller.getLoop().getNowMillis()).getFirst());
   }
 
   void close() {
@@ -91,6 +91,9 @@ final class EntrySender implements ReplicaSelector.Handler {
     } else if (hasTimedOut(current, nowMillis)) {
       consecutiveTimeoutCount++;
       abandonReplica(current, "no receipt within the timeout");
+    } else if (outbox.entries.hasUnsent()
+        && current.window.getThrottledMillis(nowMillis) > OMISSION_TIMEOUT_FACTOR * timeoutMillis) {
+      abandonReplica(current, "it keeps refusing entries while others wait");
     } else {
       selector.searchHome(current.bank, nowMillis);
     }
@@ -100,7 +103,7 @@ final class EntrySender implements ReplicaSelector.Handler {
   public void onReplicaFound(int bank) {
     if (!isClosed) {
       closeStream();
-      selector.stopSearch(ClientLoop.getTimeMillis());
+      selector.stopSearch(caller.getLoop().getNowMillis());
       stream = new SubmitStream(caller, bank, this::handleResponse, this::handleClose);
       scheduleFlush();
     }
@@ -119,14 +122,13 @@ final class EntrySender implements ReplicaSelector.Handler {
     followEpoch();
     SubmitStream current = stream;
     if (current != null && current.isWritable) {
-      long nowMillis = ClientLoop.getTimeMillis();
+      long nowMillis = caller.getLoop().getNowMillis();
       if (nowMillis < current.getNextRequestMillis()) {
         isFlushScheduled = true;
         caller.getLoop().scheduleAt(current.getNextRequestMillis(), this::flushOutbox);
         return;
       }
-      Wire.SubmitRequest request =
-          outbox.createRequest(current.window.getSize(nowMillis), history.getEpoch(), nowMillis);
+      Wire.SubmitRequest request = outbox.createRequest(current, history.getEpoch(), nowMillis);
       if (request != null) {
         current.sendRequest(request, nowMillis);
         flushIfUnsent();
@@ -156,7 +158,7 @@ final class EntrySender implements ReplicaSelector.Handler {
 
   private void followEpoch() {
     EpochHistory newest = caller.getRuntime().getHistory();
-    if (newest != history) {
+    if (newest.getEpoch() != history.getEpoch()) {
       history = newest;
       selector.clearSuspensions();
       outbox.requeueAll();
@@ -165,15 +167,16 @@ final class EntrySender implements ReplicaSelector.Handler {
         closeStream();
       }
       scheduleFlush();
+      outbox.handler.onEpochChanged();
       listener.onEpochChanged(newest);
     }
   }
 
   private void handleResponse(Wire.SubmitResponse response) {
     SubmitStream current = Objects.requireNonNull(stream);
-    long nowMillis = ClientLoop.getTimeMillis();
+    long nowMillis = caller.getLoop().getNowMillis();
     try {
-      caller.getRuntime().acceptEpochRecords(response.getView());
+      caller.acceptView(current.bank, response.getView());
       response
           .getBlocksList()
           .forEach(receipts -> outbox.acceptReceipts(receipts, current, nowMillis));
@@ -186,7 +189,7 @@ final class EntrySender implements ReplicaSelector.Handler {
       consecutiveTimeoutCount = 0;
       selector.recordProgress();
     }
-    response.getUnusedSequencesList().forEach(outbox::resubmitUnused);
+    response.getUnusedSequencesList().forEach(outbox::acceptUnused);
     response.getRefusalsList().forEach(refusal -> handleRefusal(current, refusal, nowMillis));
     followEpoch();
     if (stream == current) {
@@ -213,33 +216,49 @@ final class EntrySender implements ReplicaSelector.Handler {
       abandonReplica(current, "its state keeps changing without a receipt");
     } else {
       current.window = new SendWindow();
+      current.round++;
       outbox.requeueAll();
       selector.postponeSearch(nowMillis);
     }
   }
 
+  /** Only a refusal of something in flight slows the client down. */
   private void handleRefusal(SubmitStream current, Wire.Refusal refusal, long nowMillis) {
     listener.onRefusal(current.bank, refusal);
-    for (long sequence : refusal.getSequencesList()) {
-      outbox.entries.requeueRefused(sequence);
-      outbox.lookups.requeueRefused(sequence);
+    if (stream != current) {
+      return;
     }
+    List<Long> sequences = refusal.getSequencesList();
     String cause = "refused: " + refusal.getReason() + " in " + refusal.getState();
-    if (refusal.getRetryable()) {
-      recordError(current.bank, cause);
-      caller
-          .getLoop()
-          .scheduleAt(
-              current.window.recordRefusal(refusal.getRetryAfterMillis(), nowMillis),
-              this::scheduleFlush);
-    } else if (stream == current) {
+    if (!refusal.getRetryable() || sequences.isEmpty()) {
       abandonReplica(current, cause);
+      return;
     }
+    // The entries of an earlier round have been sent again already.
+    boolean refusesEntry =
+        (refusal.getRound() == 0 || refusal.getRound() == current.round)
+            && sequences.stream().anyMatch(outbox.entries::isInFlight);
+    if (!refusesEntry && sequences.stream().noneMatch(outbox.lookups::isInFlight)) {
+      return;
+    }
+    recordError(current.bank, cause);
+    sequences.forEach(outbox.lookups::requeueRefused);
+    if (refusesEntry) {
+      current.round++;
+      outbox.entries.requeueInFlight();
+    }
+    if (refusesEntry && refusal.getReason() == Wire.Refusal.Reason.REASON_SEQUENCE_GAP) {
+      outbox.handler.onSequenceGap(sequences.getFirst());
+    }
+    ClientLoop loop = caller.getLoop();
+    loop.scheduleAt(
+        current.window.recordRefusal(refusal.getRetryAfterMillis(), nowMillis, loop.getRandom()),
+        this::scheduleFlush);
   }
 
   private void handleClose(Status status) {
     int bank = getBank();
-    long nowMillis = ClientLoop.getTimeMillis();
+    long nowMillis = caller.getLoop().getNowMillis();
     recordError(bank, Caller.describeFailure(status.asRuntimeException()));
     if (outbox.entries.getWaitMillis(nowMillis) > timeoutMillis / 2
         || status.getCode() != Status.Code.UNAVAILABLE) {
@@ -252,7 +271,7 @@ final class EntrySender implements ReplicaSelector.Handler {
   }
 
   private void abandonReplica(SubmitStream current, String cause) {
-    long nowMillis = ClientLoop.getTimeMillis();
+    long nowMillis = caller.getLoop().getNowMillis();
     LOGGER.debug("leaving replica {}: {}", current.bank, cause);
     recordError(current.bank, cause);
     selector.recordFault(current.bank, nowMillis);

@@ -34,8 +34,14 @@ final class FanOut<ResponseT> {
   private int reachableFailureCount;
 
   FanOut(List<Integer> banks, IntFunction<CompletableFuture<ResponseT>> callStarter) {
+    NettyLoop.requireBlockingAllowed("a QueryClient call");
     this.banks = banks;
     this.callStarter = callStarter;
+  }
+
+  /** Returns whether a call failed because of its request or its credentials. */
+  static boolean isRefusal(Throwable failure) {
+    return REFUSAL_CODES.contains(Status.fromThrowable(failure).getCode());
   }
 
   /**
@@ -58,9 +64,14 @@ final class FanOut<ResponseT> {
   }
 
   <T> List<T> collectAnswers(Function<ResponseT, @Nullable T> verifier) {
+    return collectAnswers(verifier, banks.size());
+  }
+
+  /** Does not wait for the other replicas once it has {@code sufficientCount} answers. */
+  <T> List<T> collectAnswers(Function<ResponseT, @Nullable T> verifier, int sufficientCount) {
     banks.forEach(this::startCall);
     List<T> answers = new ArrayList<>();
-    for (int index = 0; index < banks.size(); index++) {
+    for (int index = 0; index < banks.size() && answers.size() < sufficientCount; index++) {
       T answer = takeAnswer(verifier);
       if (answer != null) {
         answers.add(answer);
@@ -82,7 +93,7 @@ final class FanOut<ResponseT> {
     String prefix = "replica " + reply.bank + ": ";
     if (reply.failure != null) {
       Status status = Status.fromThrowable(reply.failure);
-      if (REFUSAL_CODES.contains(status.getCode())) {
+      if (isRefusal(reply.failure)) {
         refusals.add(prefix + status.getDescription());
       } else {
         failures.add(prefix + Caller.describeFailure(reply.failure));

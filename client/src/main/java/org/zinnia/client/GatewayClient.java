@@ -1,9 +1,13 @@
 package org.zinnia.client;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
@@ -15,13 +19,21 @@ import org.zinnia.protocol.epoch.EpochHistory;
 /**
  * Submits the entries of one gateway and follows each until it is final. It verifies every receipt,
  * retries under the same sequence number through any replica, and reports what a recovery changes.
- * Thread-safe; no method waits for the network.
+ * Thread-safe; only {@code open} and {@code awaitJournalCheck} wait for the network.
  */
 public final class GatewayClient implements AutoCloseable {
+  /** How long {@link Builder#open} waits for a check of the journal that makes no progress. */
+  private static final Duration JOURNAL_CHECK_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ClientRuntime runtime;
   private final ClientLoop loop;
   private final @Nullable ClientJournal journal;
+  private final @Nullable Path epochsFile;
   private final SubmissionRegistry registry;
   private final SubmissionTracker tracker;
+  private final boolean acceptsKeys;
+  private final boolean resumesPending;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
 
   /** The options of a client. */
   public static final class Builder {
@@ -33,6 +45,8 @@ public final class GatewayClient implements AutoCloseable {
     private long firstSequence;
     private @Nullable Path journalDirectory;
     private Retention retention = Retention.DEFAULT;
+    private boolean allowsKeysWithoutJournal;
+    private boolean resumesPending = true;
 
     private Builder(ClientRuntime runtime, Credentials credentials) {
       this.runtime = runtime;
@@ -41,11 +55,28 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     /**
-     * Keeps a journal in {@code directory}, which is created if needed. Without one, idempotency
-     * keys and receipts are forgotten when they become final or the process ends.
+     * Keeps a journal in {@code directory}, which is created if needed. Idempotency keys need one.
      */
     public Builder setJournalDirectory(Path directory) {
       journalDirectory = directory;
+      return this;
+    }
+
+    /**
+     * Accepts idempotency keys without a journal. A key is then forgotten when it is final or the
+     * process ends, and repeating it after that <b>pays again</b>.
+     */
+    public Builder allowKeysWithoutJournal() {
+      allowsKeysWithoutJournal = true;
+      return this;
+    }
+
+    /**
+     * Sets whether the journal's unfinished entries are sent again; true by default. Otherwise the
+     * client only follows their receipts, until {@code submit} or {@code cancel} names one.
+     */
+    public Builder setResumePending(boolean resumesPending) {
+      this.resumesPending = resumesPending;
       return this;
     }
 
@@ -54,7 +85,10 @@ public final class GatewayClient implements AutoCloseable {
       return this;
     }
 
-    /** Sets the lowest sequence number to assign; see {@link QueryClient#findNextSequence}. */
+    /**
+     * Sets the lowest sequence number to assign; see {@link QueryClient#findNextSequence}. A
+     * journal needs it only after a {@link JournalBehindException}.
+     */
     public Builder setFirstSequence(long firstSequence) {
       if (firstSequence < 0) {
         throw new IllegalArgumentException("firstSequence=" + firstSequence + " is negative");
@@ -85,17 +119,29 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     /**
-     * Starts the client and resumes the journal's submissions. Throws {@link UncheckedIOException}
-     * if the journal is locked or unreadable, and {@link InvalidDataException} if it is corrupt or
-     * belongs to another gateway or chain.
+     * Starts the client. With a journal, it waits until that is completed from the log, unless too
+     * few replicas answer; the client then holds its entries back until they do.
+     *
+     * @throws UncheckedIOException if the journal is locked or unreadable
+     * @throws InvalidDataException if the journal is corrupt or belongs to another gateway or chain
+     * @throws JournalBehindException if the log has entries that the journal cannot account for
+     * @throws UnavailableException if an epoch has two successors
      */
     public GatewayClient open() {
-      return new GatewayClient(this);
+      GatewayClient client = new GatewayClient(this);
+      try {
+        client.start();
+        return client;
+      } catch (RuntimeException exception) {
+        client.close();
+        throw exception;
+      }
     }
   }
 
   private GatewayClient(Builder options) {
-    EpochHistory history = options.runtime.getHistory();
+    runtime = options.runtime;
+    EpochHistory history = runtime.getHistory();
     int gatewayId = options.credentials.gatewayId();
     List<Integer> order =
         ReplicaSelector.completeOrder(
@@ -106,26 +152,28 @@ public final class GatewayClient implements AutoCloseable {
         options.journalDirectory == null
             ? null
             : ClientJournal.open(
-                options.journalDirectory, history.getChainId(), gatewayId, options.retention);
-    registry = new SubmissionRegistry(gatewayId, journal, options.firstSequence);
+                options.journalDirectory,
+                history.getChainId(),
+                gatewayId,
+                new ClientJournal.Options(
+                    options.retention, runtime.getJournalWriter(), runtime.getClock()));
+    epochsFile =
+        options.journalDirectory == null ? null : options.journalDirectory.resolve("epochs");
+    acceptsKeys = journal != null || options.allowsKeysWithoutJournal;
+    resumesPending = options.resumesPending;
     tracker =
         new SubmissionTracker(
             caller,
-            options.credentials,
-            registry,
             journal,
-            new GuardedListener(options.listener),
-            order,
-            options.receiptTimeout.toMillis());
-    if (journal != null) {
-      journal
-          .getFailure()
-          .thenAcceptAsync(failure -> tracker.close("cannot write the journal: " + failure), loop);
-      journal
-          .listOpenEntries()
-          .forEach(entry -> registry.restoreEntry(entry, this::startSubmission));
-    }
-    loop.execute(tracker::start);
+            new SubmissionTracker.Options(
+                options.credentials,
+                new GuardedListener(options.listener),
+                order,
+                options.receiptTimeout.toMillis(),
+                options.firstSequence,
+                options.retention));
+    registry = tracker.getRegistry();
+    runtime.addClientCount(1);
   }
 
   public static Builder builder(ClientRuntime runtime, Credentials credentials) {
@@ -134,15 +182,21 @@ public final class GatewayClient implements AutoCloseable {
 
   /**
    * Submits {@code operation} at most once for {@code idempotencyKey}. Repeating the call, also
-   * after a crash, leads to the first call's receipt.
+   * after a crash, leads to the first call's surviving outcome. If the journal lacks the key, and
+   * another journal has executed the same operation with the same reference, that is the outcome.
    *
    * @throws IllegalArgumentException if the key is not 1 to 256 bytes or names another operation
+   * @throws IllegalStateException if the client has no journal
    * @throws RejectedExecutionException if the client is closed or has 1,048,576 non-final
    *     submissions
    */
   public Submission submit(String idempotencyKey, Operation operation) {
-    JournalEntry.checkKey(idempotencyKey);
-    return registry.registerOperation(idempotencyKey, operation, this::startSubmission);
+    checkKey(idempotencyKey);
+    Submission submission = registry.registerOperation(idempotencyKey, operation);
+    if (!resumesPending) {
+      loop.execute(() -> tracker.releaseSubmission(submission));
+    }
+    return submission;
   }
 
   /**
@@ -150,27 +204,57 @@ public final class GatewayClient implements AutoCloseable {
    * operation.
    */
   public Submission submit(Operation operation) {
-    return registry.registerOperation(null, operation, this::startSubmission);
+    return registry.registerOperation(null, operation);
   }
 
   /** Returns null if no submission has {@code idempotencyKey} within the retention. */
   public @Nullable Submission findSubmission(String idempotencyKey) {
-    return registry.findByKey(idempotencyKey, this::startSubmission);
+    return registry.findByKey(idempotencyKey);
+  }
+
+  /**
+   * Returns what {@link #submit(String, Operation)} would repeat, or null if it would submit
+   * something new. It throws like that method, and sends no new entry.
+   */
+  public @Nullable Submission findSubmission(String idempotencyKey, Operation operation) {
+    checkKey(idempotencyKey);
+    return registry.findPrevious(idempotencyKey, operation);
+  }
+
+  /**
+   * Returns the journal's newest transfer with {@code reference} within the retention, or null. If
+   * it was final before this call, it has no idempotency key.
+   */
+  public @Nullable Submission findSubmissionByReference(UUID reference) {
+    return registry.findByReference(reference);
   }
 
   /**
    * Tries to consume {@code sequence} with a cancel. The result is CANCELLED, or the outcome of the
-   * entry that executed first.
+   * entry that executed first. Only a <b>final</b> CANCELLED permits another payment.
    */
   public Submission cancel(long sequence) {
-    Submission submission = registry.registerCancel(sequence, this::startSubmission);
+    Submission submission = registry.registerCancel(sequence);
     loop.execute(() -> tracker.cancelSubmission(submission));
     return submission;
   }
 
   /** Returns the submissions that are not final, those resumed from the journal included. */
   public List<Submission> listOpenSubmissions() {
-    return registry.listSubmissions();
+    return registry.listSubmissions().stream().filter(SubmissionTracker::isVisible).toList();
+  }
+
+  /**
+   * Waits until the journal has been completed from the log, and returns false if that makes no
+   * progress for {@code timeout}. {@link ClientStatus#lastError} then has the cause.
+   *
+   * @throws JournalBehindException if the log has entries that the journal cannot account for
+   * @throws InvalidDataException if the replicas have refused the credentials
+   */
+  public boolean awaitJournalCheck(Duration timeout) throws InterruptedException {
+    NettyLoop.requireBlockingAllowed("awaitJournalCheck");
+    JournalCheck check = tracker.getJournalCheck();
+    return check == null || check.awaitCompletion(timeout, false);
   }
 
   /** Returns the state as of at most 250 ms ago. */
@@ -186,26 +270,54 @@ public final class GatewayClient implements AutoCloseable {
     return loop;
   }
 
-  /** For tests of withheld receipts: while disabled, this client shows its blocks to no replica. */
-  public void setCrossChecksEnabled(boolean isEnabled) {
-    tracker.setCrossChecksEnabled(isEnabled);
-  }
-
   /** Stops the client and unlocks the journal. Entries that were sent may still execute. */
   @Override
   public void close() {
-    Runnable closeTracker = () -> tracker.close("the client is closed");
-    if (loop.getEventLoop().inEventLoop()) {
-      closeTracker.run();
-    } else if (!loop.getEventLoop().isShuttingDown()) {
-      loop.getEventLoop().submit(closeTracker).awaitUninterruptibly();
+    if (isClosed.getAndSet(true)) {
+      return;
     }
-    if (journal != null) {
+    loop.runAndWait(() -> tracker.close("the client is closed"));
+    runtime.addClientCount(-1);
+    if (journal != null && epochsFile != null) {
+      runtime.getEpochs().removeFile(epochsFile);
       journal.close();
     }
   }
 
-  private void startSubmission(Submission submission) {
-    loop.execute(() -> tracker.addSubmission(submission));
+  private void start() {
+    if (journal != null && epochsFile != null) {
+      try {
+        runtime.persistEpochs(epochsFile);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(
+            "cannot use " + epochsFile + ": " + exception.getMessage(), exception);
+      }
+      journal
+          .getFailure()
+          .thenAcceptAsync(failure -> tracker.close("cannot write the journal: " + failure), loop);
+      journal.listOpenEntries().forEach(entry -> registry.restoreEntry(entry, !resumesPending));
+    }
+    String conflict = runtime.findEpochConflict();
+    if (conflict != null) {
+      throw new UnavailableException(conflict);
+    }
+    loop.execute(tracker::start);
+    JournalCheck check = tracker.getJournalCheck();
+    if (check != null && !loop.isCurrentThread()) {
+      try {
+        check.awaitCompletion(JOURNAL_CHECK_TIMEOUT, true);
+      } catch (InterruptedException exception) {
+        // The check continues on the loop.
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private void checkKey(String idempotencyKey) {
+    JournalEntry.checkKey(idempotencyKey);
+    if (!acceptsKeys) {
+      throw new IllegalStateException(
+          "an idempotency key needs a journal, or repeating it could pay again; call setJournalDirectory, or allowKeysWithoutJournal");
+    }
   }
 }

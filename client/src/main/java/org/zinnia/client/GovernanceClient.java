@@ -45,6 +45,7 @@ public final class GovernanceClient {
    */
   public Map<Integer, Wire.GetStatusResponse> collectStatuses(
       Map<Integer, ReplicaIdentity> replicas) {
+    NettyLoop.requireBlockingAllowed("collectStatuses");
     Wire.GetStatusRequest request =
         Wire.GetStatusRequest.newBuilder().setKnownEpoch(runtime.getHistory().getEpoch()).build();
     Map<Integer, ListenableFuture<Wire.GetStatusResponse>> calls = new TreeMap<>();
@@ -66,13 +67,14 @@ public final class GovernanceClient {
   /**
    * Submits at most {@link Limits#MAXIMUM_ADMIN_ENTRY_COUNT} entries through one replica after
    * another, and returns the verified receipts that arrive within {@code timeout}. The outcome of
-   * an entry without one is unknown.
+   * an entry without one is unknown, and only a final receipt is settled.
    *
    * @param onRefusal gets the reason of each replica that refuses the entries
    */
   public Map<EntryContent, Receipt> submitAdminEntries(
       List<Entry> entries, Duration timeout, Consumer<String> onRefusal)
       throws InterruptedException {
+    NettyLoop.requireBlockingAllowed("submitAdminEntries");
     Map<EntryContent, Receipt> receipts = new HashMap<>();
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     List<Integer> banks = new ArrayList<>(runtime.getHistory().getCommittee().getSeats().keySet());
@@ -100,6 +102,7 @@ public final class GovernanceClient {
   private List<Receipt> relayEntries(int bank, List<Entry> entries) {
     Wire.SubmitGovernanceRequest request =
         Wire.SubmitGovernanceRequest.newBuilder()
+            .setWithWinnerPaths(true)
             .setAdminEntries(
                 Wire.AdminEntries.newBuilder().addAllEntries(WireCodec.encodeValues(entries)))
             .build();
@@ -119,18 +122,12 @@ public final class GovernanceClient {
       new QueryClient(runtime, null).listEpochs();
     }
     EpochHistory history = runtime.getHistory();
-    for (Receipt receipt : receipts) {
-      receipt.verify(history);
-      InvalidDataException.require(
-          receipt.blockProof().isFinal() || receipt.getEpoch() == history.getEpoch(),
-          "a receipt is certified in closed epoch %d",
-          receipt.getEpoch());
-    }
-    return receipts;
+    receipts.forEach(receipt -> receipt.verify(history));
+    return receipts.stream().filter(receipt -> runtime.isInHistory(receipt.blockProof())).toList();
   }
 
   private GatewayServiceGrpc.GatewayServiceFutureStub createStub(ReplicaIdentity replica) {
-    return GatewayServiceGrpc.newFutureStub(runtime.getChannels().getSharedChannel(replica))
+    return GatewayServiceGrpc.newFutureStub(runtime.getTransport().getSharedChannel(replica))
         .withDeadlineAfter(FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 }

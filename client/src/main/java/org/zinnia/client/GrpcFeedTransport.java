@@ -1,8 +1,8 @@
 package org.zinnia.client;
 
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.concurrent.BlockingQueue;
@@ -19,15 +19,18 @@ record GrpcFeedTransport(ClientRuntime runtime, Credentials credentials) impleme
   @Override
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
     ReplicaIdentity replica = runtime.findReplica(bank);
-    ManagedChannel channel = runtime.getChannels().getSharedChannel(replica);
-    // The feed paces its own retries. gRPC's backoff would hide a restart for 2 minutes.
-    channel.resetConnectBackoff();
+    Channel channel = runtime.getTransport().getSharedChannel(replica);
+
+    runtime.getTransport().resetBackoff(replica);
     ClientCall<Wire.WatchEventsRequest, Wire.EventBatch> call =
         channel.newCall(
             GatewayServiceGrpc.getWatchEventsMethod(),
             CallOptions.DEFAULT.withExecutor(runtime.getWorkers()));
     QueuedCall queued = new QueuedCall(call);
-    call.start(queued, credentials.createHeaders(getHistory().getChainId(), replica));
+    call.start(
+        queued,
+        credentials.createHeaders(
+            getHistory().getChainId(), replica, runtime.getClock().instant()));
     call.request(1);
     call.sendMessage(request);
     call.halfClose();
@@ -46,7 +49,7 @@ record GrpcFeedTransport(ClientRuntime runtime, Credentials credentials) impleme
 
   @Override
   public long getTimeMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    return runtime.getNowMillis();
   }
 
   /**

@@ -13,27 +13,40 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /** The submissions that need a receipt: turns them into requests, and matches receipts to them. */
 final class Outbox {
-  private static final long GAP_BOUND = 65_536;
+  static final long GAP_BOUND = 65_536;
   private static final int LOOKUP_WINDOW = 1024;
 
-  /** Receives each verified receipt once. */
-  interface ReceiptHandler {
+  /** Receives what the replicas' answers mean for the submissions. */
+  interface Handler {
+    /** Called once for each verified receipt. */
     void onReceipt(Submission submission, Receipt receipt, TrackedBlock block, int bank);
+
+    /** A replica claims that a number that was looked up is unused. */
+    void onUnused(Submission submission);
+
+    void onSequenceGap(long sequence);
+
+    void onEpochChanged();
   }
 
   final SendQueue entries = new SendQueue();
 
-  /** Displaced submissions. Most are in the new history already, so they are not signed again. */
+  /** Submissions whose numbers are probably used already, so they are not signed again. */
   final SendQueue lookups = new SendQueue();
 
   private final ClientRuntime runtime;
   private final Credentials credentials;
-  private final ReceiptHandler handler;
+  final Handler handler;
 
-  Outbox(ClientRuntime runtime, Credentials credentials, ReceiptHandler handler) {
+  Outbox(ClientRuntime runtime, Credentials credentials, Handler handler) {
     this.runtime = runtime;
     this.credentials = credentials;
     this.handler = handler;
+  }
+
+  boolean isQueued(Submission submission) {
+    long sequence = submission.getSequence();
+    return entries.findSubmission(sequence) != null || lookups.findSubmission(sequence) != null;
   }
 
   void requeueAll() {
@@ -42,7 +55,8 @@ final class Outbox {
   }
 
   /** Returns null if there is nothing to send within {@code window}. */
-  Wire.@Nullable SubmitRequest createRequest(int window, int epoch, long nowMillis) {
+  Wire.@Nullable SubmitRequest createRequest(SubmitStream stream, int epoch, long nowMillis) {
+    int window = stream.window.getSize(nowMillis);
     List<Submission> submitted = entries.takeUnsent(window, GAP_BOUND, nowMillis);
     // Large groups of lookups share their block reads at the replica.
     boolean sendsLookups =
@@ -55,6 +69,7 @@ final class Outbox {
     Wire.SubmitRequest.Builder request =
         Wire.SubmitRequest.newBuilder()
             .setKnownEpoch(epoch)
+            .setRound(stream.round)
             .setEntries(UnsafeByteOperations.unsafeWrap(writer.toBuffer()));
     if (sendsLookups) {
       lookups
@@ -66,18 +81,20 @@ final class Outbox {
 
   /**
    * Verifies the receipts, or throws {@link InvalidDataException}. Ignores those that nothing
-   * awaits.
+   * awaits, and those that only a closed epoch certifies: they may have been in flight when it
+   * closed.
    */
   void acceptReceipts(Wire.BlockReceipts receipts, SubmitStream stream, long nowMillis) {
     TrackedBlock block = runtime.getBlocks().verifyBlock(receipts, runtime.getHistory());
+    if (!runtime.isInHistory(block.getProof())) {
+      return;
+    }
     for (Wire.EntryResult result : receipts.getResultsList()) {
       Receipt receipt = WireCodec.decodeResult(result, block.getProof());
       long sequence = receipt.content().sequence();
       SendQueue queue = entries.findSubmission(sequence) != null ? entries : lookups;
       Submission submission = queue.findSubmission(sequence);
-      if (submission == null
-          || receipt.content().gatewayId() != credentials.gatewayId()
-          || !supersedesReceipt(receipt, submission.result.receipt())) {
+      if (submission == null || receipt.content().gatewayId() != credentials.gatewayId()) {
         continue;
       }
       receipt.verifyInclusion();
@@ -96,11 +113,12 @@ final class Outbox {
     }
   }
 
-  /** Submits a displaced entry that the recovery missed. A false claim only causes a duplicate. */
-  void resubmitUnused(long sequence) {
-    Submission submission = lookups.removeSubmission(sequence);
-    if (submission != null) {
-      entries.addSubmission(submission);
+  /** A false claim only causes a duplicate, or a timeout if the number is known to be used. */
+  void acceptUnused(long sequence) {
+    Submission submission = lookups.findSubmission(sequence);
+    if (submission != null && !submission.isKnownUsed) {
+      lookups.removeSubmission(sequence);
+      handler.onUnused(submission);
     }
   }
 

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
@@ -75,12 +77,14 @@ public final class QueryClient {
             .findAnswer(response -> response));
   }
 
-  /** Fetches and verifies the newest epoch records that any replica has. */
+  /** Fetches and verifies the newest epoch records that any of a quorum of replicas has. */
   public EpochHistory listEpochs() {
     int knownEpoch;
     do {
       knownEpoch = getEpoch();
-      createEpochsFanOut().collectAnswers(response -> response);
+      // A quorum has an honest member even if the faulty replicas of a past fork answer first.
+      createEpochsFanOut()
+          .collectAnswers(response -> response, runtime.getHistory().getCommittee().getQuorum());
     } while (getEpoch() > knownEpoch);
     return runtime.getHistory();
   }
@@ -103,11 +107,13 @@ public final class QueryClient {
    * The disposition and previous outcome are in {@code response}, unverified.
    */
   public @Nullable TransferReading getTransfer(int gatewayId, long sequence) {
+    refreshEpochs();
     Wire.GetTransferRequest request =
         Wire.GetTransferRequest.newBuilder()
             .setKnownEpoch(getEpoch())
             .setGatewayId(gatewayId)
             .setSequence(sequence)
+            .setWithWinnerPaths(true)
             .build();
     return createFanOut(
             GatewayServiceGrpc.getGetTransferMethod(), request, Wire.GetTransferResponse::getView)
@@ -122,13 +128,10 @@ public final class QueryClient {
                   receipt.content().gatewayId() == gatewayId
                       && receipt.content().sequence() == sequence,
                   "the receipt is for another gateway or sequence number");
-              // A saved receipt of a closed epoch may be displaced; an honest replica has a newer
-              // proof.
-              InvalidDataException.require(
-                  receipt.blockProof().isFinal() || receipt.getEpoch() == getEpoch(),
-                  "the receipt is certified in closed epoch %d",
-                  receipt.getEpoch());
-              return new TransferReading(receipt, response);
+              // A closed epoch's certificate alone says nothing about the surviving history.
+              return runtime.isInHistory(receipt.blockProof())
+                  ? new TransferReading(receipt, response)
+                  : null;
             });
   }
 
@@ -145,21 +148,30 @@ public final class QueryClient {
     return readGateways(null);
   }
 
+  /** Returns one replica's claim about a gateway, or null if no replica knows it. */
+  public Wire.@Nullable Gateway findGateway(int gatewayId) {
+    return createGatewayFanOut(gatewayId)
+        .findAnswer(response -> response.getGatewaysCount() == 0 ? null : response.getGateways(0));
+  }
+
   /**
-   * Returns the number after the gateway's highest used one, for a client without a journal. It is
-   * the median over the replicas, so a minority of those that answer cannot move it.
+   * Returns the number after the gateway's highest used one, for a client without a journal; for an
+   * admin identity, its lowest unused one. It asks every replica, also after {@link #atBank}, and
+   * the faulty ones cannot raise the result. It is unavailable while reads are stale.
    */
   public long findNextSequence(int gatewayId) {
-    List<Long> answers =
-        createGatewayFanOut(gatewayId)
-            .collectAnswers(
-                response ->
-                    response.getGatewaysList().stream()
-                        .flatMap(gateway -> gateway.getUsedSequencesList().stream())
-                        .mapToLong(Wire.Gateway.Interval::getEnd)
-                        .max()
-                        .orElse(0));
-    return answers.stream().sorted().toList().get(answers.size() / 2);
+    NettyLoop.requireBlockingAllowed("a QueryClient call");
+    try {
+      return CompletableFuture.completedFuture(gatewayId)
+          .thenComposeAsync(id -> SequenceSurvey.surveyReplicas(caller, id), caller.getLoop())
+          .orTimeout(6 * FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          .join()
+          .nextSequence();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof InvalidDataException refusal
+          ? refusal
+          : new UnavailableException(Caller.describeFailure(exception));
+    }
   }
 
   /** The response has no account if the replica knows none with {@code accountId}. */
@@ -371,7 +383,7 @@ public final class QueryClient {
                     caller.getLoop())
                 .thenApplyAsync(
                     response -> {
-                      runtime.acceptEpochRecords(viewGetter.apply(response));
+                      caller.acceptView(bank, viewGetter.apply(response));
                       return response;
                     },
                     runtime.getWorkers()));
@@ -389,6 +401,14 @@ public final class QueryClient {
         .stream()
         .filter(history.getCommittee().getBanks()::contains)
         .toList();
+  }
+
+  /** The replica that answers a read may be an excluded one, which hides the newer epoch. */
+  private void refreshEpochs() {
+    if (onlyBank == null && !runtime.getEpochs().isRefreshed(runtime.getNowMillis())) {
+      listEpochs();
+      runtime.getEpochs().recordRefresh(runtime.getNowMillis());
+    }
   }
 
   private int getEpoch() {

@@ -34,7 +34,7 @@ final class ReceiptAuditor {
   private static final long OVERDUE_MILLIS = 8_000;
 
   interface Handler {
-    void onFinal(Submission submission, BlockProof finalProof);
+    void onFinal(Submission submission, TrackedBlock block, BlockProof finalProof);
 
     void onDisplaced(Submission submission, TrackedBlock.Displacement displacement);
   }
@@ -87,6 +87,10 @@ final class ReceiptAuditor {
     isClosed = true;
   }
 
+  List<Submission> listSubmissions() {
+    return List.copyOf(submissions);
+  }
+
   int getSubmissionCount() {
     return submissions.size();
   }
@@ -101,14 +105,13 @@ final class ReceiptAuditor {
     return unaccountedCount;
   }
 
-  /** With {@code maySend} false, it only applies what other clients of the runtime have learned. */
-  void runTasks(long nowMillis, int submitBank, boolean maySend) {
+  void runTasks(long nowMillis, int submitBank) {
     if (nowMillis < nextRoundMillis || blocks.isEmpty()) {
       return;
     }
     nextRoundMillis = nowMillis + ROUND_MILLIS;
-    applyResolutions(maySend);
-    if (maySend && !blocks.isEmpty() && !isQueryOutstanding) {
+    applyResolutions();
+    if (!blocks.isEmpty() && !isQueryOutstanding) {
       int bank = selectBank(submitBank, nowMillis);
       if (nowMillis >= nextPresentationMillis
           && caller.getRuntime().claimPresentation(getRound(nowMillis))) {
@@ -119,13 +122,13 @@ final class ReceiptAuditor {
     }
   }
 
-  private void applyResolutions(boolean maySend) {
+  private void applyResolutions() {
     List<Submission> resolved = new ArrayList<>();
     List<TrackedBlock> resolvedBlocks = new ArrayList<>();
     int keptCount = 0;
     for (int index = 0; index < blocks.size(); index++) {
       TrackedBlock block = blocks.get(index);
-      if (block.isResolved()) {
+      if (block.isResolved(caller.getRuntime())) {
         resolved.add(submissions.get(index));
         resolvedBlocks.add(block);
       } else if (keptCount++ < index) {
@@ -140,16 +143,20 @@ final class ReceiptAuditor {
       Submission submission = resolved.get(index);
       TrackedBlock block = resolvedBlocks.get(index);
       unaccountedCount -= block.getCertificateEpoch() < accountedEpoch ? 1 : 0;
-      BlockProof finalProof = block.getFinalProof();
-      if (finalProof != null) {
-        handler.onFinal(submission, finalProof);
-      } else {
+      TrackedBlock.Displacement displacement = block.getDisplacement();
+      BlockProof finalProof = block.findFinalProof(caller.getRuntime());
+      if (displacement != null) {
         highestDisplaced = selectHigher(highestDisplaced, new Claim(block, getReceipt(submission)));
-        handler.onDisplaced(submission, Objects.requireNonNull(block.getDisplacement()));
+        handler.onDisplaced(submission, displacement);
+      } else if (finalProof != null) {
+        handler.onFinal(submission, block, finalProof);
+      } else {
+        // Another thread has just learned that the proof's epoch is closed.
+        trackReceipt(submission, block);
       }
     }
     // The payee's replica publishes reversals only under a commit certificate that it knows.
-    if (maySend && highestDisplaced != null && highestDisplaced.block.claimBroadcast()) {
+    if (highestDisplaced != null && highestDisplaced.block.claimBroadcast()) {
       for (int bank : getHistory().getCommittee().getBanks().toArray()) {
         presentReceipt(bank, highestDisplaced.receipt);
       }
@@ -178,7 +185,9 @@ final class ReceiptAuditor {
     List<Claim> claimed = new ArrayList<>();
     long round = getRound(nowMillis);
     Wire.ResolveBlocksRequest.Builder request =
-        Wire.ResolveBlocksRequest.newBuilder().setKnownEpoch(getHistory().getEpoch());
+        Wire.ResolveBlocksRequest.newBuilder()
+            .setKnownEpoch(getHistory().getEpoch())
+            .setWithWinnerPaths(true);
     for (int index = 0;
         index < blocks.size() && claimed.size() < Limits.MAXIMUM_RESOLVE_COUNT;
         index++) {
@@ -203,7 +212,8 @@ final class ReceiptAuditor {
             false,
             CALL_TIMEOUT_MILLIS)
         .thenApplyAsync(
-            response -> verifyResolutions(claimed, response), caller.getRuntime().getWorkers())
+            response -> verifyResolutions(bank, claimed, response),
+            caller.getRuntime().getWorkers())
         .whenCompleteAsync(
             (conflicting, failure) -> finishQuery(bank, claimed, conflicting, failure),
             caller.getLoop());
@@ -211,8 +221,8 @@ final class ReceiptAuditor {
 
   /** Runs on a worker. Returns the highest block that the replica reports as conflicting. */
   private @Nullable Claim verifyResolutions(
-      List<Claim> claimed, Wire.ResolveBlocksResponse response) {
-    caller.getRuntime().acceptEpochRecords(response.getView());
+      int bank, List<Claim> claimed, Wire.ResolveBlocksResponse response) {
+    caller.acceptView(bank, response.getView());
     InvalidDataException.require(
         response.getResolutionsCount() == claimed.size(),
         "%d resolutions for %d blocks",
@@ -224,6 +234,11 @@ final class ReceiptAuditor {
       InvalidDataException.require(
           checkpoint.isFinal(), "the checkpoint has no checkpoint certificate");
       getHistory().verifyBlockProof(checkpoint);
+      // The answer can be older than the newest epoch record, so its replica is not at fault.
+      checkpoint =
+          checkpoint.certificate().statement().epoch() == getHistory().getEpoch()
+              ? checkpoint
+              : null;
     }
     List<Proof> proofs = WireCodec.decodeProofs(response.getProofsList());
     Claim highestConflicting = null;
@@ -257,22 +272,23 @@ final class ReceiptAuditor {
     if (conflicting != null) {
       presentReceipt(bank, conflicting.receipt);
     }
-    long overdueMillis = ClientLoop.getTimeMillis() - OVERDUE_MILLIS;
+    long overdueMillis = caller.getLoop().getNowMillis() - OVERDUE_MILLIS;
     boolean isOverdue =
         claimed.stream()
             .anyMatch(
                 claim ->
-                    claim.block.getVerifiedMillis() < overdueMillis && !claim.block.isResolved());
+                    claim.block.getVerifiedMillis() < overdueMillis
+                        && !claim.block.isResolved(caller.getRuntime()));
     if (failure != null) {
       LOGGER.debug("replica {} did not resolve blocks: {}", bank, Caller.describeFailure(failure));
     }
     if (failure != null || isOverdue) {
       nextRotationMillis = 0;
     }
-    applyResolutions(true);
+    applyResolutions();
   }
 
-  private void presentReceipt(int bank, Receipt receipt) {
+  void presentReceipt(int bank, Receipt receipt) {
     Wire.SubmitReceiptRequest request =
         Wire.SubmitReceiptRequest.newBuilder()
             .setKnownEpoch(getHistory().getEpoch())
@@ -280,8 +296,10 @@ final class ReceiptAuditor {
             .setEvidenceOnly(true)
             .build();
     // A lost presentation needs no retry: the block stays unresolved and is asked about again.
-    caller.callReplica(
-        bank, GatewayServiceGrpc.getSubmitReceiptMethod(), request, false, CALL_TIMEOUT_MILLIS);
+    caller
+        .callReplica(
+            bank, GatewayServiceGrpc.getSubmitReceiptMethod(), request, false, CALL_TIMEOUT_MILLIS)
+        .thenAccept(response -> caller.acceptView(bank, response.getView()));
   }
 
   private EpochHistory getHistory() {

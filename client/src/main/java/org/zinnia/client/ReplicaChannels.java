@@ -1,7 +1,10 @@
 package org.zinnia.client;
 
 import com.google.common.net.HostAndPort;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -17,7 +20,7 @@ import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /** Creates connections to replicas, and holds the shared ones that unary calls use. Thread-safe. */
-final class ReplicaChannels {
+final class ReplicaChannels implements ClientTransport {
   private static final long IDLE_TIMEOUT_SECONDS = 60;
 
   private final EventLoopGroup eventLoops;
@@ -30,15 +33,31 @@ final class ReplicaChannels {
     this.blockingExecutor = blockingExecutor;
   }
 
-  ManagedChannel getSharedChannel(ReplicaIdentity replica) {
+  @Override
+  public ManagedChannel getSharedChannel(ReplicaIdentity replica) {
     return sharedChannels.computeIfAbsent(replica, _ -> createChannel(replica, eventLoops.next()));
   }
 
-  SubmitCall createSubmitCall(ReplicaIdentity replica, ClientLoop loop) {
+  @Override
+  public <RequestT, ResponseT> ClientCall<RequestT, ResponseT> createCall(
+      ReplicaIdentity replica, MethodDescriptor<RequestT, ResponseT> method, long timeoutMillis) {
+    return getSharedChannel(replica)
+        .newCall(
+            method, CallOptions.DEFAULT.withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS));
+  }
+
+  @Override
+  public void resetBackoff(ReplicaIdentity replica) {
+    // gRPC's backoff would hide a restart for 2 minutes.
+    getSharedChannel(replica).resetConnectBackoff();
+  }
+
+  @Override
+  public SubmitCall createSubmitCall(ReplicaIdentity replica, ClientLoop loop) {
     return new SubmitCall(
         HostAndPort.fromString(replica.gatewayAddress()),
         getTlsContext(replica),
-        loop,
+        (NettyLoop) loop,
         blockingExecutor);
   }
 

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.client.grpc.Wire;
@@ -183,7 +182,7 @@ final class ReplicaSelector {
         && committee.getBanks().contains(bank);
   }
 
-  private static long addJitter(long millis) {
-    return millis / 2 + ThreadLocalRandom.current().nextLong(millis);
+  private long addJitter(long millis) {
+    return millis / 2 + caller.getLoop().getRandom().nextLong(millis);
   }
 }

@@ -71,6 +71,24 @@ final class SendQueue {
     }
   }
 
+  /** Like {@link #requeueRefused}, for everything in flight. */
+  void requeueInFlight() {
+    for (int index = start; index < end && getInFlightCount() > 0; index++) {
+      markUnsent(index);
+    }
+  }
+
+  void removeAll() {
+    while (start < end) {
+      removeSubmission(sequences[start]);
+    }
+  }
+
+  boolean isInFlight(long sequence) {
+    Submission submission = findSubmission(sequence);
+    return submission != null && !submission.isUnsent;
+  }
+
   void requeueAll() {
     for (int index = start; index < end; index++) {
       Submission submission = submissions[index];

@@ -1,6 +1,6 @@
 package org.zinnia.client;
 
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import org.zinnia.client.grpc.Limits;
 
 /**
@@ -12,10 +12,21 @@ final class SendWindow {
   private static final long MINIMUM_PAUSE_MILLIS = 20;
   private static final long MAXIMUM_PAUSE_MILLIS = 1_000;
 
+  /** Long enough for the window to regain what a pause took. */
+  private static final long THROTTLING_GAP_MILLIS = 2_000;
+
   private int size = INITIAL_SIZE;
   private int threshold = Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
   private int receiptCount;
   private long resumeMillis;
+  private long throttledSinceMillis = -1;
+
+  /** Returns for how long one pause has followed another. */
+  long getThrottledMillis(long nowMillis) {
+    return throttledSinceMillis < 0 || nowMillis - resumeMillis > THROTTLING_GAP_MILLIS
+        ? 0
+        : nowMillis - throttledSinceMillis;
+  }
 
   /** Returns 0 during a pause. */
   int getSize(long nowMillis) {
@@ -30,13 +41,15 @@ final class SendWindow {
   }
 
   /** Halves the window once for each pause, and returns the end of the pause. */
-  long recordRefusal(long retryAfterMillis, long nowMillis) {
+  long recordRefusal(long retryAfterMillis, long nowMillis, RandomGenerator random) {
     if (nowMillis >= resumeMillis) {
       size = Math.max(size / 2, MINIMUM_SIZE);
       threshold = size;
       long pauseMillis = Math.clamp(retryAfterMillis, MINIMUM_PAUSE_MILLIS, MAXIMUM_PAUSE_MILLIS);
-      resumeMillis =
-          nowMillis + pauseMillis + ThreadLocalRandom.current().nextLong(pauseMillis / 2);
+      if (nowMillis - resumeMillis > THROTTLING_GAP_MILLIS || throttledSinceMillis < 0) {
+        throttledSinceMillis = nowMillis;
+      }
+      resumeMillis = nowMillis + pauseMillis + random.nextLong(pauseMillis / 2);
     }
     return resumeMillis;
   }

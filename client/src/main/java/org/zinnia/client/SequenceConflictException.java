@@ -4,7 +4,8 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
- * Different content consumed the submission's sequence number, so the submission did not execute.
+ * A final receipt shows that different content consumed the submission's sequence number. With a
+ * journal, the client has also found no entry with the submission's operation under another number.
  */
 public final class SequenceConflictException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -72,7 +72,7 @@ final class ShapedCall<RequestT, ResponseT> {
   void cancel() {
     isClosed = true;
     // Closing the runtime has cancelled every call, and the transport accepts no more tasks.
-    if (!loop.getEventLoop().isShuttingDown()) {
+    if (!loop.isClosed()) {
       call.cancel("cancelled by the client", null);
     }
   }
@@ -109,7 +109,7 @@ final class ShapedCall<RequestT, ResponseT> {
         delivery.run();
       } else {
         delayedCount++;
-        lastDueMillis = Math.max(lastDueMillis, ClientLoop.getTimeMillis() + delayMillis);
+        lastDueMillis = Math.max(lastDueMillis, loop.getNowMillis() + delayMillis);
         loop.scheduleAt(
             lastDueMillis,
             () -> {

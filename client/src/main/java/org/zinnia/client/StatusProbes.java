@@ -20,7 +20,7 @@ final class StatusProbes {
     if (caller.isLinkCut(bank)) {
       return CompletableFuture.failedFuture(new UnavailableException("the emulated link is cut"));
     }
-    long nowMillis = ClientLoop.getTimeMillis();
+    long nowMillis = caller.getLoop().getNowMillis();
     Probe probe = new Probe(nowMillis, new CompletableFuture<>());
     synchronized (this) {
       Probe last = probes.get(bank);
@@ -38,7 +38,7 @@ final class StatusProbes {
         .callReplica(bank, GatewayServiceGrpc.getGetStatusMethod(), request, false, TIMEOUT_MILLIS)
         .thenAccept(
             response -> {
-              runtime.acceptEpochRecords(response.getView());
+              caller.acceptView(bank, response.getView());
               probe.response.complete(response);
             })
         .exceptionally(

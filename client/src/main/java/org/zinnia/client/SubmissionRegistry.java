@@ -1,46 +1,84 @@
 package org.zinnia.client;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 
-/** Assigns sequence numbers, and finds the submissions that are not final. Thread-safe. */
+/**
+ * Assigns sequence numbers, and finds the submission of an idempotency key or a number.
+ * Thread-safe.
+ */
 final class SubmissionRegistry {
   static final int MAXIMUM_SUBMISSION_COUNT = 1 << 20;
 
   private final int gatewayId;
   private final @Nullable ClientJournal journal;
+  private final Consumer<Submission> onAdded;
   private final Map<Long, Submission> bySequence = new HashMap<>();
   private final Map<String, Submission> byKey = new HashMap<>();
+
+  /** The newest open transfer with each reference, if there is a journal. */
+  private final Map<UUID, Submission> byReference = new HashMap<>();
+
+  /** The send queues hold one submission for each number, so a second one waits for the first. */
+  private final Map<Long, Queue<Submission>> waiting = new HashMap<>();
+
   private long nextSequence;
   private @Nullable String closeCause;
 
-  SubmissionRegistry(int gatewayId, @Nullable ClientJournal journal, long firstSequence) {
+  /** {@code onAdded} runs under the registry's lock, for new submissions in sequence order. */
+  SubmissionRegistry(
+      int gatewayId,
+      @Nullable ClientJournal journal,
+      long firstSequence,
+      Consumer<Submission> onAdded) {
     this.gatewayId = gatewayId;
     this.journal = journal;
+    this.onAdded = onAdded;
     nextSequence =
         journal == null ? firstSequence : Math.max(firstSequence, journal.getNextSequence());
   }
 
-  /**
-   * Returns the submission under {@code key} or a new one. {@code onAdded} runs in sequence order.
-   */
-  synchronized Submission registerOperation(
-      @Nullable String key, Operation operation, Consumer<Submission> onAdded) {
-    Submission submission = key == null ? null : findByKey(key, onAdded);
+  /** Returns the submission under {@code key} or a new one. */
+  synchronized Submission registerOperation(@Nullable String key, Operation operation) {
+    Submission submission = key == null ? null : findPrevious(key, operation);
     if (submission == null) {
       submission =
           addSubmission(
-              new Submission(key, new EntryContent(gatewayId, nextSequence, operation)), onAdded);
+              new Submission(key, new EntryContent(gatewayId, nextSequence, operation), false));
       nextSequence++;
+    }
+    return submission;
+  }
+
+  /**
+   * Returns the submission under {@code key}, or binds the key to an imported entry with {@code
+   * operation}, or returns null.
+   */
+  synchronized @Nullable Submission findPrevious(String key, Operation operation) {
+    Submission submission = findByKey(key);
+    if (submission == null) {
+      JournalEntry imported = findImportedEntry(operation);
+      if (imported != null) {
+        return restoreEntry(claimEntry(imported, key), false);
+      }
+      requireUnusedReference(key, operation);
     } else if (!submission.getContent().operation().equals(operation)) {
       throw new IllegalArgumentException(
           "idempotencyKey \"%s\" was used for a different operation, with sequence number %d"
@@ -50,42 +88,127 @@ final class SubmissionRegistry {
   }
 
   /** A key that is final but retained becomes a submission again, which fetches its receipt. */
-  synchronized @Nullable Submission findByKey(String key, Consumer<Submission> onAdded) {
+  synchronized @Nullable Submission findByKey(String key) {
+    requireOpen();
     Submission submission = byKey.get(key);
-    JournalEntry retained = submission == null && journal != null ? journal.findEntry(key) : null;
-    return retained == null ? submission : restoreEntry(retained, onAdded);
+    JournalEntry retained =
+        submission == null && journal != null ? journal.findFinalEntry(key) : null;
+    return retained == null ? submission : restoreEntry(retained, false);
+  }
+
+  synchronized @Nullable Submission findByReference(UUID reference) {
+    requireOpen();
+    Submission open = byReference.get(reference);
+    JournalEntry retained = journal == null ? null : journal.findFinalEntry(reference);
+    return retained == null || (open != null && open.getSequence() >= retained.content().sequence())
+        ? open
+        : restoreEntry(retained, false);
   }
 
   /** Returns the submission with {@code sequence}, or a new cancel if its content is not known. */
-  synchronized Submission registerCancel(long sequence, Consumer<Submission> onAdded) {
-    if (sequence < 0 || sequence >= nextSequence) {
+  synchronized Submission registerCancel(long sequence) {
+    if (sequence < 0 || sequence > nextSequence) {
       throw new IllegalArgumentException(
-          "sequence=" + sequence + " is not below the next sequence number " + nextSequence);
+          "sequence=" + sequence + " is not in 0.." + nextSequence + ", the next sequence number");
     }
     Submission submission = bySequence.get(sequence);
-    if (submission != null) {
-      return submission;
+    if (submission == null) {
+      submission = addSubmission(createCancel(sequence, sequence < nextSequence));
+      nextSequence = Math.max(nextSequence, sequence + 1);
     }
-    JournalEntry retained = journal == null ? null : journal.findEntry(sequence);
-    return retained != null
-        ? restoreEntry(retained, onAdded)
-        : addSubmission(
-            new Submission(null, new EntryContent(gatewayId, sequence, new Operation.Cancel())),
-            onAdded);
+    return submission;
   }
 
-  synchronized Submission restoreEntry(JournalEntry entry, Consumer<Submission> onAdded) {
-    Submission submission = new Submission(entry.idempotencyKey(), entry.content());
-    submission.isCancelRequested = entry.isCancelRequested();
-    submission.result =
-        new SubmissionResult(entry.receipt(), entry.disposition(), entry.previousOutcome());
-    return addSubmission(submission, onAdded);
+  /** Returns a held cancel that looks {@code sequence} up, or null if it is this client's own. */
+  synchronized @Nullable Submission registerLookup(long sequence) {
+    Submission existing = bySequence.get(sequence);
+    if (existing != null) {
+      return existing.isHistorical ? existing : null;
+    }
+    Submission submission = createCancel(sequence, true);
+    submission.isHeld = true;
+    return addSubmission(submission);
+  }
+
+  synchronized Submission restoreEntry(JournalEntry entry, boolean isHeld) {
+    Submission submission = Submission.restoreEntry(entry);
+    submission.isHeld = isHeld;
+    return addSubmission(submission);
+  }
+
+  /** Adds a final submission again. Returns false if another one has its number. */
+  synchronized boolean reopenSubmission(Submission submission) {
+    return closeCause == null
+        && bySequence.putIfAbsent(submission.getSequence(), submission) == null;
+  }
+
+  /**
+   * Returns the entry that another journal sent for {@code operation}, unless each such entry has
+   * its key. An applied one comes first, so that a paid order is never reported as rejected.
+   */
+  @Nullable JournalEntry findImportedEntry(Operation operation) {
+    List<ClientJournal.ImportedEntry> matches =
+        listImportedEntries(operation).stream()
+            .filter(match -> match.entry().content().operation().equals(operation))
+            .toList();
+    return matches.stream().allMatch(ClientJournal.ImportedEntry::isClaimed)
+        ? null
+        : Collections.min(
+                matches,
+                Comparator.comparing(
+                        (ClientJournal.ImportedEntry match) ->
+                            match.entry().importedOutcome() != Outcome.APPLIED)
+                    .thenComparing(ClientJournal.ImportedEntry::isClaimed))
+            .entry();
+  }
+
+  /**
+   * Ends {@code submission}, whose number another entry has used. Returns the submission of an
+   * imported entry with its operation, which takes over its key, or null if there is none.
+   */
+  synchronized @Nullable Submission replaceSubmission(Submission submission) {
+    String key = submission.getIdempotencyKey();
+    if (key == null || journal == null) {
+      return null;
+    }
+    // A crash can follow the claim and precede the submission's own final entry.
+    JournalEntry replacement = journal.findFinalEntry(key);
+    if (replacement == null) {
+      JournalEntry imported = findImportedEntry(submission.getContent().operation());
+      replacement = imported == null ? null : claimEntry(imported, key);
+    }
+    return replacement == null ? null : restoreEntry(replacement, false);
+  }
+
+  /** Assigns no number below {@code sequence} from now on. */
+  synchronized void skipSequences(long sequence) {
+    nextSequence = Math.max(nextSequence, sequence);
+  }
+
+  synchronized boolean hasSequence(long sequence) {
+    return bySequence.containsKey(sequence);
+  }
+
+  /** Frees the number of a submission that has a final receipt, and keeps its key. */
+  synchronized void releaseSequence(Submission submission) {
+    long sequence = submission.getSequence();
+    Queue<Submission> queue =
+        bySequence.remove(sequence, submission) && !waiting.isEmpty()
+            ? waiting.remove(sequence)
+            : null;
+    if (queue != null) {
+      queue.forEach(this::startSubmission);
+    }
   }
 
   synchronized void removeSubmission(Submission submission) {
-    bySequence.remove(submission.getSequence());
+    releaseSequence(submission);
     if (submission.getIdempotencyKey() != null) {
-      byKey.remove(submission.getIdempotencyKey());
+      byKey.remove(submission.getIdempotencyKey(), submission);
+    }
+    if (journal != null
+        && submission.getContent().operation() instanceof Operation.Transfer transfer) {
+      byReference.remove(transfer.reference(), submission);
     }
   }
 
@@ -102,22 +225,68 @@ final class SubmissionRegistry {
   /** Refuses further submissions and returns the open ones. */
   synchronized List<Submission> close(String cause) {
     closeCause = closeCause == null ? cause : closeCause;
-    return listSubmissions();
+    List<Submission> open = new ArrayList<>(listSubmissions());
+    waiting.values().forEach(open::addAll);
+    return open;
   }
 
-  private Submission addSubmission(Submission submission, Consumer<Submission> onAdded) {
+  private List<ClientJournal.ImportedEntry> listImportedEntries(Operation operation) {
+    return journal == null ? List.of() : journal.findImportedEntries(operation);
+  }
+
+  /** The log has no idempotency keys, so a changed order shows only by its reference. */
+  private void requireUnusedReference(String key, Operation operation) {
+    for (ClientJournal.ImportedEntry match : listImportedEntries(operation)) {
+      if (!match.isClaimed() && match.entry().importedOutcome() == Outcome.APPLIED) {
+        throw new IllegalArgumentException(
+            "the reference of idempotencyKey \"%s\" was used for a different operation, with sequence number %d, by another journal"
+                .formatted(key, match.entry().content().sequence()));
+      }
+    }
+  }
+
+  private JournalEntry claimEntry(JournalEntry imported, String key) {
+    JournalEntry claimed = imported.withIdempotencyKey(key);
+    Objects.requireNonNull(journal).appendEntry(claimed, () -> {});
+    return claimed;
+  }
+
+  private Submission createCancel(long sequence, boolean isHistorical) {
+    return new Submission(
+        null, new EntryContent(gatewayId, sequence, new Operation.Cancel()), isHistorical);
+  }
+
+  private void requireOpen() {
     if (closeCause != null) {
       throw new RejectedExecutionException("nothing was submitted: " + closeCause);
     }
+  }
+
+  private Submission addSubmission(Submission submission) {
+    requireOpen();
     if (bySequence.size() >= MAXIMUM_SUBMISSION_COUNT) {
       throw new RejectedExecutionException(
           "nothing was submitted: " + bySequence.size() + " submissions are not final");
     }
-    bySequence.put(submission.getSequence(), submission);
     if (submission.getIdempotencyKey() != null) {
       byKey.put(submission.getIdempotencyKey(), submission);
     }
-    onAdded.accept(submission);
+    if (journal != null
+        && submission.getContent().operation() instanceof Operation.Transfer transfer) {
+      byReference.merge(
+          transfer.reference(),
+          submission,
+          BinaryOperator.maxBy(Comparator.comparingLong(Submission::getSequence)));
+    }
+    startSubmission(submission);
     return submission;
+  }
+
+  private void startSubmission(Submission submission) {
+    if (bySequence.putIfAbsent(submission.getSequence(), submission) == null) {
+      onAdded.accept(submission);
+    } else {
+      waiting.computeIfAbsent(submission.getSequence(), _ -> new ArrayDeque<>()).add(submission);
+    }
   }
 }

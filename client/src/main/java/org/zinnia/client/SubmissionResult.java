@@ -31,6 +31,10 @@ public record SubmissionResult(
     FINAL
   }
 
+  SubmissionResult withReceipt(@Nullable Receipt newReceipt) {
+    return new SubmissionResult(newReceipt, disposition, previousOutcome);
+  }
+
   public Kind getOutcome() {
     if (receipt == null) {
       return Kind.UNKNOWN;

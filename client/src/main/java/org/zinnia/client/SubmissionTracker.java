@@ -1,12 +1,15 @@
 package org.zinnia.client;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Outcome;
@@ -17,17 +20,34 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * Moves submissions from pending to saved to final, or back to pending after a recovery. Each step
  * is durable in the journal before it has an effect outside the process. Runs on the client's loop.
  */
-final class SubmissionTracker implements Outbox.ReceiptHandler, ReceiptAuditor.Handler {
+final class SubmissionTracker
+    implements Outbox.Handler, ReceiptAuditor.Handler, JournalCheck.Handler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SubmissionTracker.class);
   private static final long TICK_MILLIS = 250;
 
+  /** {@code order} has each bank once; the first is the home. */
+  record Options(
+      Credentials credentials,
+      GatewayListener listener,
+      List<Integer> order,
+      long timeoutMillis,
+      long firstSequence,
+      Retention retention) {}
+
   private final Caller caller;
-  private final SubmissionRegistry registry;
   private final @Nullable ClientJournal journal;
+  private final @Nullable JournalCheck check;
+  private final SubmissionRegistry registry;
   private final GatewayListener listener;
   private final Outbox outbox;
   private final EntrySender sender;
   private final ReceiptAuditor auditor;
-  private volatile boolean areCrossChecksEnabled = true;
+  private final FinalReceiptAuditor finalAuditor;
+  private final GapFiller gapFiller;
+
+  /** Those whose number another entry has used, finally. They end with the journal's check. */
+  private final List<Submission> superseded = new ArrayList<>();
+
   private volatile ClientStatus status;
 
   /** Submissions whose displaced receipt has no successor yet. */
@@ -35,45 +55,43 @@ final class SubmissionTracker implements Outbox.ReceiptHandler, ReceiptAuditor.H
 
   private boolean isClosed;
 
-  SubmissionTracker(
-      Caller caller,
-      Credentials credentials,
-      SubmissionRegistry registry,
-      @Nullable ClientJournal journal,
-      GatewayListener listener,
-      List<Integer> order,
-      long timeoutMillis) {
+  SubmissionTracker(Caller caller, @Nullable ClientJournal journal, Options options) {
+    int gatewayId = options.credentials.gatewayId();
     this.caller = caller;
-    this.registry = registry;
     this.journal = journal;
-    this.listener = listener;
-    outbox = new Outbox(caller.getRuntime(), credentials, this);
-    sender = new EntrySender(caller, outbox, listener, order, timeoutMillis);
-    auditor = new ReceiptAuditor(caller, this, order);
+    listener = options.listener;
+    registry =
+        new SubmissionRegistry(
+            gatewayId,
+            journal,
+            options.firstSequence,
+            submission -> caller.getLoop().execute(() -> addSubmission(submission)));
+    check =
+        journal == null
+            ? null
+            : new JournalCheck(
+                caller,
+                journal,
+                registry,
+                this,
+                new JournalCheck.Options(
+                    gatewayId, options.firstSequence, options.retention.entryCount()));
+    outbox = new Outbox(caller.getRuntime(), options.credentials, this);
+    sender = new EntrySender(caller, outbox, listener, options.order, options.timeoutMillis);
+    auditor = new ReceiptAuditor(caller, this, options.order);
+    finalAuditor = new FinalReceiptAuditor(caller, options.order, this::reopenSubmission);
+    gapFiller = new GapFiller(caller, registry, gatewayId);
     status =
         new ClientStatus(
             caller.getRuntime().getHistory().getEpoch(), -1, sender.getLastState(), 0, 0, 0, "");
   }
 
-  void start() {
-    sender.start();
-    caller
-        .getLoop()
-        .scheduleAt(
-            ClientLoop.getTimeMillis() + ThreadLocalRandom.current().nextLong(TICK_MILLIS),
-            this::runTasks);
+  SubmissionRegistry getRegistry() {
+    return registry;
   }
 
-  /** Stops sending and fails the futures that are not complete. */
-  void close(String cause) {
-    isClosed = true;
-    sender.close();
-    auditor.close();
-    UnavailableException exception = new UnavailableException(cause + "; the outcome is unknown");
-    for (Submission submission : registry.close(cause)) {
-      submission.getSaved().completeExceptionally(exception);
-      submission.getFinal().completeExceptionally(exception);
-    }
+  @Nullable JournalCheck getJournalCheck() {
+    return check;
   }
 
   /** Any thread. */
@@ -81,99 +99,237 @@ final class SubmissionTracker implements Outbox.ReceiptHandler, ReceiptAuditor.H
     return status;
   }
 
-  /** Any thread. */
-  void setCrossChecksEnabled(boolean isEnabled) {
-    areCrossChecksEnabled = isEnabled;
+  void start() {
+    sender.start();
+    if (check != null) {
+      check.runTasks();
+    }
+    ClientLoop loop = caller.getLoop();
+    loop.scheduleAt(loop.getNowMillis() + loop.getRandom().nextLong(TICK_MILLIS), this::runTasks);
   }
 
-  /** Starts a new submission, or continues one from the journal. */
-  void addSubmission(Submission submission) {
-    Receipt receipt = submission.result.receipt();
-    if (receipt == null) {
-      recordState(submission, () -> queueEntry(submission));
-    } else {
-      publishSaved(
-          submission,
-          receipt,
-          caller.getRuntime().getBlocks().addVerifiedBlock(receipt.blockProof()));
+  /** Stops sending and fails the futures that are not complete. */
+  void close(String cause) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    sender.close();
+    auditor.close();
+    finalAuditor.close();
+    if (check != null) {
+      check.close();
+    }
+    updateStatus(cause);
+    UnavailableException exception = new UnavailableException(cause + "; the outcome is unknown");
+    registry.close(cause).forEach(submission -> submission.fail(exception));
+    superseded.forEach(submission -> submission.fail(exception));
+  }
+
+  /** Sends a submission that was only looked up so far. */
+  void releaseSubmission(Submission submission) {
+    if (submission.isHeld) {
+      submission.isHeld = false;
+      queueIfPermitted(submission);
     }
   }
 
   void cancelSubmission(Submission submission) {
-    if (submission.result.receipt() == null && !submission.isCancelRequested) {
+    if (submission.needsReceipt() && !submission.isCancelRequested && !submission.isHistorical) {
       submission.isCancelRequested = true;
+      submission.isRecorded = false;
       submission.entry = null;
       outbox.entries.removeSubmission(submission.getSequence());
-      recordState(submission, () -> queueEntry(submission));
+      recordEntry(submission);
     }
+    releaseSubmission(submission);
   }
 
   @Override
   public void onReceipt(Submission submission, Receipt receipt, TrackedBlock block, int bank) {
-    listener.onReceipt(submission, receipt, bank);
     SubmissionResult previous = submission.result;
     TrackedBlock.Displacement displacement = submission.displacement;
-    if (displacement == null) {
-      submission.result =
-          new SubmissionResult(receipt, previous.disposition(), previous.previousOutcome());
-    } else {
+    submission.result = previous.withReceipt(receipt);
+    submission.displacement = null;
+    if (isVisible(submission)) {
+      listener.onReceipt(submission, receipt, bank);
+    }
+    if (displacement != null) {
       Receipt displaced = Objects.requireNonNull(previous.receipt());
       ReversalProof proof =
           new ReversalProof(
               displaced, displacement.survivingBlock(), displacement.proofs(), receipt);
       // A later recovery that keeps the changed outcome must not hide the change.
-      boolean keepsReversal =
-          previous.disposition() == Disposition.REVERTED
-              && proof.getDisposition() != Disposition.REVERTED;
-      submission.result =
-          keepsReversal
-              ? new SubmissionResult(receipt, Disposition.REVERTED, previous.previousOutcome())
-              : new SubmissionResult(receipt, proof.getDisposition(), displaced.outcome());
-      submission.displacement = null;
+      if (previous.disposition() != Disposition.REVERTED
+          || proof.getDisposition() == Disposition.REVERTED) {
+        submission.result =
+            new SubmissionResult(receipt, proof.getDisposition(), displaced.outcome());
+      }
       displacedCount--;
       // Before the journal write: a crash in between repeats the notification instead of losing it.
       listener.onReversal(submission, proof);
     }
-    recordState(submission, () -> publishSaved(submission, receipt, block));
+    checkOrigin(submission, receipt);
+    recordState(submission, () -> trackReceipt(submission, block));
   }
 
   @Override
-  public void onFinal(Submission submission, BlockProof finalProof) {
-    SubmissionResult saved = submission.result;
-    Receipt old = Objects.requireNonNull(saved.receipt());
-    Receipt receipt =
-        new Receipt(old.content(), old.outcome(), old.leafIndex(), old.resultsPath(), finalProof);
-    submission.result = new SubmissionResult(receipt, saved.disposition(), saved.previousOutcome());
-    listener.onFinal(submission, receipt);
-    if (journal != null) {
-      journal.appendEntry(
-          createJournalEntry(submission, null, System.currentTimeMillis()), () -> {});
+  public void onUnused(Submission submission) {
+    if (check != null) {
+      check.acceptUnused(submission);
     }
-    registry.removeSubmission(submission);
-    completeFuture(submission.getFinal(), submission, receipt);
+    queueIfPermitted(submission);
+  }
+
+  @Override
+  public void onSequenceGap(long sequence) {
+    gapFiller.fillGapsBelow(sequence);
+  }
+
+  @Override
+  public void onEpochChanged() {
+    if (!isJournalComplete()) {
+      registry.listSubmissions().forEach(submission -> submission.isKnownUsed = false);
+    }
+    auditor.listSubmissions().forEach(Submission::withdrawSavedResult);
+    finalAuditor.auditClosedEpoch();
+  }
+
+  @Override
+  public void onFinal(Submission submission, TrackedBlock block, BlockProof finalProof) {
+    Receipt saved = Objects.requireNonNull(submission.result.receipt());
+    Receipt receipt = saved.withBlockProof(finalProof);
+    submission.result = submission.result.withReceipt(receipt);
+    submission.isProvenFinal = true;
+
+    if (journal == null
+        || submission.isHistorical
+        || receipt.content().equals(submission.getContent())) {
+      finishSubmission(submission);
+      if (!submission.isHistorical && !saved.blockProof().isFinal()) {
+        finalAuditor.retainReceipt(submission, saved, block);
+      }
+      return;
+    }
+    if (submission.isForeign(receipt)) {
+      journal.appendEntry(JournalEntry.importReceipt(receipt, getWallClockMillis()), () -> {});
+    }
+    registry.releaseSequence(submission);
+    superseded.add(submission);
+    if (isJournalComplete()) {
+      finishSuperseded();
+    }
   }
 
   @Override
   public void onDisplaced(Submission submission, TrackedBlock.Displacement displacement) {
     Receipt receipt = Objects.requireNonNull(submission.result.receipt());
-    submission.displacement = displacement;
-    // The application may have repeated a payment that did not apply, so only its number is
-    // consumed.
-    submission.isCancelRequested =
-        receipt.outcome() != Outcome.APPLIED || !receipt.content().equals(submission.getContent());
-    displacedCount++;
-    outbox.lookups.addSubmission(submission);
+    submission.withdrawSavedResult();
+    if (submission.isHistorical) {
+      submission.result = submission.result.withReceipt(null);
+    } else {
+      submission.displacement = displacement;
+      // The application may have repeated a payment that did not apply, so only its number is
+      // consumed.
+      submission.isCancelRequested =
+          receipt.outcome() != Outcome.APPLIED
+              || !receipt.content().equals(submission.getContent());
+      displacedCount++;
+    }
+    lookUpReceipt(submission);
+  }
+
+  @Override
+  public void lookUpReceipt(Submission submission) {
+    if (!outbox.isQueued(submission)) {
+      outbox.lookups.addSubmission(submission);
+      sender.scheduleFlush();
+    }
+  }
+
+  @Override
+  public void queueSubmission(Submission submission) {
+    if (!submission.needsReceipt() || outbox.isQueued(submission)) {
+      return;
+    }
+    (submission.isHeld ? outbox.lookups : outbox.entries).addSubmission(submission);
     sender.scheduleFlush();
   }
 
+  @Override
+  public void onJournalComplete() {
+    finishSuperseded();
+    for (Submission submission : registry.listSubmissions()) {
+      if (submission.needsReceipt() && isDuplicate(submission)) {
+        cancelSubmission(submission);
+      }
+      queueIfPermitted(submission);
+    }
+    auditor.listSubmissions().forEach(this::publishSaved);
+  }
+
+  @Override
+  public void onJournalBehind(JournalBehindException exception) {
+    close(String.valueOf(exception.getMessage()));
+  }
+
+  /** Starts a new submission, or continues one from the journal. */
+  private void addSubmission(Submission submission) {
+    Receipt receipt = submission.result.receipt();
+    if (isClosed || submission.isProvenFinal) {
+      return;
+    }
+    if (receipt != null) {
+      checkOrigin(submission, receipt);
+      trackReceipt(
+          submission, caller.getRuntime().getBlocks().addVerifiedBlock(receipt.blockProof()));
+    } else if (submission.isRecorded) {
+      queueIfPermitted(submission);
+    } else {
+      recordEntry(submission);
+    }
+  }
+
+  /**
+   * A recovery has displaced a final receipt, which takes more faulty replicas than finality
+   * allows.
+   */
+  private void reopenSubmission(Submission submission, TrackedBlock.Displacement displacement) {
+    LOGGER.error(
+        "a recovery displaced the final receipt of sequence number {}", submission.getSequence());
+    if (registry.reopenSubmission(submission)) {
+      submission.withdrawFinalResult();
+      recordState(submission, () -> onDisplaced(submission, displacement));
+    }
+  }
+
   private void runTasks() {
+    String conflict = caller.getRuntime().findEpochConflict();
+    if (conflict != null) {
+      close(conflict);
+    }
     if (isClosed) {
       return;
     }
-    long nowMillis = ClientLoop.getTimeMillis();
+    long nowMillis = caller.getLoop().getNowMillis();
     caller.getLoop().scheduleAt(nowMillis + TICK_MILLIS, this::runTasks);
     sender.runTasks(nowMillis);
-    auditor.runTasks(nowMillis, sender.getBank(), areCrossChecksEnabled);
+    if (check == null || check.hasSurveyed()) {
+      auditor.runTasks(nowMillis, sender.getBank());
+      finalAuditor.runTasks(nowMillis, sender.getBank());
+    }
+    if (check != null) {
+      check.runTasks();
+    }
+    if (!isClosed) {
+      updateStatus(
+          check == null || check.isComplete()
+              ? sender.getLastError()
+              : (check.describeProgress() + ". " + sender.getLastError()).strip());
+    }
+  }
+
+  private void updateStatus(String lastError) {
     int epoch = caller.getRuntime().getHistory().getEpoch();
     int nonFinalCount = auditor.getSubmissionCount() + displacedCount;
     status =
@@ -184,54 +340,123 @@ final class SubmissionTracker implements Outbox.ReceiptHandler, ReceiptAuditor.H
             registry.getSubmissionCount() - nonFinalCount,
             nonFinalCount,
             auditor.countUnaccounted(epoch) + displacedCount,
-            sender.getLastError());
+            lastError);
   }
 
-  private void queueEntry(Submission submission) {
-    if (submission.result.receipt() == null) {
-      outbox.entries.addSubmission(submission);
-      sender.scheduleFlush();
+  /** Stops sending if {@code receipt} shows that another journal uses this gateway. */
+  private void checkOrigin(Submission submission, Receipt receipt) {
+    if (check != null && !submission.isHistorical && submission.isForeign(receipt)) {
+      if (check.isComplete()) {
+        outbox.entries.removeAll();
+      }
+      check.addForeignReceipt(submission);
     }
   }
 
-  private void publishSaved(Submission submission, Receipt receipt, TrackedBlock block) {
-    submission.hasConflict = submission.conflictsWith(receipt);
-    completeFuture(submission.getSaved(), submission, receipt);
-    if (receipt.blockProof().isFinal()) {
-      onFinal(submission, receipt.blockProof());
+  private void queueIfPermitted(Submission submission) {
+    if (!submission.isHeld && submission.isRecorded && isJournalComplete()) {
+      queueSubmission(submission);
+    }
+  }
+
+  private void recordEntry(Submission submission) {
+    boolean isCancel = submission.isCancelRequested;
+    recordState(
+        submission,
+        () -> {
+          submission.isRecorded |= isCancel == submission.isCancelRequested;
+          queueIfPermitted(submission);
+        });
+  }
+
+  private void trackReceipt(Submission submission, TrackedBlock block) {
+    if (isClosed) {
+      return;
+    }
+    BlockProof proof = Objects.requireNonNull(submission.result.receipt()).blockProof();
+    if (proof.isFinal() && caller.getRuntime().isInHistory(proof)) {
+      onFinal(submission, block, proof);
     } else {
       auditor.trackReceipt(submission, block);
+      publishSaved(submission);
     }
+  }
+
+  /**
+   * A result that could make the application pay again, or that may be outdated, waits for
+   * finality.
+   */
+  private void publishSaved(Submission submission) {
+    Receipt receipt = Objects.requireNonNull(submission.result.receipt());
+    if (!submission.isHistorical
+        && isJournalComplete()
+        && caller.getRuntime().isInHistory(receipt.blockProof())
+        && (receipt.content().equals(submission.getContent())
+            || isOwnCancel(submission, receipt))) {
+      submission.getSaved().complete(submission.result);
+    }
+  }
+
+  private boolean isOwnCancel(Submission submission, Receipt receipt) {
+    return !submission.isForeign(receipt) && !isDuplicate(submission);
+  }
+
+  /** Returns whether another journal has executed the operation of {@code submission}. */
+  private boolean isDuplicate(Submission submission) {
+    return !submission.isHistorical
+        && submission.getIdempotencyKey() != null
+        && registry.findImportedEntry(submission.getContent().operation()) != null;
+  }
+
+  private void finishSuperseded() {
+    List<Submission> finished = List.copyOf(superseded);
+    superseded.clear();
+    for (Submission submission : finished) {
+      Submission replacement = registry.replaceSubmission(submission);
+      if (replacement == null) {
+        finishSubmission(submission);
+      } else {
+        Objects.requireNonNull(journal)
+            .appendEntry(
+                submission.createFinalEntry(getWallClockMillis()).withIdempotencyKey(null),
+                () -> {});
+        replacement.getFinal().thenAccept(submission::completeFinal);
+        replacement
+            .getFinal()
+            .whenComplete((_, failure) -> Optional.ofNullable(failure).ifPresent(submission::fail));
+      }
+    }
+  }
+
+  private void finishSubmission(Submission submission) {
+    if (isVisible(submission)) {
+      listener.onFinal(submission, Objects.requireNonNull(submission.result.receipt()));
+    }
+    if (journal != null && !submission.isHistorical) {
+      journal.appendEntry(submission.createFinalEntry(getWallClockMillis()), () -> {});
+    }
+    registry.removeSubmission(submission);
+    submission.completeFinal(submission.result);
   }
 
   private void recordState(Submission submission, Runnable onDurable) {
-    if (journal == null) {
+    if (journal == null || submission.isHistorical) {
       onDurable.run();
     } else {
-      journal.appendEntry(
-          createJournalEntry(submission, submission.result.receipt(), JournalEntry.NOT_FINAL),
-          () -> caller.getLoop().execute(onDurable));
+      journal.appendEntry(submission.createOpenEntry(), () -> caller.getLoop().execute(onDurable));
     }
   }
 
-  private static JournalEntry createJournalEntry(
-      Submission submission, @Nullable Receipt receipt, long finalMillis) {
-    return new JournalEntry(
-        submission.getIdempotencyKey(),
-        submission.getContent(),
-        submission.isCancelRequested,
-        receipt,
-        submission.result.disposition(),
-        submission.result.previousOutcome(),
-        finalMillis);
+  /** The lookups of the journal's check are not the application's submissions. */
+  static boolean isVisible(Submission submission) {
+    return !submission.isHistorical || submission.getIdempotencyKey() != null;
   }
 
-  private static void completeFuture(
-      CompletableFuture<SubmissionResult> future, Submission submission, Receipt receipt) {
-    if (submission.hasConflict) {
-      future.completeExceptionally(new SequenceConflictException(receipt));
-    } else {
-      future.complete(submission.result);
-    }
+  private boolean isJournalComplete() {
+    return check == null || check.isComplete();
+  }
+
+  private long getWallClockMillis() {
+    return caller.getRuntime().getClock().millis();
   }
 }

@@ -33,7 +33,7 @@ import org.zinnia.io.TlsIdentity;
 final class SubmitCall extends ClientCall<Wire.SubmitRequest, Wire.SubmitResponse> {
   private final HostAndPort address;
   private final SslContext tlsContext;
-  private final ClientLoop loop;
+  private final NettyLoop loop;
   private final Executor resolverExecutor;
   private final Connection connection = new Connection();
   private Listener<Wire.SubmitResponse> listener = new Listener<>() {};
@@ -42,7 +42,7 @@ final class SubmitCall extends ClientCall<Wire.SubmitRequest, Wire.SubmitRespons
   private boolean isClosed;
 
   SubmitCall(
-      HostAndPort address, SslContext tlsContext, ClientLoop loop, Executor resolverExecutor) {
+      HostAndPort address, SslContext tlsContext, NettyLoop loop, Executor resolverExecutor) {
     this.address = address;
     this.tlsContext = tlsContext;
     this.loop = loop;

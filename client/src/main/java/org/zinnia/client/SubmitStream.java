@@ -26,6 +26,9 @@ final class SubmitStream {
 
   private long lastRequestMillis;
 
+  /** Rises when a refusal makes the client send everything again, from the lowest number on. */
+  int round = 1;
+
   /** How often the replica has stopped being writable since its last receipt. */
   int interruptionCount;
 
@@ -37,14 +40,17 @@ final class SubmitStream {
 
     call =
         new ShapedCall<>(
-            runtime.getChannels().createSubmitCall(replica, caller.getLoop()),
+            runtime.getTransport().createSubmitCall(replica, caller.getLoop()),
             caller,
             bank,
             onResponse,
             onClose);
     call.start(caller.createHeaders(replica));
     call.send(
-        Wire.SubmitRequest.newBuilder().setKnownEpoch(runtime.getHistory().getEpoch()).build());
+        Wire.SubmitRequest.newBuilder()
+            .setKnownEpoch(runtime.getHistory().getEpoch())
+            .setWithWinnerPaths(true)
+            .build());
   }
 
   long getNextRequestMillis() {

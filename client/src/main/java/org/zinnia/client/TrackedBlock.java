@@ -24,14 +24,16 @@ final class TrackedBlock {
   private final BlockProof proof;
   private final BlockId id;
   private final int certificateEpoch;
-  private final long verifiedMillis = ClientLoop.getTimeMillis();
-  private final AtomicLong lastQueryRound = new AtomicLong(ReceiptAuditor.getRound(verifiedMillis));
+  private final long verifiedMillis;
+  private final AtomicLong lastQueryRound;
 
   private final AtomicBoolean isBroadcast = new AtomicBoolean();
   private volatile @Nullable BlockProof finalProof;
   private volatile @Nullable Displacement displacement;
 
-  TrackedBlock(BlockProof proof) {
+  TrackedBlock(BlockProof proof, long verifiedMillis) {
+    this.verifiedMillis = verifiedMillis;
+    lastQueryRound = new AtomicLong(ReceiptAuditor.getRound(verifiedMillis));
     this.proof = proof;
     id = proof.header().computeId();
     certificateEpoch = proof.certificate().statement().epoch();
@@ -54,12 +56,14 @@ final class TrackedBlock {
     return verifiedMillis;
   }
 
-  boolean isResolved() {
-    return finalProof != null || displacement != null;
+  boolean isResolved(ClientRuntime runtime) {
+    return displacement != null || findFinalProof(runtime) != null;
   }
 
-  @Nullable BlockProof getFinalProof() {
-    return finalProof;
+  /** A proof stops counting when its epoch closes, unless it leads to that epoch's winner. */
+  @Nullable BlockProof findFinalProof(ClientRuntime runtime) {
+    BlockProof candidate = finalProof;
+    return candidate != null && runtime.isInHistory(candidate) ? candidate : null;
   }
 
   @Nullable Displacement getDisplacement() {

@@ -29,7 +29,7 @@ class GatewayClientTest {
 
   @Test
   void upgradesSavedReceiptsToFinalAndPresentsOneToAnotherBank() throws Exception {
-    var client = cluster.openClient();
+    var client = cluster.openClient(GatewayClient.Builder::allowKeysWithoutJournal);
     var applied = client.submit("first", createTransfer(1));
     var rejected = client.submit("second", createTransfer(MockChain.BALANCE + 1));
 
@@ -65,7 +65,7 @@ class GatewayClientTest {
                     .setReceiptTimeout(Duration.ofMillis(500))
                     .setFailoverOrder(List.of(0, 1, 2, 3)));
 
-    var result = client.submit("key", createTransfer(1)).getSaved().get();
+    var result = client.submit(createTransfer(1)).getSaved().get();
 
     assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
     result.receipt().verify(cluster.chain.getHistory());
@@ -158,7 +158,7 @@ class GatewayClientTest {
 
   @Test
   void returnsTheSameSubmissionForAKeyAndRefusesAnotherOperation() {
-    var client = cluster.openClient();
+    var client = cluster.openClient(GatewayClient.Builder::allowKeysWithoutJournal);
     var submission = client.submit("key", createTransfer(1));
 
     assertThat(client.submit("key", createTransfer(1))).isSameAs(submission);
@@ -173,6 +173,7 @@ class GatewayClientTest {
   void failsASubmissionWhoseNumberAnotherEntryUsed() throws Exception {
     cluster.openClient().submit(createTransfer(1)).getSaved().get();
 
+    cluster.chain.certifyCheckpoint();
     var second = cluster.openClient().submit(createTransfer(2));
 
     assertThatThrownBy(() -> second.awaitSaved(Duration.ofMinutes(1)))
@@ -245,6 +246,18 @@ class GatewayClientTest {
     waitUntil(
         () ->
             client.getStatus().unaccountedCount() == 0 && client.getStatus().nonFinalCount() == 0);
+  }
+
+  @Test
+  void failsABlockingCallOnTheEventLoopAtOnce() {
+    var queries = new QueryClient(cluster.runtime, MockChain.createCredentials());
+
+    var status =
+        CompletableFuture.supplyAsync(queries::getStatus, cluster.openClient().getExecutor());
+
+    assertThatThrownBy(status::join)
+        .hasCauseInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("event loop");
   }
 
   @Test

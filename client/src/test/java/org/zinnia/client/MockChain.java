@@ -85,6 +85,14 @@ final class MockChain {
         Ids.createAccountId(0, 1), Ids.createAccountId(1, 1), amount, new UUID(0, amount));
   }
 
+  /** Returns a chain with the same blocks, for a replica on another branch. */
+  synchronized MockChain copyBranch() {
+    var copy = new MockChain(history.getGenesis());
+    copy.executions.addAll(executions);
+    copy.history = history;
+    return copy;
+  }
+
   synchronized EpochHistory getHistory() {
     return history;
   }
@@ -155,6 +163,7 @@ final class MockChain {
    */
   synchronized void recoverFromFork(int winnerHeight) {
     executions.subList(winnerHeight, executions.size()).clear();
+    checkpointHeight = Math.min(checkpointHeight, winnerHeight);
     Statement first =
         Statement.forBlock(
             StatementKind.COMMIT,

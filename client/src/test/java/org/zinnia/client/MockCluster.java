@@ -1,6 +1,10 @@
 package org.zinnia.client;
 
+import io.grpc.BindableService;
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +16,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.zinnia.io.TlsIdentity;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -25,6 +30,7 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
   ClientRuntime runtime;
 
   private final List<GatewayClient> clients = new ArrayList<>();
+  private final List<Server> replacedServers = new ArrayList<>();
 
   static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
@@ -50,10 +56,26 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
     clients.forEach(GatewayClient::close);
     runtime.close();
     replicas.forEach(replica -> replica.server.shutdownNow());
+    replacedServers.forEach(Server::shutdownNow);
   }
 
   List<Integer> listPorts() {
     return replicas.stream().map(replica -> replica.server.getPort()).toList();
+  }
+
+  /** Serves {@code service} at the address and under the transport key of {@code bank}. */
+  void replaceServer(int bank, BindableService service) throws IOException, InterruptedException {
+    Server original = replicas.get(bank).server;
+    var address = new InetSocketAddress("127.0.0.1", original.getPort());
+    original.shutdownNow().awaitTermination();
+    replacedServers.add(
+        NettyServerBuilder.forAddress(address)
+            .sslContext(
+                TlsIdentity.create(MockChain.createKey("transport" + bank))
+                    .createGrpcServerContext())
+            .addService(service)
+            .build()
+            .start());
   }
 
   void resetChain() {

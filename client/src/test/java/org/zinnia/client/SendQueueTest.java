@@ -15,7 +15,7 @@ class SendQueueTest {
     var queue = new SendQueue();
     for (long sequence = 0; sequence < 6; sequence++) {
       queue.addSubmission(
-          new Submission(null, new EntryContent(1, sequence, new Operation.Cancel())));
+          new Submission(null, new EntryContent(1, sequence, new Operation.Cancel()), false));
     }
 
     assertThat(queue.takeUnsent(100, 4, 0))
@@ -43,7 +43,8 @@ class SendQueueTest {
               waiting.computeIfAbsent(
                   sequence,
                   _ ->
-                      new Submission(null, new EntryContent(1, sequence, new Operation.Cancel()))));
+                      new Submission(
+                          null, new EntryContent(1, sequence, new Operation.Cancel()), false)));
           unsent.add(sequence);
         }
         case 2, 3 -> {

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.cli.option.OperatorOptions;
 import org.zinnia.client.ClientRuntime;
-import org.zinnia.client.LinkShaper;
 import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Culprit;
@@ -56,9 +56,7 @@ public final class EvidenceCommand extends BaseCommand {
       if (genesisFile != null && operator.isSpecified()) {
         throw new CommandException(ExitCodes.USAGE, "--genesis excludes --operator and --config");
       }
-      return genesisFile == null
-          ? null
-          : new ClientRuntime(Documents.readAnchor(genesisFile), 1, LinkShaper.NONE);
+      return genesisFile == null ? null : GenesisOption.createRuntime(genesisFile);
     }
 
     final EvidenceDocument fetchEvidence() throws IOException, InterruptedException {

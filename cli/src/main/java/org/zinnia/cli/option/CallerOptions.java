@@ -14,7 +14,6 @@ import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
-import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.Ids;
@@ -56,7 +55,7 @@ public final class CallerOptions {
   }
 
   public ClientRuntime createRuntime() throws IOException {
-    return new ClientRuntime(Documents.readGenesis(genesis.file));
+    return genesis.createRuntime();
   }
 
   public QueryClient createQueryClient(ClientRuntime runtime) throws IOException {
@@ -82,21 +81,14 @@ public final class CallerOptions {
     throw new CommandException(ExitCodes.UNAVAILABLE, failures.getFirst());
   }
 
-  /** The journal is beside the key file unless {@code journalDirectory} is given. */
-  public GatewayClient openGatewayClient(
-      ClientRuntime runtime, @Nullable Path journalDirectory, long firstSequence)
-      throws IOException {
+  public GatewayClient.Builder createClientBuilder(ClientRuntime runtime) throws IOException {
     return GatewayClient.builder(runtime, readCredentials())
-        .setJournalDirectory(
-            journalDirectory == null ? Path.of(keyFile + ".journal") : journalDirectory)
         .setFailoverOrder(
-            List.of(Objects.requireNonNullElse(replicaBank, Ids.getGatewayBank(getGatewayId()))))
-        .setFirstSequence(firstSequence)
-        .open();
+            List.of(Objects.requireNonNullElse(replicaBank, Ids.getGatewayBank(getGatewayId()))));
   }
 
-  public long findNextSequence(ClientRuntime runtime) throws IOException {
-    return new QueryClient(runtime, readCredentials()).findNextSequence(getGatewayId());
+  public Path getDefaultJournal() {
+    return Path.of(keyFile + ".journal");
   }
 
   private List<Integer> listReplicas(ClientRuntime runtime) {

@@ -1,9 +1,10 @@
 package org.zinnia.cli.option;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.zinnia.client.ClientRuntime;
-import org.zinnia.client.LinkShaper;
 import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -22,13 +23,44 @@ public final class GenesisOption {
     return Documents.readAnchor(file);
   }
 
-  /** Returns a runtime that holds the newest epoch of any replica. */
+  /** Returns a runtime that continues from the epochs that earlier commands have verified. */
+  public ClientRuntime createRuntime() throws IOException {
+    return createRuntime(file);
+  }
+
+  public static ClientRuntime createRuntime(Path anchorFile) throws IOException {
+    EpochHistory anchor = Documents.readAnchor(anchorFile);
+    ClientRuntime runtime = new ClientRuntime(anchor);
+    try {
+      runtime.persistEpochs(selectEpochsFile(anchorFile, anchor));
+      return runtime;
+    } catch (IOException | RuntimeException exception) {
+      runtime.close();
+      throw exception;
+    }
+  }
+
+  /** Returns a runtime that holds the newest epoch of a quorum of replicas. */
   public ClientRuntime connectRuntime() throws IOException {
-    return connectRuntime(readHistory());
+    return fetchEpochs(createRuntime());
   }
 
   public static ClientRuntime connectRuntime(EpochHistory history) {
-    ClientRuntime runtime = new ClientRuntime(history, 1, LinkShaper.NONE);
+    return fetchEpochs(new ClientRuntime(history));
+  }
+
+  /** The file is beside the anchor, or in the user's state directory if that is read-only. */
+  private static Path selectEpochsFile(Path anchorFile, EpochHistory anchor) {
+    if (Files.isWritable(Objects.requireNonNull(anchorFile.toAbsolutePath().getParent()))) {
+      return Path.of(anchorFile + ".epochs");
+    }
+    String stateDirectory =
+        Objects.requireNonNullElse(
+            System.getenv("XDG_STATE_HOME"), System.getProperty("user.home") + "/.local/state");
+    return Path.of(stateDirectory, "zinnia", anchor.getChainId().toHex() + ".epochs");
+  }
+
+  private static ClientRuntime fetchEpochs(ClientRuntime runtime) {
     try {
       new QueryClient(runtime, null).listEpochs();
       return runtime;

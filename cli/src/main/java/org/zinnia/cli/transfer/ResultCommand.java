@@ -5,11 +5,13 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
-import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.option.CallerOptions;
+import org.zinnia.cli.option.WaitOptions;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.RecordMapper;
@@ -21,7 +23,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A command whose result is the outcome of one log entry. */
 abstract class ResultCommand extends BaseCommand {
+  static final String NOT_FINAL_ADVICE =
+      "The outcome is saved but not final, so a recovery could still change it. Do not pay again; repeat the command.";
+
   @Mixin CallerOptions caller;
+
+  @Mixin WaitOptions wait;
 
   @Option(
       names = "--receipt",
@@ -31,6 +38,7 @@ abstract class ResultCommand extends BaseCommand {
 
   /** The entry, and what a recovery did to an earlier receipt for it, if anything. */
   record EntryFields(
+      int gatewayId,
       long sequence,
       @Nullable String idempotencyKey,
       @Nullable String disposition,
@@ -40,9 +48,27 @@ abstract class ResultCommand extends BaseCommand {
   final int reportResult(
       ClientRuntime runtime,
       EntryFields entry,
-      @Nullable Receipt receipt,
+      SubmissionResult result,
       SubmissionResult.Kind successKind) {
-    SubmissionResult result = new SubmissionResult(receipt, null, null);
+    ObjectNode json = formatResult(entry, result);
+    printResult(json, FieldTable.formatFields(json));
+    Receipt receipt = result.receipt();
+    if (receipt != null && receiptFile != null) {
+      writeReceipt(receiptFile, ReceiptDocument.of(receipt, runtime.getHistory()));
+    }
+    return wait.selectExitCode(result, successKind);
+  }
+
+  /** Describes the replicas' refusal of the caller's credentials. */
+  static CommandException describeRefusal(int exitCode, InvalidDataException refusal) {
+    return new CommandException(
+        exitCode,
+        "%s. Nothing was sent now, and an earlier attempt may have executed. If the gateway is revoked, 'zinnia transfer pending' lists its numbers, and 'zinnia transfer get --sender' with another key of the bank proves their outcomes"
+            .formatted(refusal.getMessage()));
+  }
+
+  static ObjectNode formatResult(EntryFields entry, SubmissionResult result) {
+    Receipt receipt = result.receipt();
     ObjectNode json =
         createObject()
             .put("outcome", result.getOutcome().name())
@@ -50,7 +76,7 @@ abstract class ResultCommand extends BaseCommand {
             .put("finality", Objects.toString(result.getFinality(), null))
             .put("disposition", entry.disposition)
             .put("previous_outcome", entry.previousOutcome)
-            .put("gateway", Ids.formatGatewayId(caller.getGatewayId()))
+            .put("gateway", Ids.formatGatewayId(entry.gatewayId))
             .put("sequence", Long.toString(entry.sequence))
             .put("idempotency_key", entry.idempotencyKey);
     if (receipt != null) {
@@ -58,14 +84,7 @@ abstract class ResultCommand extends BaseCommand {
           .put("height", receipt.blockProof().header().height())
           .set("operation", RecordMapper.toJson(receipt.content().operation()));
     }
-    printResult(json, FieldTable.formatFields(json));
-    if (receipt == null) {
-      return ExitCodes.UNAVAILABLE;
-    }
-    if (receiptFile != null) {
-      writeReceipt(receiptFile, ReceiptDocument.of(receipt, runtime.getHistory()));
-    }
-    return result.getOutcome() == successKind ? ExitCodes.SUCCESS : ExitCodes.INVALID;
+    return json;
   }
 
   /** The exit code reports the entry, so a file error must not look like a rejection. */

@@ -1,78 +1,79 @@
 package org.zinnia.cli.transfer;
 
-import java.nio.file.Path;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Outcome;
-import picocli.CommandLine.Option;
+import org.zinnia.protocol.receipt.Receipt;
+import picocli.CommandLine.Mixin;
 
-/** A command that submits one log entry through the caller's journal and waits for its receipt. */
+/** A command that submits log entries through the caller's journal and waits for their receipts. */
 abstract class SubmissionCommand extends ResultCommand {
-  @Option(
-      names = "--journal",
-      paramLabel = "DIR",
-      description = "The caller's journal. Default: the key file's name with .journal.")
-  @Nullable Path journalDirectory;
+  @Mixin JournalOptions journal;
 
-  @Option(
-      names = "--wait",
-      paramLabel = "LEVEL",
-      description =
-          "Wait until the receipt is SAVED or FINAL. Default: SAVED, and FINAL for a payment file.")
-  private SubmissionResult.@Nullable Finality requestedFinality;
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "SECONDS",
-      description = "How long to wait for the next receipt.")
-  private int timeoutSeconds = 30;
-
-  final SubmissionResult.Finality getFinality(SubmissionResult.Finality defaultFinality) {
-    return Objects.requireNonNullElse(requestedFinality, defaultFinality);
+  /**
+   * Opens a client that can reach a replica.
+   *
+   * @param refusalExitCode for refused credentials, which say nothing of an earlier attempt
+   */
+  final GatewayClient openClient(ClientRuntime runtime, int refusalExitCode)
+      throws IOException, InterruptedException {
+    GatewayClient client = journal.openClient(runtime, caller);
+    try {
+      if (!client.awaitJournalCheck(Duration.ZERO)) {
+        new QueryClient(runtime, null).getStatus();
+      }
+      return client;
+    } catch (InvalidDataException exception) {
+      client.close();
+      throw describeRefusal(refusalExitCode, exception);
+    } catch (RuntimeException | InterruptedException exception) {
+      client.close();
+      throw exception;
+    }
   }
 
-  final Duration getTimeout() {
-    return Duration.ofSeconds(timeoutSeconds);
-  }
-
-  /** Returns the exit code, which is 3 unless a receipt of the requested finality arrives. */
+  /** Waits for {@code submission}, prints its outcome and returns the exit code. */
   final int awaitResult(
       ClientRuntime runtime,
       GatewayClient client,
       Submission submission,
       SubmissionResult.Kind successKind)
       throws InterruptedException {
-    Duration timeout = getTimeout();
-    SubmissionResult.Finality finality = getFinality(SubmissionResult.Finality.SAVED);
-    SubmissionResult result =
-        finality == SubmissionResult.Finality.FINAL
-            ? submission.awaitFinal(timeout)
-            : submission.awaitSaved(timeout);
-    boolean hasTimedOut = result.receipt() == null;
-    if (hasTimedOut) {
-      result = submission.awaitSaved(Duration.ZERO);
+    wait.awaitSubmissions(List.of(submission), this::printProgress);
+    // Throws if another entry has used the number.
+    submission.awaitFinal(Duration.ZERO);
+    SubmissionResult result = submission.getCurrentResult();
+    int exitCode = reportResult(runtime, createFields(submission, result), result, successKind);
+    if (exitCode == ExitCodes.UNAVAILABLE) {
       printProgress(
-          "No %s receipt within %d s. %s The entry may still execute. Repeat the command with the same idempotency key, or run 'zinnia transfer cancel %d'."
-              .formatted(
-                  finality,
-                  timeoutSeconds,
-                  client.getStatus().lastError(),
-                  submission.getSequence()));
+          result.receipt() == null
+              ? "No receipt within %d s. %s The entry may still execute. Repeat the command with the same idempotency key, or run 'zinnia transfer cancel %d'."
+                  .formatted(
+                      wait.getTimeout().toSeconds(),
+                      client.getStatus().lastError(),
+                      submission.getSequence())
+              : NOT_FINAL_ADVICE);
     }
+    return exitCode;
+  }
+
+  final EntryFields createFields(Submission submission, SubmissionResult result) {
+    Receipt receipt = result.receipt();
     Outcome previous = result.previousOutcome();
-    EntryFields entry =
-        new EntryFields(
-            submission.getSequence(),
-            submission.getIdempotencyKey(),
-            Objects.toString(result.disposition(), null),
-            previous == null ? null : previous.isRejected() ? "REJECTED" : previous.name());
-    int exitCode = reportResult(runtime, entry, result.receipt(), successKind);
-    return hasTimedOut ? ExitCodes.UNAVAILABLE : exitCode;
+    return new EntryFields(
+        caller.getGatewayId(),
+        receipt == null ? submission.getSequence() : receipt.content().sequence(),
+        submission.getIdempotencyKey(),
+        Objects.toString(result.disposition(), null),
+        previous == null ? null : previous.isRejected() ? "REJECTED" : previous.name());
   }
 }

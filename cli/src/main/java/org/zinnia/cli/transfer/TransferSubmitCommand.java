@@ -30,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
     description = {
       "Submit one transfer or a payment file, and wait for the verified receipts.",
       "A CSV file has the columns id, debit_index, credit_bic, credit_index, amount, currency and optionally reference. Submitting a file again pays nothing twice.",
-      "Exit code 0: all applied. 1: invalid, or one is rejected or cancelled. 3: an outcome is unknown."
+      "Exit code 0: all applied. 1: invalid, or one is rejected or cancelled and that is final. 3: an outcome is unknown or not final."
     },
     footer = {
       "  zinnia transfer submit --from 0:7 --to 2:4 --amount 1250 --idempotency-key invoice-17 \\",
@@ -108,7 +108,10 @@ final class TransferSubmitCommand extends SubmissionCommand {
       printProgress("To retry safely, add --idempotency-key " + key);
     }
     try (ClientRuntime runtime = caller.createRuntime();
-        GatewayClient client = openClient(runtime)) {
+        GatewayClient client =
+            openClient(
+                runtime,
+                options.idempotencyKey == null ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE)) {
       return awaitResult(
           runtime, client, client.submit(key, transfer), SubmissionResult.Kind.APPLIED);
     }
@@ -118,15 +121,12 @@ final class TransferSubmitCommand extends SubmissionCommand {
     try (ClientRuntime runtime = caller.createRuntime()) {
       Genesis genesis = runtime.getHistory().getGenesis();
       PaymentFileOptions.Content content = options.readContent(genesis, caller.getGatewayId());
-      DebitAccountCheck.checkPayments(
-          content.payments(),
-          Ids.getGatewayBank(caller.getGatewayId()),
-          genesis,
-          caller.createQueryClient(runtime));
       ObjectNode summary = createObject();
       PaymentSummary.putTotals(summary, content.payments());
       int exitCode = ExitCodes.SUCCESS;
-      if (!options.isDryRun) {
+      if (options.isDryRun) {
+        checkPayments(runtime, content.payments());
+      } else {
         options.checkOutputFiles();
         exitCode = submitPayments(runtime, options, content, summary);
       }
@@ -135,17 +135,25 @@ final class TransferSubmitCommand extends SubmissionCommand {
     }
   }
 
+  private void checkPayments(ClientRuntime runtime, List<Payment> payments) throws IOException {
+    DebitAccountCheck.checkPayments(
+        payments,
+        Ids.getGatewayBank(caller.getGatewayId()),
+        runtime.getHistory().getGenesis(),
+        caller.createQueryClient(runtime));
+  }
+
   private int submitPayments(
       ClientRuntime runtime,
       PaymentFileOptions options,
       PaymentFileOptions.Content content,
       ObjectNode summary)
       throws IOException, InterruptedException {
-    SubmissionResult.Finality finality = getFinality(SubmissionResult.Finality.FINAL);
-    try (GatewayClient client = openClient(runtime)) {
-      List<PaymentResult> results =
-          new PaymentRun(client, content.payments(), this::printProgress)
-              .awaitResults(finality, getTimeout());
+    try (GatewayClient client = openClient(runtime, ExitCodes.UNAVAILABLE)) {
+      checkPayments(runtime, content.payments());
+      PaymentRun run = new PaymentRun(client, content.payments(), this::printProgress);
+      wait.awaitSubmissions(run.listSubmissions(), this::printProgress);
+      List<PaymentResult> results = run.listResults();
       PaymentSummary.putCounts(summary, results);
       try {
         options.writeResults(content, results, summary);
@@ -156,10 +164,10 @@ final class TransferSubmitCommand extends SubmissionCommand {
                 + exception
                 + "); submit the same file again");
       }
-      if (!results.stream().allMatch(row -> row.hasFinality(finality))) {
+      if (!results.stream().allMatch(row -> wait.isSettled(row.result()))) {
         printProgress(
-            "Some transfers have no %s receipt and may still execute. %s Submit the same file again, with the same ids and journal."
-                .formatted(finality, client.getStatus().lastError()));
+            "Some outcomes are unknown or not final. %s Do not pay those another way. Submit the same file again, with the same ids and journal."
+                .formatted(client.getStatus().lastError()));
         return ExitCodes.UNAVAILABLE;
       }
       return results.stream()
@@ -167,9 +175,5 @@ final class TransferSubmitCommand extends SubmissionCommand {
           ? ExitCodes.SUCCESS
           : ExitCodes.INVALID;
     }
-  }
-
-  private GatewayClient openClient(ClientRuntime runtime) throws IOException {
-    return caller.openGatewayClient(runtime, journalDirectory, caller.findNextSequence(runtime));
   }
 }

@@ -46,6 +46,10 @@ public final class WireCodec {
     return proofs.stream().map(proof -> decodeValue(proof, Proof::read)).toList();
   }
 
+  public static ByteString encodeDecisionHash(EpochRecord record) {
+    return encodeValue(record.blockProof().header().computeId().hash());
+  }
+
   public static ByteString encodePath(List<Digest> path) {
     byte[] hashes = new byte[path.size() * Digest.LENGTH];
     for (int index = 0; index < path.size(); index++) {

@@ -6,7 +6,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -18,6 +17,10 @@ import org.zinnia.protocol.codec.InvalidDataException;
 final class FrameFile {
   /** The payload length, the payload checksum, and the checksum of those two. */
   private static final int HEADER_LENGTH = 12;
+
+  interface PayloadConsumer {
+    void accept(ByteBuffer payload) throws IOException;
+  }
 
   private FrameFile() {}
 
@@ -40,7 +43,7 @@ final class FrameFile {
    * <p>It writes the last frame again, for the caller to sync. After a failed fsync, Linux keeps
    * the pages readable but marks them clean, so no later fsync would write them.
    */
-  static long recoverFrames(FileChannel file, Consumer<ByteBuffer> consumer) throws IOException {
+  static long recoverFrames(FileChannel file, PayloadConsumer consumer) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
       long offset = 0;
@@ -83,7 +86,7 @@ final class FrameFile {
     return header.getInt(4) == computeChecksum(payload) ? payload : null;
   }
 
-  private static int computeChecksum(ByteBuffer bytes) {
+  static int computeChecksum(ByteBuffer bytes) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes.duplicate());
     return (int) checksum.getValue();

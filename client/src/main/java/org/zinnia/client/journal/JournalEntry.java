@@ -15,6 +15,8 @@ import org.zinnia.protocol.receipt.Receipt;
  *
  * @param receipt the saved receipt; null before it and once the submission is final
  * @param finalMillis the wall-clock time at which it became final, or {@link #NOT_FINAL}
+ * @param importedOutcome set if the entry is final and was read from the log, since another journal
+ *     sent it
  */
 public record JournalEntry(
     @Nullable String idempotencyKey,
@@ -23,10 +25,31 @@ public record JournalEntry(
     @Nullable Receipt receipt,
     @Nullable Disposition disposition,
     @Nullable Outcome previousOutcome,
-    long finalMillis)
+    long finalMillis,
+    @Nullable Outcome importedOutcome)
     implements Encodable {
   public static final long NOT_FINAL = -1;
   private static final int MAXIMUM_KEY_LENGTH = 256;
+
+  /** For an entry that this journal's client submitted. */
+  public JournalEntry(
+      @Nullable String idempotencyKey,
+      EntryContent content,
+      boolean isCancelRequested,
+      @Nullable Receipt receipt,
+      @Nullable Disposition disposition,
+      @Nullable Outcome previousOutcome,
+      long finalMillis) {
+    this(
+        idempotencyKey,
+        content,
+        isCancelRequested,
+        receipt,
+        disposition,
+        previousOutcome,
+        finalMillis,
+        null);
+  }
 
   /** Throws unless {@code key} survives the journal's encoding. */
   public static void checkKey(String key) {
@@ -43,7 +66,12 @@ public record JournalEntry(
     }
   }
 
-  static JournalEntry read(ByteReader reader) {
+  public static JournalEntry importReceipt(Receipt receipt, long finalMillis) {
+    return new JournalEntry(
+        null, receipt.content(), false, null, null, null, finalMillis, receipt.outcome());
+  }
+
+  static JournalEntry read(ByteReader reader, int formatVersion) {
     return new JournalEntry(
         reader.readOptional(field -> field.readString("idempotencyKey", MAXIMUM_KEY_LENGTH)),
         EntryContent.read(reader),
@@ -51,7 +79,8 @@ public record JournalEntry(
         reader.readOptional(Receipt::read),
         reader.readOptional(field -> field.readEnum(Disposition.values())),
         reader.readOptional(Outcome::read),
-        reader.readLong());
+        reader.readLong(),
+        formatVersion == 1 ? null : reader.readOptional(Outcome::read));
   }
 
   @Override
@@ -65,10 +94,23 @@ public record JournalEntry(
         .writeOptional(receipt)
         .writeOptional(value == null ? null : field -> field.writeByte(value.ordinal()))
         .writeOptional(previousOutcome)
-        .writeLong(finalMillis);
+        .writeLong(finalMillis)
+        .writeOptional(importedOutcome);
   }
 
   public boolean isFinal() {
     return finalMillis != NOT_FINAL;
+  }
+
+  public JournalEntry withIdempotencyKey(@Nullable String key) {
+    return new JournalEntry(
+        key,
+        content,
+        isCancelRequested,
+        receipt,
+        disposition,
+        previousOutcome,
+        finalMillis,
+        importedOutcome);
   }
 }

@@ -1,5 +1,6 @@
 package org.zinnia.client.journal;
 
+import com.google.common.collect.Lists;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
@@ -21,15 +21,30 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.hash.Digest;
 
-/** The journal's files: a header frame and frames of entries, and a lock. One thread uses it. */
+/**
+ * The journal's main file, a header frame and frames of entries, and its lock. One thread at a time
+ * uses it.
+ */
 final class JournalFile implements Closeable {
   static final int MAXIMUM_FRAME_ENTRY_COUNT = 4096;
-  private static final int FORMAT_VERSION = 1;
+
+  /** Version 1 has no tables, no known sequence number and no imported entries. */
+  static final int FORMAT_VERSION = 2;
+
+  private static final int MAXIMUM_TABLE_COUNT = 1 << 20;
 
   /**
    * On POSIX, closing any descriptor of a file drops the process's lock, so none is opened twice.
    */
   private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+  record Header(long nextSequence, long knownSequence, List<RecordTable.Descriptor> tables) {}
+
+  interface Visitor {
+    void visitHeader(Header header) throws IOException;
+
+    void visitFrame(List<JournalEntry> entries, long knownSequence) throws IOException;
+  }
 
   private final Path directory;
   private final Path path;
@@ -38,7 +53,9 @@ final class JournalFile implements Closeable {
   private @Nullable FileChannel lockFile;
   private @Nullable FileChannel file;
   private long compactedLength;
-  private long nextSequence = -1;
+
+  /** 0 until the header is read. */
+  private int storedVersion;
 
   private JournalFile(Path directory, Digest chainId, int gatewayId) {
     this.directory = directory;
@@ -47,19 +64,20 @@ final class JournalFile implements Closeable {
     this.gatewayId = gatewayId;
   }
 
-  /**
-   * Locks {@code directory}, drops a torn tail, and passes the stored entries to {@code consumer}.
-   */
-  static JournalFile open(
-      Path directory, Digest chainId, int gatewayId, Consumer<JournalEntry> consumer)
-      throws IOException {
+  /** Creates {@code directory} if needed, and locks it. */
+  static JournalFile lock(Path directory, Digest chainId, int gatewayId) throws IOException {
     Path realDirectory = Files.createDirectories(directory).toRealPath();
     if (!OPEN_DIRECTORIES.add(realDirectory)) {
       throw new IOException("it is locked by another client in this process");
     }
     JournalFile journalFile = new JournalFile(realDirectory, chainId, gatewayId);
     try {
-      journalFile.loadEntries(consumer);
+      journalFile.lockFile =
+          FileChannel.open(
+              realDirectory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (journalFile.lockFile.tryLock() == null) {
+        throw new IOException("it is locked by another process");
+      }
       return journalFile;
     } catch (IOException | RuntimeException exception) {
       journalFile.close();
@@ -67,9 +85,25 @@ final class JournalFile implements Closeable {
     }
   }
 
-  /** Returns one more than the highest sequence number that the journal has ever stored. */
-  long getNextSequence() {
-    return nextSequence;
+  /**
+   * Passes the stored content to {@code visitor} and drops a torn tail. Returns false if the file
+   * is absent or of an older version; then {@link #replaceEntries} must precede any append.
+   */
+  boolean loadEntries(Visitor visitor) throws IOException {
+    if (Files.notExists(path)) {
+      DurableFiles.syncParentDirectory(directory);
+      return false;
+    }
+    FileChannel existing =
+        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    file = existing;
+    long intactLength = FrameFile.recoverFrames(existing, payload -> readFrame(payload, visitor));
+    InvalidDataException.require(storedVersion > 0, "the header is corrupt");
+    existing.truncate(intactLength).position(intactLength);
+    // The previous process may have ended between a write or a rename and its sync.
+    existing.force(false);
+    DurableFiles.syncParentDirectory(path);
+    return storedVersion == FORMAT_VERSION;
   }
 
   /**
@@ -79,14 +113,14 @@ final class JournalFile implements Closeable {
     return Objects.requireNonNull(file).size() > 2 * compactedLength + slackBytes;
   }
 
-  void appendAndSync(List<JournalEntry> entries) throws IOException {
+  void appendAndSync(List<JournalEntry> entries, long knownSequence) throws IOException {
     FileChannel target = Objects.requireNonNull(file);
-    writeEntries(target, entries);
+    writeEntries(target, entries, knownSequence);
     target.force(false);
   }
 
   /** Atomically replaces the file by one that holds only {@code entries}. */
-  void replaceEntries(List<JournalEntry> entries) throws IOException {
+  void replaceEntries(Header header, List<JournalEntry> entries) throws IOException {
     Path temporaryPath = directory.resolve("journal.new");
     try (FileChannel target =
         FileChannel.open(
@@ -100,15 +134,15 @@ final class JournalFile implements Closeable {
               .writeByte(FORMAT_VERSION)
               .write(chainId)
               .writeInt(gatewayId)
-              .writeLong(nextSequence)
+              .writeLong(header.nextSequence)
+              .writeLong(header.knownSequence)
+              .writeList(header.tables)
               .toBuffer());
-      for (int start = 0; start < entries.size(); start += MAXIMUM_FRAME_ENTRY_COUNT) {
-        writeEntries(
-            target,
-            entries.subList(start, Math.min(entries.size(), start + MAXIMUM_FRAME_ENTRY_COUNT)));
+      for (List<JournalEntry> frame : Lists.partition(entries, MAXIMUM_FRAME_ENTRY_COUNT)) {
+        writeEntries(target, frame, header.knownSequence);
       }
       // An empty last frame makes damage to the compacted entries distinguishable from a torn tail.
-      writeEntries(target, List.of());
+      writeEntries(target, List.of(), header.knownSequence);
       target.force(false);
     }
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
@@ -130,56 +164,51 @@ final class JournalFile implements Closeable {
     }
   }
 
-  private void loadEntries(Consumer<JournalEntry> consumer) throws IOException {
-    lockFile =
-        FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lockFile.tryLock() == null) {
-      throw new IOException("it is locked by another process");
-    }
-    if (Files.notExists(path)) {
-      nextSequence = 0;
-      replaceEntries(List.of());
-      DurableFiles.syncParentDirectory(directory);
+  private void readFrame(ByteBuffer payload, Visitor visitor) throws IOException {
+    ByteReader reader = new ByteReader(payload);
+    if (storedVersion == 0) {
+      visitor.visitHeader(readHeader(reader));
       return;
     }
-    FileChannel existing =
-        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
-    file = existing;
-    long intactLength = FrameFile.recoverFrames(existing, payload -> readFrame(payload, consumer));
-    InvalidDataException.require(nextSequence >= 0, "the header is corrupt");
-    existing.truncate(intactLength).position(intactLength);
-    // The previous process may have ended between a write or a rename and its sync.
-    existing.force(false);
-    DurableFiles.syncParentDirectory(path);
+    List<JournalEntry> entries =
+        reader.readList(
+            "entries",
+            MAXIMUM_FRAME_ENTRY_COUNT,
+            element -> JournalEntry.read(element, storedVersion));
+    // Version 1 skipped numbers on purpose, and its user checked what they had paid.
+    long knownSequence =
+        storedVersion == 1
+            ? entries.stream().mapToLong(entry -> entry.content().sequence() + 1).max().orElse(0)
+            : reader.readCounter("knownSequence");
+    visitor.visitFrame(entries, knownSequence);
   }
 
-  private void readFrame(ByteBuffer payload, Consumer<JournalEntry> consumer) {
-    ByteReader reader = new ByteReader(payload);
-    if (nextSequence < 0) {
-      reader.readVersion("the journal", FORMAT_VERSION);
-      Digest storedChainId = Digest.read(reader);
-      int storedGatewayId = reader.readInt();
-      InvalidDataException.require(
-          storedChainId.equals(chainId) && storedGatewayId == gatewayId,
-          "it belongs to gateway %s of chain %s",
-          Ids.formatGatewayId(storedGatewayId),
-          storedChainId.toHex());
-      nextSequence = reader.readCounter("nextSequence");
-    } else {
-      List<JournalEntry> entries =
-          reader.readList("entries", MAXIMUM_FRAME_ENTRY_COUNT, JournalEntry::read);
-      advanceSequence(entries);
-      entries.forEach(consumer);
-    }
+  private Header readHeader(ByteReader reader) {
+    storedVersion = reader.readByte();
+    InvalidDataException.require(
+        storedVersion >= 1 && storedVersion <= FORMAT_VERSION,
+        "its format version is %d, expected 1 to %d",
+        storedVersion,
+        FORMAT_VERSION);
+    Digest storedChainId = Digest.read(reader);
+    int storedGatewayId = reader.readInt();
+    InvalidDataException.require(
+        storedChainId.equals(chainId) && storedGatewayId == gatewayId,
+        "it belongs to gateway %s of chain %s",
+        Ids.formatGatewayId(storedGatewayId),
+        storedChainId.toHex());
+    long nextSequence = reader.readCounter("nextSequence");
+    return storedVersion == 1
+        ? new Header(nextSequence, nextSequence, List.of())
+        : new Header(
+            nextSequence,
+            reader.readCounter("knownSequence"),
+            reader.readList("tables", MAXIMUM_TABLE_COUNT, RecordTable.Descriptor::read));
   }
 
-  private void writeEntries(FileChannel target, List<JournalEntry> entries) throws IOException {
-    advanceSequence(entries);
-    FrameFile.writeFrame(target, new ByteWriter().writeList(entries).toBuffer());
-  }
-
-  private void advanceSequence(List<JournalEntry> entries) {
-    entries.forEach(entry -> nextSequence = Math.max(nextSequence, entry.content().sequence() + 1));
+  private static void writeEntries(
+      FileChannel target, List<JournalEntry> entries, long knownSequence) throws IOException {
+    FrameFile.writeFrame(
+        target, new ByteWriter().writeList(entries).writeLong(knownSequence).toBuffer());
   }
 }

@@ -7,14 +7,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
@@ -73,7 +79,11 @@ class ClientJournalTest {
   void compactionDropsOnlyFinalEntriesOutsideTheRetention() throws IOException {
     try (var journal =
         new ClientJournal(
-            directory, Digest.ZERO, GATEWAY_ID, new Retention(Duration.ofHours(1), 5), 0)) {
+            directory,
+            Digest.ZERO,
+            GATEWAY_ID,
+            createOptions(new Retention(Duration.ofHours(1), 5)),
+            0)) {
       appendEntry(journal, createEntry(0, JournalEntry.NOT_FINAL));
       appendEntry(journal, createEntry(1, System.currentTimeMillis()));
       for (int sequence = 2; sequence < 100; sequence++) {
@@ -93,12 +103,92 @@ class ClientJournalTest {
   @Test
   void reportsAFailedWrite() throws IOException {
     try (var journal =
-        new ClientJournal(directory, Digest.ZERO, GATEWAY_ID, Retention.DEFAULT, 0)) {
+        new ClientJournal(
+            directory, Digest.ZERO, GATEWAY_ID, createOptions(Retention.DEFAULT), 0)) {
       Files.createDirectory(directory.resolve("journal.new"));
       appendEntry(journal, createEntry(0, JournalEntry.NOT_FINAL));
 
       assertThat(journal.getFailure().join()).isInstanceOf(IOException.class);
     }
+  }
+
+  @Test
+  void findsEveryKeyAfterItHasMovedToDisk() throws IOException {
+    int entryCount = 200_000;
+    var writes = new ConcurrentLinkedQueue<Runnable>();
+    var options = new ClientJournal.Options(Retention.DEFAULT, writes::add, InstantSource.system());
+    var journal = ClientJournal.open(directory, Digest.ZERO, GATEWAY_ID, options);
+    for (int sequence = 0; sequence < entryCount; sequence++) {
+      journal.appendEntry(createEntry(sequence, 1), () -> {});
+      if (sequence % 10_000 == 9_999) {
+        writes.remove().run();
+      }
+    }
+    var closing = CompletableFuture.runAsync(journal::close);
+    while (!closing.isDone()) {
+      Optional.ofNullable(writes.poll()).ifPresent(Runnable::run);
+    }
+
+    assertThat(Files.size(getFile())).isLessThan(100L * 65_536);
+    try (var reopened = openJournal()) {
+      assertThat(IntStream.range(0, entryCount))
+          .allMatch(
+              sequence ->
+                  createEntry(sequence, 1).equals(reopened.findFinalEntry("key-" + sequence)));
+      assertThat(reopened.findFinalEntry("key-" + entryCount)).isNull();
+    }
+  }
+
+  @Test
+  void forgetsNoKeyOfADamagedOrMissingTable() throws IOException {
+    try (var journal =
+        new ClientJournal(
+            directory, Digest.ZERO, GATEWAY_ID, createOptions(Retention.DEFAULT), 0)) {
+      appendEntry(journal, createEntry(0, 1));
+    }
+    Path table = directory.resolve("keys-0");
+    byte[] bytes = Files.readAllBytes(table);
+
+    for (int offset = 0; offset < bytes.length; offset++) {
+      byte[] damaged = bytes.clone();
+      damaged[offset] ^= 1;
+      Files.write(table, damaged);
+      try (var journal = openJournal()) {
+        assertThatThrownBy(() -> journal.findFinalEntry("key-0")).hasMessageContaining("corrupt");
+      }
+    }
+    Files.delete(table);
+    assertThatThrownBy(this::openJournal).hasMessageContaining("keys-0 is missing");
+  }
+
+  /** Version 0.1.0 wrote the resource. The second round reads the converted files. */
+  @Test
+  void convertsAJournalOfTheFirstFormatWhole() throws IOException {
+    try (var input = getClass().getResourceAsStream("/journal-format-1.bin")) {
+      Files.copy(input, getFile());
+    }
+    Digest chainId = Digest.fromBytes(Files.readAllBytes(getFile()), 13);
+
+    for (int round = 0; round < 2; round++) {
+      try (var journal = ClientJournal.open(directory, chainId, GATEWAY_ID, Retention.DEFAULT)) {
+        assertThat(List.of(journal.getNextSequence(), journal.getKnownSequence())).containsOnly(4L);
+        assertThat(journal.findFinalEntry("final").disposition()).isEqualTo(Disposition.REPLAYED);
+        assertThat(journal.findFinalEntry(new UUID(0, 1)).content().sequence()).isZero();
+        assertThat(journal.listOpenEntries())
+            .map(
+                entry ->
+                    entry.idempotencyKey()
+                        + " "
+                        + (entry.receipt() != null)
+                        + " "
+                        + entry.isCancelRequested())
+            .containsExactly("saved true false", "pending false false", "cancelled false true");
+      }
+    }
+  }
+
+  private static ClientJournal.Options createOptions(Retention retention) {
+    return new ClientJournal.Options(retention, Runnable::run, InstantSource.system());
   }
 
   /** Returns the file's length before the first entry and after each. */

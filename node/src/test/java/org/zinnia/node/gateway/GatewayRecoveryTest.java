@@ -60,6 +60,7 @@ class GatewayRecoveryTest {
           submissions.add(payer.submit(createTransfer(0, 1, amount)));
           submissions.getLast().getSaved().get();
         }
+        Receipt reverted = submissions.get(1).getSaved().get().receipt();
         var payee = new QueryClient(runtime, gateways.getGateway(1));
         var displacedCursor =
             Gateways.readBatches(
@@ -78,7 +79,9 @@ class GatewayRecoveryTest {
             .hasCauseInstanceOf(SequenceConflictException.class);
         assertThat(submissions.get(2).getFinal().get().disposition()).isEqualTo(Disposition.KEPT);
         assertThat(runtime.getHistory().getCommittee().getBanks()).isEqualTo(BankSet.of(0, 1));
-        checkReads(runtime, submissions.get(1).getSaved().get().receipt());
+        assertThatThrownBy(submissions.get(1).getSaved()::get)
+            .hasCauseInstanceOf(SequenceConflictException.class);
+        checkReads(runtime, reverted);
         checkFeeds(payee, displacedCursor);
       }
     }

@@ -89,6 +89,9 @@ public final class ReplicaViews {
 
   public Wire.ReplicaView.Builder addRecords(
       Wire.ReplicaView.Builder view, EpochHistory history, int knownEpoch) {
+    if (history.getEpoch() > 0) {
+      view.setDecisionHash(WireCodec.encodeDecisionHash(history.getRecords().getLast()));
+    }
     int byteCount = 0;
     // knownEpoch is unsigned on the wire, so a negative value is above every epoch.
     for (int epoch = knownEpoch;

@@ -37,6 +37,12 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   /** -1 before the first request. */
   private int knownEpoch = -1;
 
+  /** The caller's round, or 0 if it does not ask for its order to be kept. */
+  private int round;
+
+  /** The cause of the first refusal in {@link #round}. */
+  private Wire.Refusal.@Nullable Reason roundRefusal;
+
   private boolean withWinnerPaths;
   private long unreadBytes;
   private int pendingCount;
@@ -98,9 +104,18 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   void recordRequest(Wire.SubmitRequest request) {
     withWinnerPaths = hasStarted() ? withWinnerPaths : request.getWithWinnerPaths();
+    if (request.getRound() > round) {
+      round = request.getRound();
+      roundRefusal = null;
+    }
     knownEpoch = Math.max(knownEpoch, Math.max(0, request.getKnownEpoch()));
     queuedBytes.addAndGet(-computeWeight(request));
     resumeReading();
+  }
+
+  /** Returns why further entries are refused: they would overtake a refused one. Otherwise null. */
+  Wire.Refusal.@Nullable Reason getRoundRefusal() {
+    return roundRefusal;
   }
 
   void recordEndOfInput() {
@@ -138,8 +153,11 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   }
 
   void addRefusal(long sequence, Wire.Refusal.Reason reason, Wire.ReplicaState state) {
+    if (round > 0 && roundRefusal == null) {
+      roundRefusal = reason;
+    }
     for (Wire.Refusal.Builder refusal : getResponse().getRefusalsBuilderList()) {
-      if (refusal.getReason() == reason) {
+      if (refusal.getReason() == reason && refusal.getRound() == round) {
         refusal.addSequences(sequence);
         return;
       }
@@ -155,6 +173,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
         .addRefusalsBuilder()
         .addSequences(sequence)
         .setReason(reason)
+        .setRound(round)
         .setState(state)
         .setRetryable(isRetryable)
         .setRetryAfterMillis(isRetryable ? retryAfterMillis : 0);

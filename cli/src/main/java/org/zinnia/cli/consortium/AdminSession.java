@@ -1,0 +1,185 @@
+package org.zinnia.cli.consortium;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.option.WaitOptions;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.GovernanceClient;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.SequenceConflictException;
+import org.zinnia.client.Submission;
+import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * Executes a bank's admin operations and follows them through any recovery. An operation whose
+ * number ends up with another entry is signed again under a new one.
+ */
+final class AdminSession {
+  private static final long POLL_MILLIS = 250;
+  private static final Duration RELAY_INTERVAL = Duration.ofSeconds(2);
+
+  record Result(EntryContent content, SubmissionResult result) {}
+
+  private final ClientRuntime runtime;
+  private final Credentials credentials;
+  private final QueryClient queries;
+  private final WaitOptions wait;
+  private final Consumer<String> progress;
+  private final Map<EntryContent, Receipt> relayedReceipts = new HashMap<>();
+  private long lastRelayNanos = System.nanoTime();
+
+  AdminSession(
+      ClientRuntime runtime, Credentials credentials, WaitOptions wait, Consumer<String> progress) {
+    this.runtime = runtime;
+    this.credentials = credentials;
+    this.wait = wait;
+    this.progress = progress;
+    queries = new QueryClient(runtime, credentials);
+  }
+
+  List<Result> executeOperations(List<? extends Operation> operations) throws InterruptedException {
+    long firstSequence = queries.findNextSequence(credentials.gatewayId());
+    operations.forEach(this::requireKnownTarget);
+    List<Result> results = new ArrayList<>();
+    try (GatewayClient client =
+        GatewayClient.builder(runtime, credentials).setFirstSequence(firstSequence).open()) {
+      List<Submission> submissions =
+          new ArrayList<>(operations.stream().map(client::submit).toList());
+      wait.awaitSubmissions(submissions, progress, () -> relayRotation(submissions.getLast()));
+      while (submissions.stream().anyMatch(AdminSession::hasLostNumber)) {
+        progress.accept("Another entry has used a sequence number; signing again.");
+        submissions.replaceAll(
+            submission ->
+                hasLostNumber(submission)
+                    ? client.submit(submission.getContent().operation())
+                    : submission);
+        wait.awaitSubmissions(submissions, progress, () -> relayRotation(submissions.getLast()));
+      }
+      for (Submission submission : submissions) {
+        results.add(new Result(submission.getContent(), findResult(submission)));
+      }
+      if (!results.stream().allMatch(entry -> wait.isSettled(entry.result))) {
+        progress.accept(
+            "Not final within %d s, so a recovery could still undo it. Repeat the command; if this attempt survived, the next is rejected as already done. %s"
+                .formatted(wait.getTimeout().toSeconds(), client.getStatus().lastError()));
+        return results;
+      }
+    }
+    if (results.stream().anyMatch(this::precedesEndOfReplay)) {
+      awaitEndOfReplay();
+      results.forEach(this::requireUnrevokedGateway);
+    }
+    return results;
+  }
+
+  /** The ledger gives no receipt for the revocation of an id that is not registered. */
+  private void requireKnownTarget(Operation operation) {
+    if (operation instanceof Operation.RevokeGateway(int gatewayId)) {
+      InvalidDataException.require(
+          queries.findGateway(gatewayId) != null,
+          "no replica knows gateway %s; nothing was sent",
+          Ids.formatGatewayId(gatewayId));
+    }
+  }
+
+  private static boolean hasLostNumber(Submission submission) {
+    CompletableFuture<SubmissionResult> result = submission.getFinal();
+    return switch (result.state()) {
+      case SUCCESS -> result.resultNow().getOutcome() == SubmissionResult.Kind.CANCELLED;
+      case FAILED -> result.exceptionNow() instanceof SequenceConflictException;
+      case RUNNING, CANCELLED -> false;
+    };
+  }
+
+  /**
+   * An executed rotation has invalidated the access token, so only its own signature can fetch a
+   * lost receipt. Returns whether that has settled it.
+   */
+  private boolean relayRotation(Submission submission) {
+    EntryContent content = submission.getContent();
+    if (!(content.operation() instanceof Operation.RotateAdminKey)
+        || submission.getSaved().isDone()
+        || System.nanoTime() - lastRelayNanos < RELAY_INTERVAL.toNanos()) {
+      return false;
+    }
+    EpochHistory history = runtime.getHistory();
+    Entry entry = Entry.sign(history.getChainId(), history.getEpoch(), content, credentials.key());
+    try {
+      relayedReceipts.clear();
+      relayedReceipts.putAll(
+          new GovernanceClient(runtime)
+              .submitAdminEntries(List.of(entry), RELAY_INTERVAL, _ -> {}));
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+    lastRelayNanos = System.nanoTime();
+    return wait.isSettled(findResult(submission));
+  }
+
+  private SubmissionResult findResult(Submission submission) {
+    return submission.getSaved().isDone()
+        ? submission.getCurrentResult()
+        : new SubmissionResult(relayedReceipts.get(submission.getContent()), null, null);
+  }
+
+  /** No new entry executes before a replay has ended. */
+  private boolean precedesEndOfReplay(Result entry) {
+    BlockHeader header = Objects.requireNonNull(entry.result.receipt()).blockProof().header();
+    return header.hasFlag(BlockHeader.REPLAY) || header.epoch() < runtime.getHistory().getEpoch();
+  }
+
+  private void awaitEndOfReplay() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + wait.getTimeout().toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      Committee committee = runtime.getHistory().getCommittee();
+      long writableCount =
+          new GovernanceClient(runtime)
+              .collectStatuses(committee.getSeats()).values().stream()
+                  .filter(
+                      status ->
+                          status.getWritable()
+                              && status.getView().getEpoch() >= committee.getEpoch())
+                  .count();
+      if (writableCount > Thresholds.getFaultBound(committee.getSize())) {
+        return;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+    throw new CommandException(
+        ExitCodes.UNAVAILABLE,
+        "a recovery's replay has not ended, and can still change the effect; repeat the command");
+  }
+
+  /** A replay revokes a gateway that a replaced admin key has registered. */
+  private void requireUnrevokedGateway(Result entry) {
+    if (entry.result.getOutcome() == SubmissionResult.Kind.APPLIED
+        && entry.content.operation() instanceof Operation.RegisterGateway(int gatewayId, _)) {
+      Wire.Gateway gateway = queries.findGateway(gatewayId);
+      InvalidDataException.require(
+          gateway == null || !gateway.getRevoked(),
+          "a recovery has revoked gateway %s; register another id",
+          Ids.formatGatewayId(gatewayId));
+    }
+  }
+}

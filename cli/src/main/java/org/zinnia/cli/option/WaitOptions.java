@@ -1,0 +1,93 @@
+package org.zinnia.cli.option;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.ThrottledProgress;
+import org.zinnia.client.Submission;
+import org.zinnia.client.SubmissionResult;
+import picocli.CommandLine.Option;
+
+/** How long, and for which receipt, a command waits. */
+public final class WaitOptions {
+  @Option(
+      names = "--wait",
+      paramLabel = "LEVEL",
+      description =
+          "SAVED accepts a payment or change that applied but is not final. A rejection or a cancel must always be FINAL.")
+  private SubmissionResult.Finality finality = SubmissionResult.Finality.FINAL;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the next receipt.")
+  private int timeoutSeconds = 30;
+
+  public Duration getTimeout() {
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+
+  /** An outcome that invites another payment is settled only when no recovery can change it. */
+  public boolean isSettled(SubmissionResult result) {
+    return result.getFinality() == SubmissionResult.Finality.FINAL
+        || (finality == SubmissionResult.Finality.SAVED
+            && result.getOutcome() == SubmissionResult.Kind.APPLIED);
+  }
+
+  /** Returns the exit code for one entry, of a command that aims at {@code successKind}. */
+  public int selectExitCode(SubmissionResult result, SubmissionResult.Kind successKind) {
+    if (result.getOutcome() == successKind && isSettled(result)) {
+      return ExitCodes.SUCCESS;
+    }
+    return result.getFinality() == SubmissionResult.Finality.FINAL
+        ? ExitCodes.INVALID
+        : ExitCodes.UNAVAILABLE;
+  }
+
+  /**
+   * Waits until every submission is settled or has failed, or until none has made progress for the
+   * timeout. Read the outcomes with {@link Submission#getCurrentResult} afterwards.
+   */
+  public void awaitSubmissions(List<Submission> submissions, Consumer<String> progress)
+      throws InterruptedException {
+    awaitSubmissions(submissions, progress, () -> false);
+  }
+
+  /** Also returns once {@code isSettledOtherwise}, which is polled, is true. */
+  public void awaitSubmissions(
+      List<Submission> submissions, Consumer<String> progress, BooleanSupplier isSettledOtherwise)
+      throws InterruptedException {
+    List<Submission> unsettled = new ArrayList<>(submissions);
+    ThrottledProgress throttled = new ThrottledProgress(progress);
+    long lowestCount = Long.MAX_VALUE;
+    long deadlineNanos = 0;
+    while (true) {
+      unsettled.removeIf(
+          submission -> submission.getFinal().isDone() || isSettled(submission.getCurrentResult()));
+      long unsavedCount =
+          unsettled.stream().filter(submission -> !submission.getSaved().isDone()).count();
+      if (unsettled.size() + unsavedCount < lowestCount) {
+        lowestCount = unsettled.size() + unsavedCount;
+        deadlineNanos = System.nanoTime() + getTimeout().toNanos();
+      }
+      if (unsettled.isEmpty()
+          || System.nanoTime() - deadlineNanos >= 0
+          || isSettledOtherwise.getAsBoolean()) {
+        return;
+      }
+      if (submissions.size() > 1) {
+        throttled.accept(
+            "%d of %d saved, %d settled"
+                .formatted(
+                    submissions.size() - unsavedCount,
+                    submissions.size(),
+                    submissions.size() - unsettled.size()));
+      }
+      // A recovery replaces the futures, so they are polled; less often if there are many.
+      Thread.sleep(10 + unsettled.size() / 1_000);
+    }
+  }
+}

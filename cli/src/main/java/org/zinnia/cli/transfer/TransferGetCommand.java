@@ -1,0 +1,92 @@
+package org.zinnia.cli.transfer;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.IdParser;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "get",
+    description = {
+      "Show the verified outcome of one of the gateway's sequence numbers.",
+      "Exit code 0: applied. 1: rejected or cancelled, and final. 3: the outcome is unknown or not final."
+    },
+    footer = "  zinnia transfer get 0 --genesis genesis.json --gateway 0:1 --key gateway.key")
+final class TransferGetCommand extends ResultCommand {
+  private static final long POLL_MILLIS = 250;
+
+  @Parameters(paramLabel = "SEQUENCE", description = "The sequence number that 'submit' printed.")
+  private Long sequence;
+
+  @Option(
+      names = "--sender",
+      paramLabel = "BANK:INDEX",
+      description =
+          "The gateway that sent it, such as a revoked one of the caller's bank. Default: the caller.")
+  private @Nullable String sender;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    InvalidDataException.require(sequence >= 0, "sequence number %d is negative", sequence);
+    int gatewayId = sender == null ? caller.getGatewayId() : IdParser.parseGatewayId(sender);
+    try (ClientRuntime runtime = caller.createRuntime()) {
+      QueryClient queries = caller.createQueryClient(runtime);
+      try {
+        return reportTransfer(runtime, queries, gatewayId);
+      } catch (InvalidDataException exception) {
+        throw describeRefusal(ExitCodes.UNAVAILABLE, exception);
+      }
+    }
+  }
+
+  private int reportTransfer(ClientRuntime runtime, QueryClient queries, int gatewayId)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + wait.getTimeout().toNanos();
+    QueryClient.TransferReading reading = queries.getTransfer(gatewayId, sequence);
+    SubmissionResult result = createResult(reading);
+    while (result.receipt() != null
+        && !wait.isSettled(result)
+        && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL_MILLIS);
+      // Any replica can show that the receipt is final, so the first cannot withhold that.
+      QueryClient.ReceiptStatus status = queries.submitReceipt(result.receipt());
+      if (status != null
+          && status.inHistory() != null
+          && status.inHistory().blockProof().isFinal()) {
+        result = new SubmissionResult(status.inHistory(), null, null);
+      } else if (result.receipt().getEpoch() < runtime.getHistory().getEpoch()) {
+        reading = queries.getTransfer(gatewayId, sequence);
+        result = createResult(reading);
+      }
+    }
+    Wire.GetTransferResponse response =
+        reading == null ? Wire.GetTransferResponse.getDefaultInstance() : reading.response();
+    EntryFields entry =
+        response.getDisposition() == Wire.Disposition.DISPOSITION_UNSPECIFIED
+            ? new EntryFields(gatewayId, sequence, null, null, null)
+            : new EntryFields(
+                gatewayId,
+                sequence,
+                null,
+                response.getDisposition().name().replace("DISPOSITION_", ""),
+                response.getPreviousOutcome().name().replace("OUTCOME_", ""));
+    // UNUSED
+    int exitCode = reportResult(runtime, entry, result, SubmissionResult.Kind.APPLIED);
+    if (exitCode == ExitCodes.UNAVAILABLE && result.receipt() != null) {
+      printProgress(NOT_FINAL_ADVICE);
+    }
+    return exitCode;
+  }
+
+  private static SubmissionResult createResult(QueryClient.@Nullable TransferReading reading) {
+    return new SubmissionResult(reading == null ? null : reading.receipt(), null, null);
+  }
+}

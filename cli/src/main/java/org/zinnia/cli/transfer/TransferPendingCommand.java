@@ -1,0 +1,88 @@
+package org.zinnia.cli.transfer;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.option.CallerOptions;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.Submission;
+import org.zinnia.client.SubmissionResult;
+import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "pending",
+    description = {
+      "List the journal's transfers that are not final. It sends none of them, and works without a replica.",
+      "To finish one, repeat its 'submit' or run 'cancel'."
+    },
+    footer = "  zinnia transfer pending --genesis genesis.json --gateway 0:1 --key gateway.key")
+final class TransferPendingCommand extends BaseCommand {
+  /** Long enough for the client to ask another replica whether its saved receipts are final. */
+  private static final Duration FINALITY_TIMEOUT = Duration.ofSeconds(3);
+
+  @Mixin private CallerOptions caller;
+
+  @Mixin private JournalOptions journal;
+
+  static String formatLine(Submission submission, SubmissionResult result) {
+    String operation =
+        submission.getContent().operation() instanceof Operation.Transfer transfer
+            ? "%d from %s to %s"
+                .formatted(
+                    transfer.amount(),
+                    Ids.formatAccountId(transfer.debitAccount()),
+                    Ids.formatAccountId(transfer.creditAccount()))
+            : "";
+    return "%-10d %-9s %-5s %s  %s"
+        .formatted(
+            submission.getSequence(),
+            result.getOutcome(),
+            Objects.toString(result.getFinality(), ""),
+            operation,
+            Objects.toString(submission.getIdempotencyKey(), ""));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ClientRuntime runtime = caller.createRuntime();
+        GatewayClient client = journal.openClient(runtime, caller)) {
+      awaitSavedTransfers(client);
+      ObjectNode json = createObject();
+      ArrayNode transfers = json.putArray("transfers");
+      List<String> lines = new ArrayList<>();
+      for (Submission submission : client.listOpenSubmissions()) {
+        SubmissionResult result = submission.getCurrentResult();
+        transfers
+            .addObject()
+            .put("sequence", Long.toString(submission.getSequence()))
+            .put("idempotency_key", submission.getIdempotencyKey())
+            .put("outcome", result.getOutcome().name())
+            .put("finality", Objects.toString(result.getFinality(), null))
+            .set("operation", RecordMapper.toJson(submission.getContent().operation()));
+        lines.add(formatLine(submission, result));
+      }
+      printResult(json, lines.isEmpty() ? List.of("No transfer is pending.") : lines);
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private static void awaitSavedTransfers(GatewayClient client) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + FINALITY_TIMEOUT.toNanos();
+    for (Submission submission : client.listOpenSubmissions()) {
+      if (submission.getSaved().isDone() && !submission.getFinal().isDone()) {
+        submission.awaitFinal(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      }
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.cli.TestConsortium.GENESIS;
+
+import com.google.common.util.concurrent.Futures;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Bank 0 runs commands on the branch that loses, because it has fewer entries. */
+@Timeout(300)
+class CommandsAcrossForkTest {
+  private static final String CALLER = GENESIS + " --gateway 0:1 --key @bank0/gateway.key";
+  private static final String ADMIN = " --admin-key @bank0/admin.key" + GENESIS;
+  private static final String SAVED = " --wait saved --timeout 120";
+  private static final String OTHER_BANKS_ENTRIES =
+      "account create 1:10 --currency EUR --count 5 --admin-key @bank1/admin.key" + GENESIS + SAVED;
+
+  @TempDir Path directory;
+  private TestConsortium banks;
+
+  @BeforeEach
+  void startChain() throws IOException {
+    banks = new TestConsortium(directory);
+    banks.startChain();
+  }
+
+  @AfterEach
+  void stopChain() throws IOException {
+    banks.close();
+  }
+
+  @Test
+  void invitesNoSecondPaymentAfterACancelOnTheDisplacedBranch() throws IOException {
+    var fork = new ForkedConsortium(banks, directory);
+    // The winner has the signed transfer. The second journal stands for a receipt that was lost.
+    fork.runBranch(
+        1,
+        () -> {
+          banks.runJson(
+              0,
+              "transfer submit --from 0:0 --to 1:0 --amount 400 --idempotency-key invoice-17 --journal @unseen"
+                  + CALLER
+                  + SAVED);
+          banks.runJson(0, OTHER_BANKS_ENTRIES);
+        });
+    String cancel = "transfer cancel 0 --wait saved" + CALLER;
+    fork.runBranch(
+        0,
+        () -> {
+          TestConsortium.waitUntil(
+              () ->
+                  banks
+                      .runJson(3, cancel + " --timeout 2")
+                      .get("outcome")
+                      .asString()
+                      .equals("CANCELLED"));
+          assertThat(
+                  banks
+                      .runJson(3, "transfer get 0 --timeout 1" + CALLER)
+                      .get("finality")
+                      .asString())
+              .isEqualTo("SAVED");
+        });
+    fork.recoverFromFork();
+
+    JsonNode repeated = banks.runJson(1, cancel + " --timeout 120");
+    assertThat(repeated.get("outcome").asString()).isEqualTo("APPLIED");
+    assertThat(repeated.get("previous_outcome").asString()).isEqualTo("CANCELLED");
+    assertThat(banks.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
+        .isEqualTo("600");
+    assertThat(banks.runJson(0, "transfer reversals @reversals" + CALLER).get("files")).hasSize(1);
+  }
+
+  @Test
+  void reportsTheReversalWhenAPaymentIsRepeated() throws IOException {
+    banks.generateKey("bank0/second.key");
+    banks.runJson(0, "gateway add 0:2 --public-key @bank0/second.key" + ADMIN);
+    String payment =
+        "transfer submit --from 0:0 --to 1:0 --amount 1000 --idempotency-key invoice-17"
+            + CALLER
+            + SAVED;
+    String drain =
+        "transfer submit --from 0:0 --to 0:1 --amount 1 --gateway 0:2 --key @bank0/second.key"
+            + GENESIS
+            + SAVED;
+    var fork = new ForkedConsortium(banks, directory);
+    fork.runBranch(0, () -> banks.runJson(0, payment));
+    fork.runBranch(1, () -> List.of(drain, drain).forEach(command -> banks.runJson(0, command)));
+    fork.recoverFromFork();
+
+    assertThat(banks.runJson(1, "transfer get 0" + CALLER).get("disposition").asString())
+        .isEqualTo("REVERTED");
+    assertThat(banks.runJson(1, payment).get("outcome").asString()).isEqualTo("REJECTED");
+    assertThat(directory.resolve("genesis.json.epochs")).isNotEmptyFile();
+  }
+
+  @Test
+  void signsARevocationAgainIfTheWinnerUsedItsNumber() throws IOException {
+    var fork = new ForkedConsortium(banks, directory);
+    fork.runBranch(
+        1, () -> banks.runJson(0, "account create 0:10 --currency EUR --count 2" + ADMIN + SAVED));
+
+    JsonNode revocation = runThroughRecovery(fork, "gateway revoke 0:1" + ADMIN);
+
+    assertThat(revocation.at("/entries/0/sequence").asString()).isEqualTo("2");
+    assertThat(revocation.at("/entries/0/finality").asString()).isEqualTo("FINAL");
+    banks.assertError(1, "transfer submit --from 0:0 --to 2:0 --amount 1000" + CALLER, "revoked");
+  }
+
+  @Test
+  void confirmsAReplayedRotationWhoseKeySignsProposalsOneEpochLater() throws IOException {
+    banks.generateKey("bank0/new-admin.key");
+    String newAdmin = " --admin-key @bank0/new-admin.key" + GENESIS;
+    var fork = new ForkedConsortium(banks, directory);
+    fork.runBranch(1, () -> banks.runJson(0, OTHER_BANKS_ENTRIES));
+
+    runThroughRecovery(fork, "member rotate-admin-key 0 --new-key @bank0/new-admin.key" + ADMIN);
+
+    banks.runJson(0, "account create 0:10 --currency EUR" + newAdmin);
+    banks.assertError(1, "account create 0:11 --currency EUR" + ADMIN, "not signed by the key");
+    banks.runJson(
+        0, "proposal create committee-change --keep-seats --output @first.json" + GENESIS);
+    banks.runJson(1, "proposal sign @first.json" + newAdmin);
+    banks.signProposal("first.json", 0, 1, 2, 3);
+    banks.runJson(0, "proposal submit @first.json --timeout 120" + GENESIS);
+    banks.waitUntilSigning(2, 2);
+    banks.runJson(
+        0, "proposal create committee-change --keep-seats --output @second.json" + GENESIS);
+    banks.runJson(0, "proposal sign @second.json" + newAdmin);
+  }
+
+  /** Starts {@code command} on bank 0's branch, where it must not end, and expects exit code 0. */
+  private JsonNode runThroughRecovery(ForkedConsortium fork, String command) throws IOException {
+    var result = new FutureTask<>(() -> banks.runJson(0, command + " --timeout 200"));
+    fork.runBranch(
+        0,
+        () -> {
+          Thread.ofPlatform().daemon().start(result);
+          fork.waitUntilCommitted(1);
+          assertThatThrownBy(() -> result.get(2, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+        });
+    fork.recoverFromFork();
+    return Futures.getUnchecked(result);
+  }
+}

@@ -1,0 +1,116 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.cli.TestConsortium.GENESIS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Pays from account 0:0, which has 10.00 EUR, through more than one journal or attempt. */
+@Timeout(300)
+class JournalCommandsTest {
+  private static final String CALLER = GENESIS + " --gateway 0:1 --key @bank0/gateway.key";
+  private static final String ADMIN = " --admin-key @bank0/admin.key" + GENESIS;
+  private static final String SUBMIT_FILE = "transfer submit @file.csv" + CALLER;
+  private static final String SUBMIT_ONE =
+      "transfer submit --from 0:0 --to 1:0 --amount 8" + CALLER + " --idempotency-key ";
+
+  @TempDir Path directory;
+  private TestConsortium banks;
+
+  @BeforeEach
+  void startChain() throws IOException {
+    banks = new TestConsortium(directory);
+    banks.startChain();
+    Files.writeString(
+        directory.resolve("file.csv"),
+        """
+        id,debit_index,credit_bic,credit_index,amount,currency
+        a,0,BANKDEF1,0,0.01,EUR
+        b,0,BANKDEF1,0,0.02,EUR
+        c,0,BANKDEF1,0,0.04,EUR
+        """);
+  }
+
+  @AfterEach
+  void stopChain() throws IOException {
+    banks.close();
+  }
+
+  @Test
+  void paysNothingTwiceThroughAnEmptyOrOutdatedJournal() {
+    banks.runJson(0, SUBMIT_FILE);
+
+    assertThat(banks.runJson(0, SUBMIT_FILE + " --journal @standby").get("repeated_count").asInt())
+        .isEqualTo(3);
+    banks.runJson(0, SUBMIT_ONE + "order --journal @standby");
+    assertThat(banks.runJson(0, SUBMIT_ONE + "order").get("sequence").asString()).isEqualTo("3");
+    assertBalance(1000 - 7 - 8);
+
+    banks.runJson(0, "transfer cancel 4" + CALLER);
+    banks.assertError(3, SUBMIT_ONE + "next --journal @standby", "--first-sequence 5");
+    banks.runJson(0, SUBMIT_ONE + "next --journal @standby --first-sequence 5");
+    assertBalance(1000 - 7 - 16);
+  }
+
+  @Test
+  void sendsOnlyWhatEachCommandNames() throws IOException {
+    leaveFilePending();
+
+    banks.runJson(0, "transfer cancel 0" + CALLER);
+    banks.runJson(0, SUBMIT_ONE + "order");
+    assertThat(banks.runJson(0, "transfer pending" + CALLER).findValuesAsString("idempotency_key"))
+        .containsExactly("b", "c");
+    banks.runJson(1, "transfer cancel 1 99" + CALLER);
+    assertThat(banks.runJson(0, "transfer cancel --all" + CALLER).findValuesAsString("outcome"))
+        .containsExactly("CANCELLED", "CANCELLED");
+    assertThat(banks.runJson(0, "transfer pending" + CALLER).get("transfers")).isEmpty();
+    assertThat(banks.runJson(1, SUBMIT_FILE).get("cancelled_count").asInt()).isEqualTo(3);
+    assertBalance(1000 - 8);
+  }
+
+  @Test
+  void callsNoOrderRejectedWhenTheCredentialsAreRefused() throws IOException {
+    banks.runJson(0, SUBMIT_ONE + "paid");
+    leaveFilePending();
+    banks.runJson(0, "gateway revoke 0:1" + ADMIN);
+
+    for (String command :
+        List.of(
+            SUBMIT_ONE + "paid",
+            SUBMIT_FILE,
+            "transfer get 0" + CALLER,
+            "transfer cancel 1" + CALLER)) {
+      banks.assertError(3, command, "--sender");
+    }
+    assertThat(banks.runJson(0, "transfer pending" + CALLER).findValuesAsString("sequence"))
+        .containsExactly("1", "2", "3");
+    String asAdmin = " --sender 0:1 --gateway 0:0 --key @bank0/admin.key" + GENESIS;
+    assertThat(banks.runJson(0, "transfer get 0" + asAdmin).get("outcome").asString())
+        .isEqualTo("APPLIED");
+    banks.assertError(1, "gateway revoke 0:7" + ADMIN, "no replica knows gateway 0:7");
+  }
+
+  private void leaveFilePending() throws IOException {
+    banks.stopNode("bank2");
+    banks.stopNode("bank3");
+    TestConsortium.waitUntil(() -> banks.streamSigningNodes(0).findAny().isEmpty());
+    assertThat(banks.runJson(3, SUBMIT_FILE + " --timeout 1").get("unknown_count").asInt())
+        .isEqualTo(3);
+    banks.startNode("bank2");
+    banks.startNode("bank3");
+    banks.waitUntilSigning(0, 4);
+  }
+
+  private void assertBalance(long expected) {
+    assertThat(banks.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
+        .isEqualTo(Long.toString(expected));
+  }
+}

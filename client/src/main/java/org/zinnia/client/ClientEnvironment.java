@@ -1,0 +1,56 @@
+package org.zinnia.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.zinnia.io.NettyTransport;
+
+/**
+ * Every thread, clock and connection that a {@link GatewayClient} uses. A simulator supplies its
+ * own, and so runs the library's logic in simulated time.
+ *
+ * @param workers for name resolution and bulk verification, which must not stall a loop
+ * @param journalWriter for the journals' blocking writes; may run them on the calling thread
+ * @param clock the wall clock, for access tokens and the journal's retention
+ * @param shutdown releases all of these
+ */
+public record ClientEnvironment(
+    List<? extends ClientLoop> loops,
+    ClientTransport transport,
+    Executor workers,
+    Executor journalWriter,
+    InstantSource clock,
+    Runnable shutdown) {
+  /** Returns the environment of a real process, with {@code threadCount} event loops. */
+  public static ClientEnvironment create(int threadCount) {
+    EventLoopGroup eventLoops =
+        NettyTransport.createDeferringLoops(
+            "zinnia-client", threadCount, Duration.ofMillis(NettyLoop.TICK_MILLIS), true);
+    List<NettyLoop> loops = new ArrayList<>();
+    eventLoops.forEach(executor -> loops.add(new NettyLoop((EventLoop) executor)));
+    ExecutorService workers =
+        Executors.newFixedThreadPool(
+            threadCount + 1, new DefaultThreadFactory("zinnia-client-worker", true));
+    ReplicaChannels channels = new ReplicaChannels(eventLoops, workers);
+    return new ClientEnvironment(
+        loops,
+        channels,
+        workers,
+        // Its idle threads end by themselves, so a journal can still close after the runtime.
+        Executors.newCachedThreadPool(new DefaultThreadFactory("zinnia-client-journal", true)),
+        InstantSource.system(),
+        () -> {
+          channels.close();
+          eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+          workers.shutdownNow();
+        });
+  }
+}

@@ -1,0 +1,130 @@
+package org.zinnia.client;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.document.TrustFile;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.TrustState;
+
+/** The epoch records that a runtime has verified, and their copies on disk. Thread-safe. */
+final class EpochFollower {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EpochFollower.class);
+  private static final long COMPARISON_INTERVAL_MILLIS = 10_000;
+  private static final long REFRESH_INTERVAL_MILLIS = 1_000;
+
+  private final EpochHistory anchor;
+  private final Map<Path, TrustFile> files = new LinkedHashMap<>();
+  private final Map<Integer, Long> nextComparisonMillis = new HashMap<>();
+  private volatile TrustState state;
+  private volatile long nextRefreshMillis;
+
+  EpochFollower(EpochHistory anchor) {
+    this.anchor = anchor;
+    state = TrustState.of(anchor);
+    registerReplicaKeys();
+  }
+
+  TrustState getState() {
+    return state;
+  }
+
+  /** Adopts the records in {@code path}, and stores every verified one there from now on. */
+  synchronized void addFile(Path path) throws IOException {
+    TrustFile file = TrustFile.open(anchor, path);
+    replaceState(state.mergeStored(file.getState().encode()));
+    files.put(path, file);
+    state.getHistory().getRecords().forEach(this::storeRecord);
+    Optional.ofNullable(state.getRivalRecord()).ifPresent(this::storeRecord);
+  }
+
+  synchronized void removeFile(Path path) {
+    files.remove(path);
+  }
+
+  /** Throws {@link InvalidDataException} at the first invalid record. */
+  synchronized void acceptRecords(List<ByteString> records) {
+    for (ByteString bytes : records) {
+      EpochRecord record = WireCodec.decodeValue(bytes, EpochRecord::read);
+      TrustState next = state.acceptRecord(record);
+      if (next != state) {
+        storeRecord(record);
+        replaceState(next);
+      }
+    }
+  }
+
+  /** Returns whether {@code view} claims another decision for an epoch that is known here. */
+  boolean isContradictedBy(Wire.ReplicaView view) {
+    List<EpochRecord> records = state.getHistory().getRecords();
+    return !view.getDecisionHash().isEmpty()
+        && view.getEpoch() > 0
+        && view.getEpoch() <= records.size()
+        && !view.getDecisionHash()
+            .equals(WireCodec.encodeDecisionHash(records.get(view.getEpoch() - 1)));
+  }
+
+  /** Returns whether a quorum of replicas has just been asked for newer records. */
+  boolean isRefreshed(long nowMillis) {
+    return nowMillis < nextRefreshMillis;
+  }
+
+  void recordRefresh(long nowMillis) {
+    nextRefreshMillis = nowMillis + REFRESH_INTERVAL_MILLIS;
+  }
+
+  /** Limits how often a replica's claim makes this process fetch its records. */
+  synchronized boolean claimComparison(int bank, long nowMillis) {
+    boolean isDue = nowMillis >= nextComparisonMillis.getOrDefault(bank, 0L);
+    if (isDue) {
+      nextComparisonMillis.put(bank, nowMillis + COMPARISON_INTERVAL_MILLIS);
+    }
+    return isDue;
+  }
+
+  /** A process that cannot store a record is still safer with it than without. */
+  private void storeRecord(EpochRecord record) {
+    files.forEach(
+        (path, file) -> {
+          try {
+            file.acceptRecord(record);
+          } catch (IOException | InvalidDataException exception) {
+            LOGGER.error(
+                "cannot store the record of epoch {} in {}: {}",
+                record.getClosedEpoch(),
+                path,
+                exception.toString());
+          }
+        });
+  }
+
+  private void replaceState(TrustState next) {
+    if (next.findAlarm() != null && next.getRivalRecord() != state.getRivalRecord()) {
+      LOGGER.error("{}", next.findAlarm());
+    }
+    state = next;
+    registerReplicaKeys();
+  }
+
+  private void registerReplicaKeys() {
+    EpochHistory history = state.getHistory();
+    SignatureVerifier verifier = history.getVerifier().signatureVerifier();
+    history
+        .getCommittee()
+        .getSeats()
+        .values()
+        .forEach(replica -> verifier.registerKey(replica.replicaKey()));
+  }
+}

@@ -1,0 +1,49 @@
+package org.zinnia.client;
+
+/**
+ * Cancels unused numbers that belong to no submission, such as those of a lost journal, once they
+ * keep the gateway's later entries beyond the ledger's gap bound. Runs on the client's loop.
+ */
+final class GapFiller {
+  private static final long SURVEY_INTERVAL_MILLIS = 2_000;
+
+  private final Caller caller;
+  private final SubmissionRegistry registry;
+  private final int gatewayId;
+  private boolean isSurveying;
+  private long nextSurveyMillis;
+
+  GapFiller(Caller caller, SubmissionRegistry registry, int gatewayId) {
+    this.caller = caller;
+    this.registry = registry;
+    this.gatewayId = gatewayId;
+  }
+
+  /** A replica has refused {@code sequence}, which this client sent, for its distance. */
+  void fillGapsBelow(long sequence) {
+    if (isSurveying || caller.getLoop().getNowMillis() < nextSurveyMillis) {
+      return;
+    }
+    isSurveying = true;
+    SequenceSurvey.surveyReplicas(caller, gatewayId)
+        .thenAccept(survey -> cancelUnused(survey, sequence))
+        .whenComplete(
+            (_, _) -> {
+              isSurveying = false;
+              nextSurveyMillis = caller.getLoop().getNowMillis() + SURVEY_INTERVAL_MILLIS;
+            });
+  }
+
+  /** Only a number below a used one is a gap, so a wrong first number cancels nothing. */
+  private void cancelUnused(SequenceSurvey.Result survey, long refusedSequence) {
+    long start = survey.getFirstUnused();
+    long end = Math.min(survey.nextSequence(), start + Outbox.GAP_BOUND);
+    for (long sequence = start;
+        refusedSequence - start >= Outbox.GAP_BOUND && sequence < end;
+        sequence++) {
+      if (!survey.isUsed(sequence) && !registry.hasSequence(sequence)) {
+        registry.registerCancel(sequence);
+      }
+    }
+  }
+}

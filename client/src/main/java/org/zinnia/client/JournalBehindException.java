@@ -1,0 +1,22 @@
+package org.zinnia.client;
+
+/**
+ * The log has entries of the gateway that its journal lacks, and they do not show which orders they
+ * were for. Nothing was sent. Once no order from before can be repeated, open the client with
+ * {@link GatewayClient.Builder#setFirstSequence} of {@link #getNextSequence}.
+ */
+public final class JournalBehindException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final long nextSequence;
+
+  JournalBehindException(String cause, long nextSequence) {
+    super("the journal is behind the log and cannot be completed: " + cause);
+    this.nextSequence = nextSequence;
+  }
+
+  /** Returns the number after the highest that the log has for the gateway. */
+  public long getNextSequence() {
+    return nextSequence;
+  }
+}

@@ -1,0 +1,288 @@
+package org.zinnia.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * Completes the journal from the log: at the start, and whenever a receipt shows that another
+ * journal has used a number. The client sends none of its own entries meanwhile.
+ *
+ * <p>It reads the final receipt of each number that the journal lacks, and cancels those that are
+ * unused, because their entries may be in flight. It repeats that until the log has nothing new.
+ * Runs on the client's loop.
+ */
+final class JournalCheck {
+  private static final int WINDOW_SIZE = 16_384;
+  private static final long RETRY_MILLIS = 1_000;
+
+  interface Handler {
+    /** Fetches the receipt of a submission whose number is used. */
+    void lookUpReceipt(Submission submission);
+
+    /** Looks up a held submission, or else sends it, although the check has not ended. */
+    void queueSubmission(Submission submission);
+
+    void onJournalComplete();
+
+    void onJournalBehind(JournalBehindException exception);
+  }
+
+  /**
+   * @param firstSequence the user answers for the orders below this number
+   * @param maximumImportCount the count of the retention
+   */
+  record Options(int gatewayId, long firstSequence, int maximumImportCount) {}
+
+  private final Caller caller;
+  private final ClientJournal journal;
+  private final SubmissionRegistry registry;
+  private final Handler handler;
+  private final Options options;
+  private final CompletableFuture<Boolean> firstAttempt = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> firstCompletion = new CompletableFuture<>();
+
+  /** The submissions whose receipts the check waits for. */
+  private final List<Submission> awaited = new ArrayList<>();
+
+  private final List<Submission> window = new ArrayList<>();
+  private SequenceSurvey.Result survey = new SequenceSurvey.Result(0, List.of(), 0);
+
+  /** The end of the last window. */
+  private long importedSequence;
+
+  private boolean needsSurvey = true;
+  private boolean isSurveying;
+  private long nextSurveyMillis;
+  private boolean isClosed;
+  private volatile boolean isComplete;
+  private final AtomicLong progressCount = new AtomicLong();
+  private volatile @Nullable String refusal;
+  private volatile String progress = "comparing the journal with the log";
+
+  JournalCheck(
+      Caller caller,
+      ClientJournal journal,
+      SubmissionRegistry registry,
+      Handler handler,
+      Options options) {
+    this.caller = caller;
+    this.journal = journal;
+    this.registry = registry;
+    this.handler = handler;
+    this.options = options;
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Returns whether a survey has ended, and so has fetched the newest epoch records. */
+  boolean hasSurveyed() {
+    return progressCount.get() > 0 || firstAttempt.isDone();
+  }
+
+  /** Returns what an incomplete check waits for. Any thread. */
+  String describeProgress() {
+    return progress;
+  }
+
+  /**
+   * Waits for the first check until it has made no progress for {@code timeout}, or with {@code
+   * endsOnFailure} until too few replicas answer. Returns whether it has ended. Not on the loop.
+   */
+  boolean awaitCompletion(Duration timeout, boolean endsOnFailure) throws InterruptedException {
+    for (long seenCount = -1; seenCount != progressCount.get(); ) {
+      seenCount = progressCount.get();
+      String cause = refusal;
+      if (cause != null && !endsOnFailure) {
+        throw new InvalidDataException(cause);
+      }
+      try {
+        return (endsOnFailure ? firstAttempt : firstCompletion)
+            .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (ExecutionException exception) {
+        throw (JournalBehindException) Objects.requireNonNull(exception.getCause());
+      } catch (TimeoutException exception) {
+        // The loop's condition decides.
+      }
+    }
+    return false;
+  }
+
+  /** Starts again, because the receipt of {@code submission} is of another journal's entry. */
+  void addForeignReceipt(Submission submission) {
+    awaited.add(submission);
+    needsSurvey = true;
+    isComplete = false;
+  }
+
+  /** A recovery has displaced the use of a number that the check waits for. */
+  void acceptUnused(Submission submission) {
+    if (isComplete || !awaited.contains(submission)) {
+      return;
+    }
+    if (submission.isHistorical) {
+      submission.isHeld = false;
+      handler.queueSubmission(submission);
+    } else {
+      awaited.remove(submission);
+      needsSurvey = true;
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    firstAttempt.complete(false);
+    firstCompletion.complete(false);
+  }
+
+  void runTasks() {
+    if (isComplete || isSurveying || isClosed) {
+      return;
+    }
+    if (awaited.removeIf(JournalCheck::isSettled)) {
+      progressCount.incrementAndGet();
+    }
+    if (!awaited.isEmpty()) {
+      progress =
+          "the journal is behind the log, and waits for %d final receipts from sequence number %d on"
+              .formatted(awaited.size(), awaited.getFirst().getSequence());
+      return;
+    }
+    try {
+      importWindow();
+      if (journal.getKnownSequence() < survey.nextSequence()) {
+        openWindow();
+      } else if (!needsSurvey) {
+        finishCheck();
+      } else if (caller.getLoop().getNowMillis() >= nextSurveyMillis) {
+        startSurvey();
+      }
+    } catch (JournalBehindException exception) {
+      firstAttempt.completeExceptionally(exception);
+      firstCompletion.completeExceptionally(exception);
+      handler.onJournalBehind(exception);
+    }
+  }
+
+  private void startSurvey() {
+    isSurveying = true;
+    needsSurvey = false;
+    SequenceSurvey.surveyReplicas(caller, options.gatewayId)
+        .whenCompleteAsync(
+            (result, failure) -> {
+              isSurveying = false;
+              refusal = failure instanceof InvalidDataException ? failure.getMessage() : null;
+              if (failure != null) {
+                needsSurvey = true;
+                nextSurveyMillis = caller.getLoop().getNowMillis() + RETRY_MILLIS;
+                progress =
+                    "cannot compare the journal with the log: " + Caller.describeFailure(failure);
+                firstAttempt.complete(false);
+              } else if (!isClosed) {
+                acceptSurvey(result);
+              }
+            },
+            caller.getLoop());
+  }
+
+  private void acceptSurvey(SequenceSurvey.Result result) {
+    survey = result;
+    progressCount.incrementAndGet();
+    registry.skipSequences(result.nextSequence());
+    for (Submission submission : registry.listSubmissions()) {
+      if (!submission.isHistorical
+          && submission.needsReceipt()
+          && result.isUsed(submission.getSequence())) {
+        submission.isKnownUsed = true;
+        awaited.add(submission);
+        handler.lookUpReceipt(submission);
+      }
+    }
+    runTasks();
+  }
+
+  private void openWindow() {
+    long end = survey.nextSequence();
+    long oldestRetained = end - options.maximumImportCount;
+    if (journal.getKnownSequence() < oldestRetained) {
+      requireAcknowledged(
+          oldestRetained - 1,
+          "it lacks %d entries, and the retention has %d"
+              .formatted(end - journal.getKnownSequence(), options.maximumImportCount));
+      journal.skipSequences(oldestRetained);
+    }
+    long start = journal.getKnownSequence();
+    importedSequence = Math.min(end, start + WINDOW_SIZE);
+    for (long sequence = start; sequence < importedSequence; sequence++) {
+      Submission lookup = registry.registerLookup(sequence);
+      if (lookup != null) {
+        lookup.isKnownUsed = survey.isUsed(sequence);
+        lookup.isHeld = lookup.isKnownUsed;
+        window.add(lookup);
+        handler.queueSubmission(lookup);
+      }
+    }
+    awaited.addAll(window);
+    needsSurvey = true;
+  }
+
+  private void importWindow() {
+    for (Submission lookup : window) {
+      if (lookup.isKnownUsed
+          && getReceipt(lookup).content().operation() instanceof Operation.Cancel) {
+        requireAcknowledged(
+            lookup.getSequence(),
+            "sequence number %d was cancelled, and the log does not say for which order"
+                .formatted(lookup.getSequence()));
+      }
+    }
+    long nowMillis = caller.getRuntime().getClock().millis();
+    window.forEach(
+        lookup ->
+            journal.appendEntry(
+                JournalEntry.importReceipt(getReceipt(lookup), nowMillis), () -> {}));
+    window.clear();
+    journal.skipSequences(importedSequence);
+  }
+
+  private void finishCheck() {
+    journal.skipSequences(options.firstSequence);
+    isComplete = true;
+    handler.onJournalComplete();
+    firstAttempt.complete(true);
+    firstCompletion.complete(true);
+  }
+
+  private void requireAcknowledged(long sequence, String cause) {
+    if (sequence >= options.firstSequence) {
+      throw new JournalBehindException(cause, survey.nextSequence());
+    }
+  }
+
+  /** Another journal's entry is imported only with a final receipt. */
+  private static boolean isSettled(Submission submission) {
+    if (submission.needsReceipt()) {
+      return false;
+    }
+    return submission.isProvenFinal
+        || !(submission.isHistorical || submission.isForeign(getReceipt(submission)));
+  }
+
+  private static Receipt getReceipt(Submission submission) {
+    return Objects.requireNonNull(submission.result.receipt());
+  }
+}

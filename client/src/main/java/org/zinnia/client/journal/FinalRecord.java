@@ -1,0 +1,114 @@
+package org.zinnia.client.journal;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * A final submission in a fixed length, under the hash by which it is looked up.
+ *
+ * @param entry has no idempotency key and no receipt
+ * @param isClaimed whether an idempotency key has been bound to this imported entry
+ */
+record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
+  static final int LENGTH = 96;
+  private static final int CHECKSUM_OFFSET = LENGTH - Integer.BYTES;
+
+  /** The first 128 bits of a SHA-256 hash, and a sequence number that orders equal hashes. */
+  record Key(long hashHigh, long hashLow, long sequence) implements Comparable<Key> {
+    private static final Comparator<Key> ORDER =
+        Comparator.comparingLong(Key::hashHigh)
+            .thenComparingLong(Key::hashLow)
+            .thenComparingLong(Key::sequence);
+
+    static Key forIdempotencyKey(String idempotencyKey, long sequence) {
+      return computeKey(new ByteWriter().writeByte(0).writeString(idempotencyKey), sequence);
+    }
+
+    /** For an imported entry. Transfers with one reference have one hash. */
+    static Key forOperation(Operation operation, long sequence) {
+      Operation identity =
+          operation instanceof Operation.Transfer transfer
+              ? new Operation.Transfer(0, 0, 0, transfer.reference())
+              : operation;
+      return computeKey(new ByteWriter().writeByte(1).write(identity), sequence);
+    }
+
+    static Key forReference(UUID reference, long sequence) {
+      return computeKey(new ByteWriter().writeByte(2).writeString(reference.toString()), sequence);
+    }
+
+    /** Returns the highest key with this hash. */
+    Key createUpperBound() {
+      return new Key(hashHigh, hashLow, Long.MAX_VALUE);
+    }
+
+    @Override
+    public int compareTo(Key other) {
+      return ORDER.compare(this, other);
+    }
+
+    private static Key computeKey(ByteWriter input, long sequence) {
+      Digest hash = Digest.compute(input);
+      return new Key(hash.word0(), hash.word1(), sequence);
+    }
+  }
+
+  /** Returns a record for each way in which {@code entry} can be looked up. */
+  static List<FinalRecord> createRecords(JournalEntry entry) {
+    String idempotencyKey = entry.idempotencyKey();
+    long sequence = entry.content().sequence();
+    JournalEntry stored = entry.withIdempotencyKey(null);
+    List<FinalRecord> records = new ArrayList<>(3);
+    if (idempotencyKey != null) {
+      records.add(new FinalRecord(Key.forIdempotencyKey(idempotencyKey, sequence), stored, true));
+    }
+    if (entry.content().operation() instanceof Operation.Transfer transfer) {
+      records.add(new FinalRecord(Key.forReference(transfer.reference(), sequence), stored, true));
+    }
+    if (entry.importedOutcome() != null
+        && !(entry.content().operation() instanceof Operation.Cancel)) {
+      records.add(
+          new FinalRecord(
+              Key.forOperation(entry.content().operation(), sequence),
+              stored,
+              idempotencyKey != null));
+    }
+    return records;
+  }
+
+  /** Returns whether {@code bytes}, of {@link #LENGTH}, end with their checksum. */
+  static boolean isIntact(ByteBuffer bytes) {
+    return bytes.getInt(CHECKSUM_OFFSET)
+        == FrameFile.computeChecksum(bytes.slice(0, CHECKSUM_OFFSET));
+  }
+
+  static Key decodeKey(ByteBuffer bytes) {
+    return new Key(
+        bytes.getLong(0),
+        bytes.getLong(Long.BYTES),
+        bytes.getLong(2 * Long.BYTES + 2 + Integer.BYTES));
+  }
+
+  static FinalRecord decode(ByteBuffer bytes) {
+    ByteReader reader =
+        new ByteReader(bytes.slice(2 * Long.BYTES, CHECKSUM_OFFSET - 2 * Long.BYTES));
+    boolean isClaimed = reader.readBoolean();
+    return new FinalRecord(
+        decodeKey(bytes), JournalEntry.read(reader, JournalFile.FORMAT_VERSION), isClaimed);
+  }
+
+  byte[] encode() {
+    ByteBuffer bytes = ByteBuffer.allocate(LENGTH).putLong(key.hashHigh).putLong(key.hashLow);
+    bytes.put(new ByteWriter(LENGTH).writeBoolean(isClaimed).write(entry).toBuffer());
+    return bytes
+        .putInt(CHECKSUM_OFFSET, FrameFile.computeChecksum(bytes.slice(0, CHECKSUM_OFFSET)))
+        .array();
+  }
+}

@@ -1,0 +1,272 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.client.MockChain.createTransfer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.journal.Retention;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+
+/** Two journals of one gateway, as on an active and a standby host. */
+class JournalCheckTest {
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+  @TempDir Path active;
+  @TempDir Path standby;
+
+  @Test
+  void completesAnEmptyJournalAndMatchesOrdersInAnyOrder() {
+    pay(active, 1, 2, 3);
+
+    assertThat(pay(standby, 3, 4, 1, 2))
+        .map(result -> result.receipt().content().sequence())
+        .containsExactly(2L, 3L, 0L, 1L);
+    assertThat(pay(standby, 1, 4))
+        .map(result -> result.receipt().content().sequence())
+        .containsExactly(0L, 3L);
+    assertThat(pay(active, 4, 5))
+        .map(result -> result.receipt().content().sequence())
+        .containsExactly(3L, 4L);
+    assertPaidOnce(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void completesACopyThatLacksTheNewestOrders() throws IOException {
+    pay(active, 1);
+    Files.copy(active.resolve("journal"), standby.resolve("journal"));
+    pay(active, 2, 3);
+
+    pay(standby, 3, 2, 1);
+
+    assertPaidOnce(1, 2, 3);
+  }
+
+  @Test
+  void paysNoPendingOrderThatTheStandbyHasPaidUnderAnotherNumber() {
+    leavePending(active, 1, 2);
+    pay(standby, 2);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      var first = client.submit("order-1", createTransfer(1));
+
+      var second = process.awaitFinal(client.submit("order-2", createTransfer(2)));
+      assertThat(second.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+      assertThat(second.receipt().content().sequence()).isZero();
+      assertThatThrownBy(() -> process.awaitFinal(first))
+          .hasCauseInstanceOf(SequenceConflictException.class);
+    }
+    assertThat(pay(active, 2).getFirst().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+    assertPaidOnce(2);
+  }
+
+  @Test
+  void holdsOrdersBackUntilEnoughReplicasHaveAnswered() {
+    pay(active, 1, 2);
+    cluster.replicas.stream().skip(1).forEach(replica -> replica.isSyncing = true);
+    cluster.replicas.get(0).claimedNextSequence = 0L;
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      var submissions =
+          Stream.of(2L, 1L, 3L)
+              .map(amount -> client.submit("order-" + amount, createTransfer(amount)))
+              .toList();
+      process.runFor(20_000);
+      assertThat(client.getStatus().lastError()).contains("cannot compare the journal");
+      assertPaidOnce(1, 2);
+
+      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+      assertThat(submissions)
+          .allMatch(
+              submission ->
+                  process.awaitFinal(submission).getOutcome() == SubmissionResult.Kind.APPLIED);
+    }
+    assertPaidOnce(1, 2, 3);
+  }
+
+  @Test
+  void believesOneReplicaOnlyWithAReceipt() {
+    pay(active, 1, 2);
+    cluster.replicas.get(0).claimedNextSequence = 1L << 40;
+    cluster.replicas.get(2).claimedNextSequence = 0L;
+    cluster.replicas.get(3).isSyncing = true;
+    pay(standby, 2, 3);
+    cluster.replicas.get(0).claimedNextSequence = 0L;
+
+    assertThat(pay(active, 3).getFirst().receipt().content().sequence()).isEqualTo(2);
+    assertPaidOnce(1, 2, 3);
+  }
+
+  @Test
+  void catchesUpWhenASecondInstanceUsesItsNextNumber() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      pay(standby, 1, 2);
+
+      var repeated = client.submit("order-2", createTransfer(2));
+
+      assertThat(process.awaitFinal(repeated).receipt().content().sequence()).isEqualTo(1);
+      assertThat(repeated.getSaved().join().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+      process.awaitFinal(client.submit("order-1", createTransfer(1)));
+    }
+    assertPaidOnce(1, 2);
+  }
+
+  @Test
+  void cancelsANumberThatMayStillBeInFlight() {
+    var chainId = cluster.chain.getHistory().getChainId();
+    var entries =
+        IntStream.of(0, 1)
+            .mapToObj(
+                sequence ->
+                    new EntryContent(MockChain.GATEWAY_ID, sequence, createTransfer(sequence + 1)))
+            .map(content -> Entry.sign(chainId, 0, content, MockChain.createKey("gateway")))
+            .toList();
+    cluster.chain.executeEntry(entries.getLast());
+
+    pay(standby, 1, 2);
+
+    assertThat(cluster.chain.executeEntry(entries.getFirst()).outcome())
+        .isEqualTo(Outcome.CANCELLED);
+    assertPaidOnce(1, 2);
+  }
+
+  @Test
+  void refusesUntilConfirmedIfTheMissingEntriesIncludeACancel() {
+    leavePending(active, 1);
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFinal(
+          process
+              .openClient(builder -> builder.setJournalDirectory(active).setResumePending(false))
+              .cancel(0));
+    }
+    pay(active, 2);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> cluster.openClient(builder -> builder.setJournalDirectory(standby)))
+          .isInstanceOfSatisfying(
+              JournalBehindException.class,
+              exception -> assertThat(exception.getNextSequence()).isEqualTo(2));
+    }
+    cluster
+        .openClient(builder -> builder.setJournalDirectory(standby).setFirstSequence(2))
+        .submit("order-2", createTransfer(2))
+        .getFinal()
+        .join();
+    assertPaidOnce(2);
+  }
+
+  @Test
+  void refusesIfMoreIsMissingThanTheRetentionHolds() {
+    pay(active, 1, 2, 3);
+
+    assertThatThrownBy(
+            () ->
+                cluster.openClient(
+                    builder ->
+                        builder
+                            .setJournalDirectory(standby)
+                            .setRetention(new Retention(Duration.ofDays(1), 2))))
+        .isInstanceOf(JournalBehindException.class)
+        .hasMessageContaining("lacks 3 entries");
+  }
+
+  @Test
+  void refusesAChangedOrderAndPermitsTheRepaymentOfARejectedOne() {
+    long excessive = MockChain.BALANCE + 1;
+    pay(active, 1, excessive);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      var changed = new Operation.Transfer(0, 1, 7, createTransfer(1).reference());
+      assertThatThrownBy(() -> client.submit("order-1", changed))
+          .hasMessageContaining("different operation");
+
+      assertThat(client.submit("first attempt", createTransfer(excessive)).getSequence())
+          .isEqualTo(1);
+      assertThat(client.submit("repayment", createTransfer(excessive)).getSequence()).isEqualTo(2);
+      assertThat(
+              client.findSubmissionByReference(createTransfer(excessive).reference()).getSequence())
+          .isEqualTo(2);
+      assertThat(client.findSubmissionByReference(createTransfer(1).reference()).getSequence())
+          .isZero();
+      assertThat(client.findSubmissionByReference(createTransfer(9).reference())).isNull();
+    }
+  }
+
+  @Test
+  void sendsOnlyTheNamedEntriesOfAJournalThatDoesNotResume() {
+    leavePending(active, 1, 2, 3);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client =
+          process.openClient(
+              builder -> builder.setJournalDirectory(active).setResumePending(false));
+      assertThat(process.awaitFinal(client.cancel(0)).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.CANCELLED);
+      process.awaitFinal(client.submit("order-3", createTransfer(3)));
+      process.awaitFinal(client.submit("order-4", createTransfer(4)));
+      process.runFor(30_000);
+
+      assertThat(client.listOpenSubmissions())
+          .map(Submission::getIdempotencyKey)
+          .containsExactly("order-2");
+    }
+    assertPaidOnce(3, 4);
+  }
+
+  @Test
+  void refusesAnIdempotencyKeyWithoutAJournal() {
+    assertThatThrownBy(() -> cluster.openClient().submit("order-1", createTransfer(1)))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("needs a journal");
+  }
+
+  private List<SubmissionResult> pay(Path journal, long... amounts) {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(journal);
+      process.runUntil(
+          () -> {
+            cluster.chain.certifyCheckpoint();
+            return !client.getStatus().lastError().contains("journal");
+          });
+      return Arrays.stream(amounts)
+          .mapToObj(
+              amount ->
+                  process.awaitFinal(client.submit("order-" + amount, createTransfer(amount))))
+          .toList();
+    }
+  }
+
+  private void leavePending(Path journal, long... amounts) {
+    cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(journal);
+      Arrays.stream(amounts)
+          .forEach(amount -> client.submit("order-" + amount, createTransfer(amount)));
+      process.runFor(1_000);
+    }
+    cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
+  }
+
+  private void assertPaidOnce(long... amounts) {
+    assertThat(cluster.chain.listOperations())
+        .filteredOn(Operation.Transfer.class::isInstance)
+        .containsExactlyInAnyOrderElementsOf(
+            Arrays.stream(amounts).mapToObj(MockChain::createTransfer).toList());
+  }
+}

@@ -1,0 +1,161 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.client.MockChain.createTransfer;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Outcome;
+
+/** No result outlives a recovery that displaces it, and no closed epoch produces one. */
+class SurvivingOutcomeTest {
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+  @TempDir Path directory;
+
+  @Test
+  void withdrawsASavedResultWhenItsEpochCloses() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      var submission = client.submit("order", createTransfer(1));
+      assertThat(process.awaitSaved(submission).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+
+      cluster.setBehavior(MockReplica.Behavior.SILENT, 2, 3);
+      revertFirstTransfer();
+      process.runUntil(() -> client.getStatus().epoch() == 1);
+      assertThat(submission.getCurrentResult()).isEqualTo(SubmissionResult.UNKNOWN);
+
+      cluster.setBehavior(MockReplica.Behavior.HONEST, 2, 3);
+      assertThat(process.awaitSaved(client.submit("order", createTransfer(1))).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.REJECTED);
+    }
+  }
+
+  @Test
+  void reportsNoStoredReceiptThatWasDisplacedWhileTheGatewayWasDown() {
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitSaved(process.openClient(directory).submit("order", createTransfer(1)));
+    }
+    cluster.replicas.get(0).chain = cluster.chain.copyBranch();
+    cluster.replicas.get(1).chain = cluster.chain.copyBranch();
+    cluster.replicas.get(1).chain.certifyCheckpoint();
+    revertFirstTransfer();
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var result =
+          process.awaitSaved(process.openClient(directory).submit("order", createTransfer(1)));
+
+      assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.REJECTED);
+      assertThat(result.disposition()).isEqualTo(Disposition.REVERTED);
+    }
+  }
+
+  @Test
+  void reportsNoSequenceConflictThatARecoveryUndoes() {
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitSaved(process.openClient(builder -> builder).submit(createTransfer(1)));
+      var submission = process.openClient(builder -> builder).submit(createTransfer(2));
+      process.runFor(10_000);
+      assertThat(submission.getSaved()).isNotDone();
+
+      var entry = cluster.chain.listExecutions().getFirst().entry();
+      cluster.chain.recoverFromFork(0);
+      cluster.chain.appendBlock(
+          new Entry(1, submission.getContent(), entry.signature()), Outcome.APPLIED);
+
+      assertThat(process.awaitFinal(submission).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+  }
+
+  @Test
+  void provesTheReversalOfAFinalReceipt() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      var submission = client.submit("order", createTransfer(1));
+      process.awaitSaved(submission);
+      process.awaitFinal(submission);
+      cluster.replicas.forEach(replica -> replica.presentedReceipts.clear());
+      process.runUntil(
+          () ->
+              cluster.replicas.stream()
+                  .skip(1)
+                  .noneMatch(replica -> replica.presentedReceipts.isEmpty()));
+      assertThat(cluster.replicas.get(3).presentedReceipts)
+          .noneMatch(receipt -> receipt.blockProof().isFinal());
+
+      revertFirstTransfer();
+      client.submit("next", createTransfer(2));
+      process.runUntil(() -> !process.reversals.isEmpty());
+
+      assertThat(process.reversals.getFirst().verify(cluster.chain.getHistory()))
+          .isEqualTo(BankSet.of(0, 1));
+      assertThat(process.awaitFinal(submission).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.REJECTED);
+      assertThat(process.awaitFinal(client.submit("order", createTransfer(1))).disposition())
+          .isEqualTo(Disposition.REVERTED);
+    }
+  }
+
+  @Test
+  void trustsNoClosedEpochAfterARestartFromTheGenesis() {
+    MockChain closedBranch = cluster.chain.copyBranch();
+    cluster.chain.recoverFromFork(0);
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFinal(process.openClient(directory).submit("first", createTransfer(1)));
+    }
+    cluster.replicas.forEach(replica -> replica.chain = closedBranch);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission = process.openClient(directory).submit("second", createTransfer(2));
+      process.runFor(30_000);
+
+      assertThat(process.runtime.getHistory().getEpoch()).isEqualTo(1);
+      assertThat(submission.getSaved()).isNotDone();
+    }
+  }
+
+  @Test
+  void stopsAtTwoSuccessorsUntilAnAnchorClosesTheEpoch() {
+    MockChain rival = cluster.chain;
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitSaved(process.openClient(builder -> builder).submit(createTransfer(1)));
+    }
+    cluster.resetChain();
+    cluster.chain.recoverFromFork(0);
+    rival.recoverFromFork(1);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      var submission = client.submit("order", createTransfer(2));
+      process.awaitSaved(submission);
+      cluster.replicas.get(5 - client.getStatus().bank()).chain = rival;
+      process.runUntil(() -> submission.getFinal().isDone());
+
+      assertThatThrownBy(submission.getFinal()::join).hasMessageContaining("two successors");
+      assertThat(client.getStatus().lastError()).contains("two successors");
+    }
+    cluster.replicas.forEach(replica -> replica.chain = cluster.chain);
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThatThrownBy(() -> process.openClient(directory))
+          .hasMessageContaining("two successors");
+    }
+    try (var process = new SimulatedProcess(cluster, cluster.chain.getHistory())) {
+      var result =
+          process.awaitFinal(process.openClient(directory).submit("order", createTransfer(2)));
+      assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+  }
+
+  private void revertFirstTransfer() {
+    var entry = cluster.chain.listExecutions().getFirst().entry();
+    cluster.chain.recoverFromFork(0);
+    cluster.chain.appendBlock(entry, Outcome.REJECTED_INSUFFICIENT_FUNDS);
+  }
+}
