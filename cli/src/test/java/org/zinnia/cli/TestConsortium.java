@@ -22,6 +22,7 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.node.host.ReplicaHost;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -100,6 +101,10 @@ final class TestConsortium implements AutoCloseable {
 
   void startChain() throws IOException {
     createDraft();
+    startChainFromDraft();
+  }
+
+  void startChainFromDraft() throws IOException {
     for (int bank = 0; bank < BANK_COUNT; bank++) {
       runJson(
           0,
@@ -178,6 +183,10 @@ final class TestConsortium implements AutoCloseable {
 
   void stopNode(String machine) {
     Objects.requireNonNull(nodes.remove(machine)).close();
+  }
+
+  ReplicaHost getHost(String machine) {
+    return Objects.requireNonNull(nodes.get(machine)).getHost();
   }
 
   /** Adds the signatures of {@code banks} to {@code file}, one after another. */

@@ -206,11 +206,6 @@ public final class Replica {
     epochs.applyPendingChanges();
   }
 
-  /** Fetches the committed block at {@code height} again, after a read found it corrupt. */
-  public void repairBlock(long height) {
-    parts.backfill.repairBlock(height);
-  }
-
   public ReplicaStatus getStatus() {
     return statusTracker.refreshStatus();
   }
@@ -273,10 +268,15 @@ public final class Replica {
   }
 
   private boolean runCommitter() {
-    boolean hasMoreWork =
-        !epochs.isHalted()
-            && !parts.snapshotFetcher.isActive()
-            && parts.committer.runTasks(epochs.isFrozen());
+    if (epochs.isHalted() || parts.snapshotFetcher.isActive()) {
+      epochs.applyPendingChanges();
+      return false;
+    }
+    boolean hasMoreWork = parts.committer.runTasks(epochs.isFrozen());
+    Certificate checkpoint = parts.checkpointer.getHighestCertificate();
+    if (epochs.isFrozen() && checkpoint != null) {
+      hasMoreWork |= parts.committer.reachCheckpoint(checkpoint);
+    }
     epochs.applyPendingChanges();
     return hasMoreWork;
   }

@@ -100,7 +100,7 @@ final class ReplicaParts {
         new RetainedCommits(
             context, committer, fetcher, detector, displacedCommits::pollCertificate);
     backfill = new Backfill(context, fetcher);
-    syncServer = new SyncServer(context, backfill);
+    syncServer = new SyncServer(context);
     pruner = new AbandonedBlockPruner(context, signer);
     Certificate storedCommit =
         context.loadDocument(Committer.CERTIFICATE_DOCUMENT, Certificate::read);

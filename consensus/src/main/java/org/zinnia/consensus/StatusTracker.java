@@ -22,17 +22,17 @@ final class StatusTracker {
   private static final int SYNCING_BLOCK_COUNT = 256;
   private static final String NO_ACTION = "None.";
 
-  private record Diagnosis(ReplicaState state, String reason, String nextAction) {}
-
   private final ReplicaParts parts;
   private final ReplicaContext context;
   private final EpochManager epochs;
+  private final LocalFaults localFaults;
   private @Nullable ReplicaStatus status;
 
   StatusTracker(ReplicaParts parts, EpochManager epochs) {
     this.parts = parts;
     this.epochs = epochs;
     context = parts.context;
+    localFaults = new LocalFaults(parts);
   }
 
   /**
@@ -77,21 +77,29 @@ final class StatusTracker {
             .getBanks()
             .subtract(epochs.getProvenSeats())
             .filter(bank -> !context.getPeers().isReachable(bank));
-    ReplicaStatus.Recovery recovery = describeRecovery();
-    Diagnosis diagnosis = applyTrustState(diagnose(unreachable, recovery));
+    ReplicaStatus.Recovery recovery = describeRecovery(unreachable);
+    Diagnosis diagnosis =
+        localFaults.refineDiagnosis(
+            applyTrustState(diagnose(unreachable, recovery)),
+            isStale(),
+            epochs.isFrozen() || epochs.isHalted(),
+            unreachable);
     EpochChange change = epochs.getChange();
     ConsensusInstance consensus = change == null ? epochs.getMain() : change.getConsensus();
     CertifiedSnapshot checkpoint = parts.checkpointer.getCheckpoint();
     return new ReplicaStatus(
-        diagnosis.state,
-        previous != null && previous.state() == diagnosis.state
+        diagnosis.state(),
+        previous != null && previous.state() == diagnosis.state()
             ? previous.sinceMillis()
             : context.getEnvironment().getWallClockMillis(),
-        diagnosis.reason,
-        diagnosis.nextAction,
+        diagnosis.reason(),
+        diagnosis.nextAction(),
         isStale(),
-        parts.signer.canSign(
-            context.getEpoch(), change == null ? Instance.MAIN : Instance.EPOCH_CHANGE),
+        diagnosis.state() != ReplicaState.SYNCING
+            && (!isStale() || localFaults.findReadObstacle() == null),
+        !localFaults.isDiskStalled()
+            && parts.signer.canSign(
+                context.getEpoch(), change == null ? Instance.MAIN : Instance.EPOCH_CHANGE),
         context.getEpoch(),
         consensus.getView(),
         consensus.getLeader(),
@@ -117,7 +125,7 @@ final class StatusTracker {
     return excluded.subtract(context.getCommittee().getBanks()).union(epochs.getProvenSeats());
   }
 
-  private ReplicaStatus.@Nullable Recovery describeRecovery() {
+  private ReplicaStatus.@Nullable Recovery describeRecovery(BankSet unreachable) {
     EpochChange change = epochs.getChange();
     if (change != null) {
       return change.getProgress();
@@ -128,18 +136,19 @@ final class StatusTracker {
     BankSet signers =
         context.getHistory().getRecords().getLast().blockProof().certificate().signers();
     int required = context.getHistory().getCommittee(context.getEpoch() - 1).getSupermajority();
+    BankSet awaited = hasReachableQuorum(unreachable) ? BankSet.EMPTY : unreachable;
     return parts.committer.isReconciled()
         ? new ReplicaStatus.Recovery(
             ReplicaStatus.Phase.REPLAYING,
             signers,
             required,
-            BankSet.EMPTY,
+            awaited,
             parts.executor.getLedger().getReplayBlocksRemaining())
         : new ReplicaStatus.Recovery(
             ReplicaStatus.Phase.RECONCILING,
             signers,
             required,
-            BankSet.EMPTY,
+            awaited,
             parts.committer.getRemainingCount());
   }
 
@@ -153,7 +162,7 @@ final class StatusTracker {
           stopReason,
           "Hold all funds. The banks must choose one successor. Then set genesis_file to a trust anchor exported from it, and restart.");
     }
-    if (diagnosis.state != ReplicaState.ACTIVE) {
+    if (diagnosis.state() != ReplicaState.ACTIVE) {
       return diagnosis;
     }
     if (parts.signer.isOfOtherSuccessor() || parts.signer.getState().epoch() > context.getEpoch()) {
@@ -167,10 +176,10 @@ final class StatusTracker {
     String alarm = trust.findAlarm();
     return new Diagnosis(
         ReplicaState.ACTIVE,
-        alarm == null ? diagnosis.reason : diagnosis.reason + " " + alarm,
-        diagnosis.nextAction.equals(NO_ACTION) && trust.getAnchorEpoch() < context.getEpoch()
+        alarm == null ? diagnosis.reason() : diagnosis.reason() + " " + alarm,
+        diagnosis.nextAction().equals(NO_ACTION) && trust.getAnchorEpoch() < context.getEpoch()
             ? "Run `zinnia trust export`, and give the new trust anchor to this node and to every gateway. Until then the keys of closed epochs can stop them."
-            : diagnosis.nextAction);
+            : diagnosis.nextAction());
   }
 
   private Diagnosis diagnose(BankSet unreachable, ReplicaStatus.@Nullable Recovery recovery) {
@@ -203,7 +212,9 @@ final class StatusTracker {
               ? NO_ACTION
               : "If this lasts, check the replicas of banks " + unreachable + ".");
     }
-    if (recovery != null) {
+    if (recovery != null
+        && hasReachableQuorum(unreachable)
+        && !(recovery.phase() == ReplicaStatus.Phase.REPLAYING && isStalled())) {
       Decision decision = context.getHistory().getRecords().getLast().decision();
       return new Diagnosis(
           decision.change() != null && decision.proofs().isEmpty()
@@ -253,7 +264,7 @@ final class StatusTracker {
   private Diagnosis diagnoseProgress(BankSet unreachable) {
     Committee committee = context.getCommittee();
     int availableCount = committee.getSize() - epochs.getProvenSeats().size() - unreachable.size();
-    if (availableCount < committee.getQuorum()) {
+    if (!hasReachableQuorum(unreachable)) {
       return new Diagnosis(
           ReplicaState.NO_QUORUM,
           availableCount
@@ -273,13 +284,24 @@ final class StatusTracker {
           parts.committer.getRemainingCount() + " committed blocks remain to be fetched.",
           NO_ACTION);
     }
-    if (context.getTimeMillis() - parts.lastCommitMillis > context.getTimeouts().getStallMillis()) {
+    if (isStalled()) {
       return new Diagnosis(
           ReplicaState.NO_QUORUM,
           "Enough replicas are reachable, but too few vote in time. Nobody is accused.",
           "Run `zinnia status --all` to find the replicas that are not signing; writes resume by themselves.");
     }
     return diagnoseSigning(unreachable);
+  }
+
+  private boolean hasReachableQuorum(BankSet unreachable) {
+    Committee committee = context.getCommittee();
+    return committee.getSize() - epochs.getProvenSeats().size() - unreachable.size()
+        >= committee.getQuorum();
+  }
+
+  private boolean isStalled() {
+    return context.getTimeMillis() - parts.lastCommitMillis
+        > context.getTimeouts().getStallMillis();
   }
 
   private Diagnosis diagnoseSigning(BankSet unreachable) {

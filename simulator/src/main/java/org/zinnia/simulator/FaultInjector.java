@@ -12,6 +12,7 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.adversary.Messages;
+import org.zinnia.simulator.invariant.StoredBlocks;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
@@ -182,9 +183,36 @@ final class FaultInjector {
       BlockId id =
           tip == null ? null : host.getDisk().getCommittedId(tip.height() - random.nextInt(8));
       if (id != null && id.height() > 0) {
-        cluster.getTrace().recordEvent(host, "block at height " + id.height() + " is corrupt");
-        host.getDisk().corruptBlock(id);
+        damageBlock(host, id);
       }
+    }
+    damageDisplacedBlocks();
+    if (random.nextInt(4) == 0) {
+      selectHonestHost().getDisk().stallNextSync(random.nextInt(10_000));
+    }
+  }
+
+  /** Damages some at one replica, but never the last copy that no disk loss can take. */
+  void damageDisplacedBlocks() {
+    Host host = selectHonestHost();
+    for (BlockId id : StoredBlocks.listDisplacedBlocks(cluster)) {
+      if (random.nextInt(3) == 0
+          && StoredBlocks.countIntactCopies(cluster, id) > 1 + diskLossBanks.size()) {
+        damageBlock(host, id);
+      }
+    }
+  }
+
+  private void damageBlock(Host host, BlockId id) {
+    cluster.getTrace().recordEvent(host, "block at height " + id.height() + " is damaged");
+    switch (random.nextInt(5)) {
+      case 0 -> {
+        // An index is rebuilt around a corrupt record only at a start.
+        host.getDisk().corruptBlock(id);
+        crashHosts(List.of(host));
+      }
+      case 1, 2 -> host.getDisk().failNextRead(id);
+      default -> host.getDisk().damageRecord(id);
     }
   }
 

@@ -109,6 +109,9 @@ public final class RandomScenario {
           && simulation.getMonitor().getEpochChangeCount() > 0) {
         runLaterEpoch();
       }
+      if (random.nextBoolean() && settleCluster()) {
+        faults.damageDisplacedBlocks();
+      }
     }
     return simulation.finishRun();
   }

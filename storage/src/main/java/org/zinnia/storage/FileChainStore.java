@@ -398,7 +398,7 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   public long getDiskFreeBytes() {
     try {
-      return directory.getFreeBytes();
+      return disk.getFreeBytes(directory.root());
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot read the free space of " + directory.root(), exception);
@@ -450,7 +450,8 @@ public final class FileChainStore implements ChainStore, Closeable {
   private void archiveForSpace(StoreOptions options) {
     try {
       while (options.archiveDirectory() != null
-          && directory.getFreeBytes() < ARCHIVE_TARGET_SEGMENT_COUNT * options.segmentBytes()
+          && disk.getFreeBytes(directory.root())
+              < ARCHIVE_TARGET_SEGMENT_COUNT * options.segmentBytes()
           && segments.archiveOldestSegment(1)) {
         LOGGER.warn(
             "moved a segment to {}, because {} is full",

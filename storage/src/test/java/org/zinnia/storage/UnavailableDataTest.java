@@ -179,6 +179,36 @@ class UnavailableDataTest {
   }
 
   @Test
+  void archivesAtTheStartIfTheDiskIsFull() throws IOException {
+    int segmentCount = listFiles(data.resolve("log")).size();
+    var fullDisk =
+        new FaultInjector() {
+          @Override
+          public void checkOperation(FileOperation operation, Path path) throws IOException {
+            if (operation == FileOperation.WRITE
+                && path.startsWith(data)
+                && limitFreeBytes(0) <= 0) {
+              throw new IOException("No space left on device");
+            }
+          }
+
+          @Override
+          public long limitFreeBytes(long freeBytes) throws IOException {
+            return (long) (segmentCount - listFiles(data.resolve("log")).size())
+                * SMALL_SEGMENTS.segmentBytes();
+          }
+        };
+    var options = SMALL_SEGMENTS.withFaultInjector(fullDisk);
+    assertThatThrownBy(() -> FileChainStore.open(data, CHAIN_ID, options))
+        .hasMessageContaining("No space left");
+
+    try (var store = openStore(options)) {
+      assertThat(listFiles(archive)).hasSize(4);
+      assertChain(store, BLOCK_COUNT - 1);
+    }
+  }
+
+  @Test
   void archivesAgainAfterAnInterruptedRepairOfAnArchivedSegment() throws IOException {
     try (var store = openStore(SMALL_SEGMENTS)) {
       store.archiveSegments(1);

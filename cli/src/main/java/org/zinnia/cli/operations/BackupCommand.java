@@ -17,6 +17,7 @@ import org.zinnia.protocol.document.Documents;
 import org.zinnia.storage.Backup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -25,7 +26,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       BackupCommand.Create.class,
       BackupCommand.Verify.class,
-      BackupCommand.Restore.class
+      BackupCommand.Restore.class,
+      BackupAccountsCommand.class
     },
     footer = "  zinnia backup create /backup/monday --config bank0/node.toml")
 public final class BackupCommand extends BaseCommand {
@@ -34,15 +36,32 @@ public final class BackupCommand extends BaseCommand {
     @Parameters(paramLabel = "DIR", description = "The backup's directory.")
     Path directory;
 
-    final int printSummary(String action, Backup.Summary summary, String advice) {
+    /** Returns whether the backup holds every block of its history. */
+    final boolean printSummary(String action, Backup.Summary summary, String advice)
+        throws IOException {
+      BackupCoverage coverage = BackupCoverage.read(directory);
       printResult(
           createObject()
               .put("directory", directory.toString())
               .put("file_count", summary.fileCount())
-              .put("bytes", summary.byteCount()),
-          "%s %s: %d files, %d bytes.%s"
-              .formatted(action, directory, summary.fileCount(), summary.byteCount(), advice));
-      return ExitCodes.SUCCESS;
+              .put("bytes", summary.byteCount())
+              .put("complete", coverage.isComplete())
+              .put("lowest_height", coverage.lowestHeight())
+              .put("height", coverage.tipHeight())
+              .put("incomplete_displaced_branch_count", coverage.incompleteBranchCount()),
+          "%s %s: %d files, %d bytes. %s%s"
+              .formatted(
+                  action,
+                  directory,
+                  summary.fileCount(),
+                  summary.byteCount(),
+                  coverage.describe(),
+                  advice));
+      return coverage.isComplete();
+    }
+
+    static int selectExitCode(boolean isComplete) {
+      return isComplete ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
     }
 
     /** A backup that cannot be read completely is invalid, whatever the cause. */
@@ -60,11 +79,18 @@ public final class BackupCommand extends BaseCommand {
 
   @Command(
       name = "create",
-      description =
-          "Copy the log, indexes and snapshots of a running or stopped node to a new directory.",
+      description = {
+        "Copy the log, indexes and snapshots of a running or stopped node to a new directory, and verify the copy.",
+        "Exit code 0: complete. 1: corrupt. 3: it can be restored, but lacks blocks that the node has not fetched yet."
+      },
       footer = "  zinnia backup create /backup/monday --config bank0/node.toml")
   static final class Create extends BackupVerb {
     @Mixin private ConfigOption node;
+
+    @Option(
+        names = "--skip-verification",
+        description = "Do not read the copy. Run 'zinnia backup verify' before relying on it.")
+    private boolean skipsVerification;
 
     @Override
     public Integer call() throws IOException {
@@ -72,14 +98,18 @@ public final class BackupCommand extends BaseCommand {
       printProgress("Copying " + config.dataDirectory());
       Backup.Summary summary =
           Backup.create(config.dataDirectory(), config.archiveDirectory(), directory);
+      if (!skipsVerification) {
+        verifyBackup();
+      }
       boolean isShared =
           Files.getFileStore(directory).equals(Files.getFileStore(config.dataDirectory()));
-      return printSummary(
-          "Created",
-          summary,
-          isShared
-              ? " It is on the node's own file system, so it does not protect against a disk fault."
-              : "");
+      return selectExitCode(
+          printSummary(
+              "Created",
+              summary,
+              isShared
+                  ? " It is on the node's own file system, so it does not protect against a disk fault."
+                  : ""));
     }
   }
 
@@ -87,20 +117,20 @@ public final class BackupCommand extends BaseCommand {
       name = "verify",
       description = {
         "Check a backup's manifest and every checksum. 'zinnia log verify' also checks its signatures.",
-        "Exit code 0: intact. 1: incomplete or corrupt."
+        "Exit code 0: complete. 1: corrupt, or files are missing. 3: it can be restored, but lacks blocks that the node had not fetched yet."
       },
       footer = "  zinnia backup verify /backup/monday")
   static final class Verify extends BackupVerb {
     @Override
     public Integer call() throws IOException {
-      return printSummary("Verified", verifyBackup(), "");
+      return selectExitCode(printSummary("Verified", verifyBackup(), ""));
     }
   }
 
   @Command(
       name = "restore",
       description = {
-        "Verify a backup and copy it to a stopped node's data directory, which must be absent or empty.",
+        "Verify a backup and copy it to a stopped node's data directory and archive, which must be absent or empty.",
         "The signer state is not touched."
       },
       footer = "  zinnia backup restore /backup/monday --config bank0/node.toml")
@@ -115,13 +145,18 @@ public final class BackupCommand extends BaseCommand {
       // numbers.
       requireEmptyDirectory("archive_directory", config.archiveDirectory());
       Backup.Summary summary = verifyBackup();
-      StoredChain.open(directory, null, Documents.readGenesis(config.genesisFile())).close();
-      Backup.cloneDirectory(directory, config.dataDirectory());
-      return printSummary(
+      StoredChain.open(directory, null, Documents.readAnchor(config.genesisFile())).close();
+      Backup.restore(
+          directory,
+          config.dataDirectory(),
+          config.archiveDirectory(),
+          config.retainedSegmentCount());
+      printSummary(
           "Restored",
           summary,
           " If the signer directory is current, start the node. If it is lost or older, first run: zinnia node rejoin --config "
               + node.file);
+      return ExitCodes.SUCCESS;
     }
 
     private static void requireEmptyDirectory(String key, @Nullable Path directory)

@@ -28,7 +28,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "node",
     description = "Set up and run a replica or an observer.",
-    subcommands = {NodeCommand.Init.class, NodeCommand.Start.class, NodeCommand.Rejoin.class},
+    subcommands = {
+      NodeCommand.Init.class,
+      NodeCommand.Start.class,
+      NodeCommand.Rejoin.class,
+      NodeScrubCommand.class
+    },
     footer = "  zinnia node start --config bank0/node.toml")
 public final class NodeCommand extends BaseCommand {
   @Command(

@@ -9,6 +9,8 @@ import org.zinnia.protocol.committee.Committee;
  * A summary of one replica. {@code unreachable} and {@code provenFaulty} never overlap.
  *
  * @param sinceMillis the wall-clock time at which {@code state} began
+ * @param isReadable false while the replica is catching up, or is stale and may lack the last
+ *     certified checkpoint
  * @param leader the bank that leads the view, or -1
  * @param checkpointMillis the wall-clock time at which the checkpoint was learned, or 0
  * @param provenFaulty the banks with a proven key in any epoch and no seat under a newer key
@@ -21,6 +23,7 @@ public record ReplicaStatus(
     String reason,
     String nextAction,
     boolean isStale,
+    boolean isReadable,
     boolean isSigning,
     int epoch,
     long view,

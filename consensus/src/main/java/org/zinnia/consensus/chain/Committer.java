@@ -223,6 +223,25 @@ public final class Committer {
     return remainingWork <= 0;
   }
 
+  /**
+   * Extends the chain of a frozen replica to a certified checkpoint, which every decision keeps.
+   * Reads and a seat's readiness need that state before the epoch change ends. Returns whether more
+   * work is ready at once.
+   */
+  public boolean reachCheckpoint(Certificate checkpoint) {
+    if (!isReconciled()
+        || checkpoint.getRank().height() <= executor.getCommittedId().height()
+        || checkpoint.statement().epoch() != context.getEpoch()) {
+      return false;
+    }
+    BranchDownload download = fetcher.getDownload(checkpoint);
+    Branch branch = download.pollHeaders();
+    return branch != null
+        && branch.contains(executor.getCommittedId())
+        && !commitBranch(download, branch)
+        && remainingWork <= 0;
+  }
+
   /** Returns true when the target is reached or conflicts. */
   private boolean commitTarget(VerifiedCertificate committed) {
     BlockId id = committed.getBlockId();

@@ -28,11 +28,6 @@ public final class Backfill {
     repair = new BlockRepair(context, fetcher);
   }
 
-  /** A failed read is enough: the store then lists the block as damaged. */
-  public void repairBlock(long height) {
-    context.getStore().getCommittedBlock(height);
-  }
-
   public void runTasks() {
     ChainStore store = context.getStore();
     if (requestedChangeCount != fetcher.getChangeCount()) {

@@ -90,6 +90,11 @@ public final class BlockFetcher implements BlockSource {
     return ancestors.getCommittedId(height);
   }
 
+  @Override
+  public long getLowestHeight() {
+    return store.getLowestHeight();
+  }
+
   /**
    * Returns the download of a certified block and its ancestors. It advances only while it is
    * polled.
@@ -154,7 +159,7 @@ public final class BlockFetcher implements BlockSource {
           end++) {
         BlockId id = ids.get(end);
         if (!requestedBlocks.contains(id) && !store.hasBlock(id)) {
-          BlockHeader header = headers.get(id);
+          BlockHeader header = getHeader(id);
           entryCount += header == null ? 0 : header.resultCount();
           group.add(id);
         }
@@ -196,7 +201,10 @@ public final class BlockFetcher implements BlockSource {
         throw new InvalidDataException(
             "header at height " + id.height() + " does not match its hash");
       }
-      neededHeaders.remove(id);
+      // Otherwise a peer that pushes one header at a time would void every requested answer.
+      if (headerRequests.findPeer(id) == null) {
+        neededHeaders.remove(id);
+      }
       if (header.epoch() > maximumEpoch) {
         // The certificate is at fault, not the peer.
         return;

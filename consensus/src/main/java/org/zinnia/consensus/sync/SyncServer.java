@@ -25,7 +25,7 @@ public final class SyncServer {
   private final ResponseQueue responses;
   private final RetainedSnapshots snapshots;
 
-  public SyncServer(ReplicaContext context, Backfill backfill) {
+  public SyncServer(ReplicaContext context) {
     store = context.getStore();
     responses = new ResponseQueue(context);
     snapshots = new RetainedSnapshots(context);

@@ -15,6 +15,7 @@ import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.finality.Checkpointer;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.signature.GatewayKeys;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
@@ -119,28 +120,56 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
     return ProofPool.loadProofs(store);
   }
 
-  /** Returns the newest checkpoint's state, by executing the blocks above the saved snapshot. */
+  /** Returns the newest checkpoint's state. */
   @Nullable CertifiedSnapshot computeCheckpoint() {
     Certificate checkpoint = findCheckpointCertificate();
-    CertifiedSnapshot saved = store.loadSnapshot();
-    if (saved != null && !Branch.isCommitted(store, saved.checkpoint().getBlockId())) {
-      saved = null;
-    }
+    CertifiedSnapshot saved = loadCommittedSnapshot();
     if (checkpoint == null
         || (saved != null && saved.snapshot().getHeight() >= checkpoint.getRank().height())) {
       return saved;
     }
+    return new CertifiedSnapshot(
+        checkpoint, executeBlocks(saved, checkpoint.getRank().height()).takeSnapshot());
+  }
+
+  /**
+   * Returns the state at {@link #findCertifiedHeight}. Throws if a recovery is unfinished there.
+   */
+  public LedgerSnapshot computeNewestState() {
+    CertifiedSnapshot saved = loadCommittedSnapshot();
+    InvalidDataException.require(
+        saved == null || saved.hasCertifiedRoot(),
+        "the saved snapshot does not match its certificate");
+    Ledger ledger = executeBlocks(saved, findCertifiedHeight());
+    beginEpochs(ledger);
+    InvalidDataException.require(
+        ledger.getEpoch() == history.getEpoch() && !ledger.isReplaying(),
+        "the log ends at height %d, before the recovery into epoch %d has finished",
+        ledger.getHeight(),
+        history.getEpoch());
+    return ledger.takeSnapshot();
+  }
+
+  private @Nullable CertifiedSnapshot loadCommittedSnapshot() {
+    CertifiedSnapshot saved = store.loadSnapshot();
+    return saved != null && Branch.isCommitted(store, saved.checkpoint().getBlockId())
+        ? saved
+        : null;
+  }
+
+  /** Executes the blocks above {@code saved}, or above the genesis, up to {@code height}. */
+  private Ledger executeBlocks(@Nullable CertifiedSnapshot saved, long height) {
     CertificateVerifier verifier = history.getVerifier();
     Ledger ledger =
         saved == null
             ? Ledger.fromGenesis(history.getGenesis(), verifier)
             : Ledger.fromSnapshot(saved.snapshot(), verifier, new GatewayKeys(verifier));
-    while (ledger.getHeight() < checkpoint.getRank().height()) {
+    while (ledger.getHeight() < height) {
       beginEpochs(ledger);
       FullBlock block = readCommittedBlock(ledger.getHeight() + 1);
       ledger.executeCertified(block);
     }
-    return new CertifiedSnapshot(checkpoint, ledger.takeSnapshot());
+    return ledger;
   }
 
   /** Starts each epoch whose starting block is the last one that {@code ledger} executed. */

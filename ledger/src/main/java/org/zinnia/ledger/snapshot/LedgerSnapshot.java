@@ -1,7 +1,9 @@
 package org.zinnia.ledger.snapshot;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.Account;
@@ -82,6 +84,16 @@ public final class LedgerSnapshot {
   public @Nullable Account getAccount(long accountId) {
     int pageIndex = findPageIndex(accountId);
     return pageIndex < 0 ? null : content.pages().get(pageIndex).getAccount(accountId);
+  }
+
+  /** Returns the open accounts by ascending id. */
+  public Stream<Account> streamAccounts() {
+    return content.pages().stream()
+        .flatMap(
+            page ->
+                LongStream.range(0, AccountPage.SIZE)
+                    .mapToObj(slot -> page.getAccount(page.getFirstAccountId() + slot))
+                    .filter(Objects::nonNull));
   }
 
   public @Nullable GatewayState getGateway(int gatewayId) {

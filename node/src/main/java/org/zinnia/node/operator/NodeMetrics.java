@@ -197,6 +197,10 @@ public final class NodeMetrics implements ReplicaListener {
         "storage_corruptions",
         "Corrupt records, indexes and snapshots found.",
         () -> storage.get().getCorruptionCount());
+    addCounter(
+        "storage_postponed_merges",
+        "Index merges that lacked disk space or failed.",
+        () -> storage.get().getPostponedMergeCount());
   }
 
   private void addGauge(String name, String help, ToDoubleFunction<ReplicaStatus> value) {

@@ -38,6 +38,7 @@ public final class OperatorRoutes {
             "GET", "/v1/status", (_, _) -> Response.ofJson(200, StatusJson.describeStatus(host))),
         new Route(
             "GET", "/v1/members", (_, _) -> Response.ofJson(200, StatusJson.describeMembers(host))),
+        ScrubRoute.createRoute(host),
         new Route("GET", "/v1/evidence", (_, _) -> getEvidence(host)),
         new Route("POST", "/v1/evidence", (_, body) -> submitEvidence(host, body)));
   }

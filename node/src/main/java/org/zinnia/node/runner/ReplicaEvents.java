@@ -68,6 +68,7 @@ final class ReplicaEvents implements ReplicaListener {
         nextAction,
         true,
         false,
+        false,
         last.epoch(),
         last.view(),
         -1,

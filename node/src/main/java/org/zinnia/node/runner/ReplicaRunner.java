@@ -37,6 +37,7 @@ import org.zinnia.transport.api.TransportStatus;
  */
 public final class ReplicaRunner implements ReplicaHost {
   private static final long STATUS_INTERVAL_MILLIS = 100;
+  private static final int MAXIMUM_LOAD_ATTEMPT_COUNT = 5;
   private static final long MINIMUM_RELOAD_DELAY_MILLIS = 1_000;
   private static final long MAXIMUM_RELOAD_DELAY_MILLIS = 16_000;
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRunner.class);
@@ -76,7 +77,7 @@ public final class ReplicaRunner implements ReplicaHost {
 
   /** Core thread only. */
   public void startReplica() throws IOException {
-    loadReplica();
+    loadFirstReplica();
     threads
         .coreLoop()
         .scheduleWithFixedDelay(
@@ -204,6 +205,7 @@ public final class ReplicaRunner implements ReplicaHost {
     NodeStorage storage = NodeStorage.open(config, anchor.getChainId());
     ReplicaSession newSession = new ReplicaSession(storage, threads, link, this::handleFailure);
     session = newSession;
+    SignerOwner.claimDirectory(config.signerDirectory(), storage, anchor, keys);
     Replica replica = newSession.loadReplica(config.replica(), anchor, keys, events);
     loaded =
         new LoadedReplica(
@@ -216,6 +218,29 @@ public final class ReplicaRunner implements ReplicaHost {
     events.onHeadChanged(replica.getHead());
     events.onStatusChanged(replica.getStatus());
     link.transport.setEnabled(true);
+  }
+
+  /**
+   * Closing the store deletes a table that the load found corrupt, and the next open rebuilds it.
+   */
+  private void loadFirstReplica() throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        loadReplica();
+        return;
+      } catch (UncheckedIOException exception) {
+        ReplicaSession failed = session;
+        if (failed == null
+            || attemptCount == MAXIMUM_LOAD_ATTEMPT_COUNT
+            || failed.storage.chainStore().getMetrics().getCorruptionCount() == 0) {
+          throw exception;
+        }
+        LOG.warn("loading the replica again: {}", exception.getMessage());
+        session = null;
+        failed.endSession();
+        closeStorage(failed.storage);
+      }
+    }
   }
 
   private void handleFailure(Throwable failure) {

@@ -135,9 +135,16 @@ public final class FinalAudit {
     }
   }
 
-  /** Reads every committed block, as the gateways' reads would, so that damage is found. */
+  /**
+   * Reads every committed and displaced block, as the gateways' reads would, so that damage is
+   * found.
+   */
   public void reportCorruptBlocks() {
-    hosts.forEach(FinalAudit::listCorruptHeights);
+    List<BlockId> displaced = StoredBlocks.listDisplacedBlocks(cluster);
+    for (Host host : hosts) {
+      listCorruptHeights(host);
+      displaced.forEach(host.getDisk()::getBlock);
+    }
   }
 
   /** Returns why some honest replica or gateway is not yet in normal operation, or null. */
@@ -183,6 +190,8 @@ public final class FinalAudit {
                       reference.getDisk().getLowestHeight(),
                       getHeight(reference)));
     }
+    List<BlockId> displaced = StoredBlocks.listDisplacedBlocks(cluster);
+    hosts.forEach(host -> StoredBlocks.checkRepairs(cluster, host, displaced));
     for (BlockId checkpoint : monitor.getCheckpoints()) {
       Invariant.CHECKPOINT_IS_NEVER_REVERTED.check(
           options,

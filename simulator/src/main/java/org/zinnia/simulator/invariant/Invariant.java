@@ -33,6 +33,10 @@ public enum Invariant {
   EPOCH_HAS_ONE_SUCCESSOR(Invariant::getSupermajorityBound),
   /** After a recovery, all honest replicas hold the same blocks from the genesis on. */
   HISTORY_IS_IDENTICAL_AND_GAP_FREE(Invariant::getSupermajorityBound),
+  /**
+   * A displaced block that a read has found damaged, or that is not backfilled, becomes readable.
+   */
+  UNAVAILABLE_BLOCK_IS_FETCHED_AGAIN(Invariant::getSupermajorityBound),
   /** A receipt whose block is displaced has a reversal proof against more than the fault bound. */
   REVERSAL_HAS_PROOF(size -> Thresholds.getQuorum(size) - 1),
   /**

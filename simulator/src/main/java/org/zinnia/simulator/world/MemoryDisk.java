@@ -29,6 +29,8 @@ public final class MemoryDisk implements ChainStore {
   private final Set<BlockId> detectedDamage = new LinkedHashSet<>();
   private ChainContent content = new ChainContent();
   private int durableWriteCount;
+  private int stallMillis;
+  private @Nullable BlockId unreadableIndexEntry;
   private long committedReadCount;
   private byte @Nullable [] signerState;
   private int syncWriteCount = -1;
@@ -75,6 +77,11 @@ public final class MemoryDisk implements ChainStore {
     failingReads.add(id);
   }
 
+  /** Makes every read of the block or its header throw, as for a corrupt index page. */
+  public void failIndexReads(BlockId id) {
+    unreadableIndexEntry = id;
+  }
+
   /** Returns whether a read would return the block. Unlike a read, this does not start a repair. */
   public boolean isIntact(BlockId id) {
     return hasBlock(id) && !content.damagedRecords.contains(id) && !failingReads.contains(id);
@@ -83,6 +90,17 @@ public final class MemoryDisk implements ChainStore {
   /** Makes every write after the next {@code writeCount} throw, as on a full disk. */
   public void limitWrites(long writeCount) {
     remainingWriteCount = writeCount;
+  }
+
+  /** Delays the next sync. */
+  public void stallNextSync(int durationMillis) {
+    stallMillis = durationMillis;
+  }
+
+  int takeStallMillis() {
+    int durationMillis = stallMillis;
+    stallMillis = 0;
+    return durationMillis;
   }
 
   /** Returns the number of calls of {@link #getCommittedBlock}. */
@@ -171,6 +189,7 @@ public final class MemoryDisk implements ChainStore {
 
   @Override
   public @Nullable FullBlock getBlock(BlockId id) {
+    checkIndexRead(id);
     if (isIntact(id)) {
       return content.blocks.get(id);
     }
@@ -182,6 +201,7 @@ public final class MemoryDisk implements ChainStore {
 
   @Override
   public @Nullable BlockHeader getHeader(BlockId id) {
+    checkIndexRead(id);
     FullBlock block = content.blocks.get(id);
     return block == null ? null : block.getHeader();
   }
@@ -260,6 +280,12 @@ public final class MemoryDisk implements ChainStore {
     }
     write.accept(content);
     writes.add(write);
+  }
+
+  private void checkIndexRead(BlockId id) {
+    if (id.equals(unreadableIndexEntry)) {
+      throw new UncheckedIOException(new IOException("Input/output error"));
+    }
   }
 
   private void keepWrites(int writeCount) {

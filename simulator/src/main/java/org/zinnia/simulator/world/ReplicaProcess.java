@@ -198,7 +198,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
     }
     host.getDisk().beginSync(signerState);
     scheduleEvent(
-        1 + cluster.getRandom().nextInt(MAXIMUM_SYNC_MILLIS),
+        1 + cluster.getRandom().nextInt(MAXIMUM_SYNC_MILLIS) + host.getDisk().takeStallMillis(),
         () -> {
           host.getDisk().completeSync();
           onDurable.run();

@@ -17,7 +17,9 @@ import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
@@ -187,6 +189,87 @@ class SyncTest {
 
     script.runUntil(() -> host.getDisk().getCommittedBlock(height) != null);
     script.assertNothingIsDisplaced();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fetchesADamagedDisplacedBlockAgain(boolean isReadByPeer) {
+    var script = TwinFork.createCluster();
+    TwinFork fork = TwinFork.startFork(script);
+    BlockId id =
+        Entries.saveEntry(script, TwinFork.DISPLACED, HiddenLock.TRANSFER)
+            .blockProof()
+            .header()
+            .computeId();
+    fork.recoverCluster();
+    MemoryDisk disk = script.getHost(0).getDisk();
+    disk.damageRecord(id);
+    script.simulation.runFor(3_000);
+    assertThat(disk.isIntact(id)).as("before any read").isFalse();
+
+    if (isReadByPeer) {
+      script.injectMessage(1, TARGET, new SyncMessage.BlockRequest(Instance.MAIN, List.of(id)));
+    } else {
+      assertThat(disk.readBlock(id)).isInstanceOf(StoreRead.Unavailable.class);
+    }
+
+    script.runUntil(() -> disk.isIntact(id));
+  }
+
+  @Test
+  void answersAPeerWithNothingIfTheIndexIsUnreadable() {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.simulation.runUntilCommitted(10);
+    BlockId id = script.getHost(0).getDisk().getCommittedId(2);
+    script.getHost(0).getDisk().failIndexReads(id);
+    List<Message> answers = new ArrayList<>();
+    script.dropMessages(
+        (sender, _, message) ->
+            sender.getBank() == 0 && message instanceof SyncMessage && answers.add(message));
+
+    script.injectMessage(1, TARGET, new SyncMessage.BlockRequest(Instance.MAIN, List.of(id)));
+    script.injectMessage(1, TARGET, new SyncMessage.HeaderRequest(id, 1));
+    script.simulation.runUntilCommitted(5);
+
+    assertThat(answers)
+        .containsExactlyInAnyOrder(
+            new SyncMessage.BlockResponse(id, List.of()),
+            new SyncMessage.HeaderResponse(id, List.of()));
+    assertThat(script.getStatus(0).isSigning()).isTrue();
+  }
+
+  /** The pushed header always arrives before the requested answer, which has all of them. */
+  @Test
+  void usesARequestedAnswerThatAShorterOneHasOvertaken() {
+    var script = new ScriptedCluster(7, MALICIOUS);
+    script.runUntil(() -> script.getHeight(0) > 100);
+    MemoryDisk disk = script.getHost(5).getDisk();
+    var pushCount = new AtomicInteger();
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (receiver.getBank() == 0
+              && !sender.isMalicious()
+              && message instanceof SyncMessage.HeaderResponse response
+              && response.headers().size() > 1) {
+            pushCount.incrementAndGet();
+            script.injectMessage(
+                5,
+                TARGET,
+                new SyncMessage.HeaderResponse(
+                    response.tip(), List.of(disk.getHeader(response.tip()))));
+            script
+                .cluster
+                .getScheduler()
+                .scheduleAfter(100, () -> script.injectMessage(sender.getBank(), TARGET, response));
+            return true;
+          }
+          return message instanceof SyncMessage.HeaderResponse && sender.isMalicious();
+        });
+
+    script.restartWithDisk(0, new MemoryDisk(null));
+    script.runUntil(() -> script.getHeight(0) > 100);
+
+    assertThat(pushCount.get()).isBetween(1, 20);
   }
 
   @Test

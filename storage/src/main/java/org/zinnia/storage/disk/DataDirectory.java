@@ -107,16 +107,12 @@ public record DataDirectory(Path root) {
     return Digest.fromHex(fields[2]);
   }
 
-  public long getFreeBytes() throws IOException {
-    return Files.getFileStore(root).getUsableSpace();
-  }
-
   /**
    * Releases the reserve if the disk lacks the space to open the log. Otherwise creates it, unless
    * that would take more than half of the remaining space.
    */
   public void prepareReserve(Disk disk, StoreOptions options) throws IOException {
-    long spareBytes = getFreeBytes() - 2L * options.segmentBytes();
+    long spareBytes = disk.getFreeBytes(root) - 2L * options.segmentBytes();
     long reserveBytes = options.reserveBytes();
     if (spareBytes < 0
         || (Files.exists(getReserveFile()) && Files.size(getReserveFile()) != reserveBytes)) {

@@ -52,6 +52,10 @@ public final class Disk {
     return metrics;
   }
 
+  public long getFreeBytes(Path directory) throws IOException {
+    return faultInjector.limitFreeBytes(Files.getFileStore(directory).getUsableSpace());
+  }
+
   public static int alignLength(int length) {
     return Math.ceilDiv(length, PAGE_BYTES) * PAGE_BYTES;
   }

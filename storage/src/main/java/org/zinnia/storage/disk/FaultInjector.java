@@ -28,4 +28,9 @@ public interface FaultInjector {
   default FileChannel wrapChannel(Path path, FileChannel channel) throws IOException {
     return channel;
   }
+
+  /** Returns the free space that the store sees, if the file system has {@code freeBytes}. */
+  default long limitFreeBytes(long freeBytes) throws IOException {
+    return freeBytes;
+  }
 }

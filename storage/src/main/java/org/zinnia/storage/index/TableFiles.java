@@ -87,7 +87,7 @@ public record TableFiles(Path directory, Disk disk) {
     for (IndexTable table : tables) {
       inputBytes += Files.size(table.getPath());
     }
-    long freeBytes = Files.getFileStore(directory).getUsableSpace();
+    long freeBytes = disk.getFreeBytes(directory);
     if (inputBytes > freeBytes / 2) {
       throw new IOException("it needs " + inputBytes + " bytes, and " + freeBytes + " are free");
     }

@@ -64,9 +64,9 @@ public final class ReplicaViews {
   /** Throws while the replica is catching up, when its answers could be outdated without a mark. */
   public ChainHead getReadableHead() {
     ReplicaStatus status = host.getStatus();
-    if (status.state() == ReplicaState.SYNCING) {
+    if (!status.isReadable()) {
       throw Status.FAILED_PRECONDITION
-          .withDescription("the replica is SYNCING: " + status.reason())
+          .withDescription("the replica is " + status.state() + ": " + status.reason())
           .asRuntimeException();
     }
     return host.getHead();

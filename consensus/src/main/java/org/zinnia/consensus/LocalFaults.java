@@ -1,0 +1,138 @@
+package org.zinnia.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.context.Timeouts;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
+
+/**
+ * Finds the causes of a stall, or of a refused read, that lie in this replica's own disks and keys.
+ */
+final class LocalFaults {
+
+  private static final String LOST_DATA_ACTION =
+      "Start a replica or an observer that still has its data. If there is none, follow \"Every replica has lost its data\" in the runbook.";
+
+  private final ReplicaParts parts;
+  private final ReplicaContext context;
+
+  LocalFaults(ReplicaParts parts) {
+    this.parts = parts;
+    context = parts.context;
+  }
+
+  /** No vote leaves the replica before its sync returns. */
+  boolean isDiskStalled() {
+    return parts.signer.getSyncAgeMillis() > getStallMillis();
+  }
+
+  /** Returns why a stale read would not be from the last certified checkpoint, or null. */
+  @Nullable String findReadObstacle() {
+    if (!parts.rejoin.isSynced()) {
+      return "too few peers have answered since the start to know the last checkpoint";
+    }
+    Certificate certified = parts.checkpointer.getHighestCertificate();
+    CertifiedSnapshot held = parts.checkpointer.getCheckpoint();
+    return certified == null
+            || (held != null && held.snapshot().getHeight() >= certified.getRank().height())
+        ? null
+        : "this replica lacks the checkpoint at height " + certified.getRank().height();
+  }
+
+  /** Returns {@code diagnosis}, completed or replaced by a local cause. */
+  Diagnosis refineDiagnosis(
+      Diagnosis diagnosis, boolean isStale, boolean isFrozen, BankSet unreachable) {
+    ReplicaState state = diagnosis.state();
+    if (state == ReplicaState.EXCLUDED) {
+      return diagnosis;
+    }
+    if (isDiskStalled()) {
+      return new Diagnosis(
+          isFrozen ? state : ReplicaState.SYNCING,
+          (isFrozen ? diagnosis.reason() + " " : "")
+              + "Not signing: a disk sync has not returned for "
+              + parts.signer.getSyncAgeMillis() / 1000
+              + " s.",
+          "Check the disks of the data and signer directories. The node resumes by itself.");
+    }
+    if (state == ReplicaState.ACTIVE && lacksSeatKey()) {
+      return new Diagnosis(
+          state,
+          "Not signing: no loaded replica key is that of seat "
+              + context.getPeers().getOwnBank()
+              + ".",
+          "Put the seat's key in replica_key_files, and restart.");
+    }
+    Diagnosis lostData = isFrozen ? null : diagnoseLostData(state, unreachable);
+    if (lostData != null) {
+      return lostData;
+    }
+    String obstacle = isStale && state != ReplicaState.SYNCING ? findReadObstacle() : null;
+    return obstacle == null
+        ? diagnosis
+        : new Diagnosis(
+            state,
+            diagnosis.reason() + " Reads are refused: " + obstacle + ".",
+            diagnosis.nextAction());
+  }
+
+  private @Nullable Diagnosis diagnoseLostData(ReplicaState state, BankSet unreachable) {
+    Committee committee = context.getCommittee();
+    BankSet reachable =
+        committee.getBanks().subtract(unreachable).subtract(parts.proofs.getProvenSeats());
+    if (context.getTimeMillis() - parts.lastCommitMillis <= getStallMillis()
+        || !committee.isSufficient(reachable)
+        || parts.snapshotFetcher.isActive()
+        || parts.executor.getDivergence() != null) {
+      return null;
+    }
+    BankSet silent =
+        reachable
+            .subtract(parts.rejoin.getAnsweredSeats())
+            .filter(bank -> bank != context.getPeers().getOwnBank());
+    if (!parts.rejoin.isSynced()
+        && !committee.isSufficient(committee.getBanks().subtract(silent))) {
+      return new Diagnosis(
+          state,
+          "The replicas of banks "
+              + silent
+              + " are reachable but do not answer. A replica does not answer while it lacks its signer state, or the epoch of that state.",
+          LOST_DATA_ACTION);
+    }
+    SignerState signerState = parts.signer.getState();
+    Certificate lock = signerState.main().lock();
+    if (lock != null
+        && signerState.epoch() == context.getEpoch()
+        && lock.getRank().height() > parts.executor.getCommittedId().height()
+        && parts.fetcher.getHeader(lock.getBlockId()) == null) {
+      return new Diagnosis(
+          state,
+          "The signer state is locked on a block at height "
+              + lock.getRank().height()
+              + " that no reachable replica has supplied. The data ends at height "
+              + parts.executor.getCommittedId().height()
+              + ".",
+          LOST_DATA_ACTION);
+    }
+    return null;
+  }
+
+  private boolean lacksSeatKey() {
+    List<PublicKey> seatKeys = context.getCommittee().getKeys(context.getPeers().getOwnBank());
+    return !seatKeys.isEmpty()
+        && parts.keys.stream().map(SigningKey::getPublicKey).noneMatch(seatKeys::contains);
+  }
+
+  /** Without backoff, which a stall would raise. */
+  private long getStallMillis() {
+    return Timeouts.of(context.getConfig(), 0).getStallMillis();
+  }
+}

@@ -1,0 +1,54 @@
+package org.zinnia.simulator.invariant;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.simulator.world.Cluster;
+import org.zinnia.simulator.world.Host;
+
+/** The blocks that every honest replica must hold besides its committed chain. */
+public final class StoredBlocks {
+  private StoredBlocks() {}
+
+  /** Returns the displaced blocks of all recorded epochs that some honest disk has a header of. */
+  public static List<BlockId> listDisplacedBlocks(Cluster cluster) {
+    List<BlockId> ids = new ArrayList<>();
+    for (EpochRecord record : cluster.getNewestHistory().getRecords()) {
+      for (DisplacedSegment segment : record.decision().displaced()) {
+        BlockHeader header = findHeader(cluster, segment.tip());
+        while (header != null && header.height() > segment.parentHeight()) {
+          ids.add(header.computeId());
+          header = findHeader(cluster, header.getParentId());
+        }
+      }
+    }
+    return ids;
+  }
+
+  public static long countIntactCopies(Cluster cluster, BlockId id) {
+    return cluster.getHonestHosts().stream().filter(host -> host.getDisk().isIntact(id)).count();
+  }
+
+  /** Throws if {@code host} lacks a block of which an honest replica has an intact copy. */
+  static void checkRepairs(Cluster cluster, Host host, List<BlockId> ids) {
+    for (BlockId id : ids) {
+      Invariant.UNAVAILABLE_BLOCK_IS_FETCHED_AGAIN.check(
+          cluster.getOptions(),
+          host.getDisk().isIntact(id) || countIntactCopies(cluster, id) == 0,
+          () -> "%s has not fetched the displaced block %s again".formatted(host, id));
+    }
+  }
+
+  private static @Nullable BlockHeader findHeader(Cluster cluster, BlockId id) {
+    return cluster.getHonestHosts().stream()
+        .map(host -> host.getDisk().getHeader(id))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+}
