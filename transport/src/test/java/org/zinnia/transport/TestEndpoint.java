@@ -1,5 +1,6 @@
 package org.zinnia.transport;
 
+import java.util.Random;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -51,6 +52,7 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
   final AtomicInteger decodedCount = new AtomicInteger();
   volatile boolean isReachable = true;
   volatile boolean isUdpBlocked;
+  volatile boolean recordsMessages = true;
 
   /** The most recently authenticated TLS channel. */
   volatile Channel streamChannel;
@@ -98,6 +100,17 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
           messages.forEach(message -> transport.sendFrame(peer.key, lane, message.array()));
           transport.flushFrames();
         });
+  }
+
+  void broadcastPeriodically(Lane lane, int length, long periodMillis) {
+    byte[] message = new byte[length];
+    Runnable broadcast =
+        () -> {
+          connectedPeers.forEach(peer -> transport.sendFrame(peer, lane, message));
+          transport.flushFrames();
+        };
+    coreGroup.scheduleAtFixedRate(
+        broadcast, new Random().nextLong(periodMillis), periodMillis, TimeUnit.MILLISECONDS);
   }
 
   void runOnCore(Runnable task) {
@@ -149,7 +162,9 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
 
   @Override
   public void onMessage(PublicKey peer, ByteBuffer message) {
-    received.add(new Received(peer, message));
+    if (recordsMessages) {
+ received.add(new Received(peer, message));
+}
   }
 
   @Override

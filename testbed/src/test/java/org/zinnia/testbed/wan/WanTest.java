@@ -48,7 +48,20 @@ class WanTest {
     assertThat(network.findBlockedPeers(1)).isEqualTo(BankSet.EMPTY);
     assertThat(network.findBlockedPeers(3)).isEqualTo(BankSet.EMPTY);
     assertThat(ControlMessage.create(network, 0, null).unreachablePeers()).isEqualTo(BankSet.EMPTY);
+    assertThat(ControlMessage.create(network, 0, null).blockedSenders()).isEqualTo(BankSet.EMPTY);
+    assertThat(ControlMessage.create(network, 1, null).blockedSenders()).isEqualTo(BankSet.of(0));
     assertThat(network.applyEvent(new Event.Heal()).findBlockedPeers(0)).isEqualTo(BankSet.EMPTY);
+  }
+
+  @Test
+  void blocksUdpUntilTheHeal() {
+    var network =
+        NetworkState.INITIAL
+            .applyEvent(new Event.BlockUdp(BankSet.of(1)))
+            .applyEvent(new Event.Delay(BankSet.of(0), 5))
+            .applyEvent(new Event.BlockUdp(BankSet.of(3)));
+    assertThat(ControlMessage.create(network, 0, null).udpBlockedReplicas()).isEqualTo(BankSet.of(1, 3));
+    assertThat(network.applyEvent(new Event.Heal()).udpBlockedReplicas()).isEqualTo(BankSet.EMPTY);
   }
 
   @Test

@@ -5,7 +5,7 @@ import org.zinnia.transport.stream.Frames;
 
 /**
  * Separates random loss from congestion by the queueing delay. Loss without a queue sets the
- * redundancy. Additional loss with a queue, or heavy loss without one, reduces the window. Bulk
+ * redundancy. Additional loss with a queue, or sustained heavy loss without one, reduces the window. Bulk
  * data has a second window inside the first, which a queue alone reduces. The constants are
  * explained in journal/datagram-transport.md.
  */
@@ -13,6 +13,11 @@ final class CongestionController {
   private static final int INITIAL_WINDOW_BYTES = 256 << 10;
   private static final int INITIAL_BULK_WINDOW_BYTES = 128 << 10;
   private static final double BULK_SHARE = 0.1;
+
+  /** A batch with its parity leaves at once. */
+  private static final int BURST_PACKET_COUNT = 24;
+
+  private static final int BULK_BURST_PACKET_COUNT = 6;
 
   /** The control lane may exceed the window and the pacing by this much. */
   private static final int CONTROL_ALLOWANCE_BYTES = 6 * Frames.MAXIMUM_PACKET_LENGTH;
@@ -22,8 +27,19 @@ final class CongestionController {
   private static final double QUEUED_LOSS_MARGIN = 0.02;
   private static final double HEAVY_LOSS_RATE = 0.15;
 
+  /** A limiting window may cause loss without a queue, at a policer or a short buffer. */
+  private static final double LIMITED_LOSS_MARGIN = 0.04;
+
+  private static final int TOLERATED_BURST_LENGTH = 12;
+
+  /** While the window limits the rate, no higher loss is taken to be random. */
+  private static final double LIMITED_RANDOM_LOSS_RATE = 0.03;
+
   /** For this many rounds after a reduction, a window grows by an eighth instead of doubling. */
   private static final int SLOW_GROWTH_ROUND_COUNT = 16;
+
+  /** Beside this much data in flight, repeats are cheap, and the data may overflow a queue. */
+  private static final int LONG_TRANSFER_BYTES = 1 << 20;
 
   private static final long REDUNDANCY_PAUSE_MICROS = 5_000_000;
   private static final double INITIAL_LOSS_RATE = 0.01;
@@ -52,19 +68,20 @@ final class CongestionController {
   /** Packets below this number were sent before the last reduction, and cause no further one. */
   private long reductionNumber;
 
+  private boolean wasLossy;
   private int slowRoundCount;
   private int slowBulkRoundCount;
   private long redundancyResumeMicros = Long.MIN_VALUE;
 
   CongestionController(RoundTripEstimator roundTrip, long nowMicros) {
     this.roundTrip = roundTrip;
-    window = new PacedWindow(INITIAL_WINDOW_BYTES, nowMicros);
-    bulkWindow = new PacedWindow(INITIAL_BULK_WINDOW_BYTES, nowMicros);
+    window = new PacedWindow(INITIAL_WINDOW_BYTES, BURST_PACKET_COUNT, nowMicros);
+    bulkWindow = new PacedWindow(INITIAL_BULK_WINDOW_BYTES, BULK_BURST_PACKET_COUNT, nowMicros);
   }
 
   void refillTokens(long nowMicros) {
-    window.refillTokens(roundTrip.getSmoothedMicros(), nowMicros);
-    bulkWindow.refillTokens(roundTrip.getSmoothedMicros(), nowMicros);
+    window.refillTokens(getPacingGain(slowRoundCount), roundTrip.getSmoothedMicros(), nowMicros);
+    bulkWindow.refillTokens(getPacingGain(slowBulkRoundCount), roundTrip.getSmoothedMicros(), nowMicros);
   }
 
   /** A lane may send one more frame while the result is positive. */
@@ -93,6 +110,9 @@ final class CongestionController {
    * lane has a backlog, because redundancy would then displace data.
    */
   double getProtectedLossRate(Lane lane, long queuedBytes, long nowMicros) {
+    if (lane == Lane.CONTROL && window.getInFlightBytes() > LONG_TRANSFER_BYTES) {
+      return Math.max(INITIAL_LOSS_RATE, getRandomLossRate());
+    }
     double windowBytes = (lane == Lane.BULK ? bulkWindow : window).getSize();
     return nowMicros < redundancyResumeMicros || queuedBytes > windowBytes / 2
         ? 0
@@ -129,7 +149,7 @@ final class CongestionController {
       roundQueuedCount += progress.packetCount;
       window.growSize(2.0 * Frames.MAXIMUM_PACKET_LENGTH * progress.bytes / window.getSize());
     } else {
-      window.growSize(progress.bytes / (slowRoundCount > 0 ? 8.0 : 1.0));
+      window.growSize(progress.bytes * getGrowthRate(slowRoundCount));
     }
     updateBulkWindow(progress.bulkBytes, excessMicros);
     roundPacketCount += progress.packetCount;
@@ -139,10 +159,22 @@ final class CongestionController {
         && finishRound(nowMicros);
   }
 
+  /** Returns the growth of a window in each round without a queue. */
+  private double getGrowthRate(int remainingSlowRounds) {
+    if (wasLossy) {
+      return 0;
+    }
+    return remainingSlowRounds > 0 ? 0.125 : 1;
+  }
+
+  private static double getPacingGain(int remainingSlowRounds) {
+    return remainingSlowRounds > 0 ? 1.15 : 1.5;
+  }
+
   /** In one round trip, a queue removes about the bytes that wait in it. */
   private void updateBulkWindow(long acknowledgedBytes, long excessMicros) {
     if (excessMicros <= 0) {
-      bulkWindow.growSize(acknowledgedBytes / (slowBulkRoundCount > 0 ? 8.0 : 1.0));
+      bulkWindow.growSize(acknowledgedBytes * getGrowthRate(slowBulkRoundCount));
     } else if (acknowledgedBytes > 0) {
       double queuedFraction = Math.min(0.5, (double) excessMicros / roundTrip.getSmoothedMicros());
       double usedBytes = Math.min(bulkWindow.getSize(), 1.1 * bulkWindow.getPeakBytes());
@@ -153,24 +185,42 @@ final class CongestionController {
         Math.clamp(bulkWindow.getSize(), BULK_SHARE * window.getSize(), window.getSize()));
   }
 
+  private double computeToleratedLossRate(boolean isLimited) {
+    double margin = LIMITED_LOSS_MARGIN + (double) TOLERATED_BURST_LENGTH / roundPacketCount;
+    return isLimited
+        ? Math.min(HEAVY_LOSS_RATE, getRandomLossRate() + margin)
+        : HEAVY_LOSS_RATE;
+  }
+
+  private void updateRandomLossRate(double lossRate, boolean isLimited) {
+    lossWeight = (int) Math.min(lossWeight + roundPacketCount, MAXIMUM_LOSS_WEIGHT);
+    double weight = Math.min(0.5, (double) roundPacketCount / lossWeight);
+    double maximumRate =
+        isLimited ? Math.max(randomLossRate, LIMITED_RANDOM_LOSS_RATE) : MAXIMUM_LOSS_RATE;
+    randomLossRate = Math.min(maximumRate, randomLossRate + weight * (lossRate - randomLossRate));
+  }
+
   private boolean finishRound(long nowMicros) {
     double lossRate = (double) roundLostCount / roundPacketCount;
     boolean hasQueue = 2 * roundQueuedCount > roundPacketCount;
     boolean isOverloaded = hasQueue && lossRate > 1.5 * getRandomLossRate() + QUEUED_LOSS_MARGIN;
-    boolean isReduced = isOverloaded || lossRate > HEAVY_LOSS_RATE;
-    if (!hasQueue) {
-      lossWeight = (int) Math.min(lossWeight + roundPacketCount, MAXIMUM_LOSS_WEIGHT);
-      double weight = Math.min(0.5, (double) roundPacketCount / lossWeight);
-      randomLossRate =
-          Math.min(MAXIMUM_LOSS_RATE, randomLossRate + weight * (lossRate - randomLossRate));
+    boolean isLimited = window.isLimiting() || bulkWindow.isLimiting();
+    boolean isLossy = lossRate > computeToleratedLossRate(isLimited);
+    // An outage hits one round, but a policer hits them all.
+    boolean isReduced = isOverloaded || (isLossy && wasLossy);
+    wasLossy = isLossy;
+    if (!hasQueue && !isLossy) {
+      updateRandomLossRate(lossRate, isLimited);
     }
     slowRoundCount = Math.max(0, slowRoundCount - 1);
     slowBulkRoundCount = Math.max(0, slowBulkRoundCount - 1);
     if (isReduced) {
-      // An unused window first loses only its reserve.
-      double reserveFactor = hasQueue ? 1.5 : 3;
-      window.setSize(
-          REDUCTION_FACTOR * Math.min(window.getSize(), reserveFactor * window.getPeakBytes()));
+      // An unused window first loses only its reserve. Bulk data needs none.
+      window.reduceSize(REDUCTION_FACTOR, hasQueue ? 1.5 : 3);
+      if (bulkWindow.getPeakBytes() > 0) {
+        bulkWindow.reduceSize(REDUCTION_FACTOR, 1);
+        slowBulkRoundCount = SLOW_GROWTH_ROUND_COUNT;
+      }
       reductionNumber = nextPacketNumber;
       slowRoundCount = SLOW_GROWTH_ROUND_COUNT;
     }

@@ -7,10 +7,6 @@ final class PacedWindow {
   static final int MINIMUM_BYTES = 8 * Frames.MAXIMUM_PACKET_LENGTH;
 
   private static final int MAXIMUM_BYTES = 64 << 20;
-  private static final double PACING_GAIN = 1.5;
-
-  /** A batch with its parity leaves at once. */
-  private static final int MINIMUM_BURST_BYTES = 24 * Frames.MAXIMUM_PACKET_LENGTH;
 
   /** A socket with the stock buffer limit holds 185 packets. */
   private static final int MAXIMUM_BURST_BYTES = 96 * Frames.MAXIMUM_PACKET_LENGTH;
@@ -18,15 +14,18 @@ final class PacedWindow {
   /** A burst covers the granularity of timers. */
   private static final int BURST_MICROS = 2_000;
 
+  private final int minimumBurstBytes;
   private double sizeBytes;
   private long inFlightBytes;
   private long peakBytes;
   private long previousPeakBytes;
-  private double tokenBytes = MINIMUM_BURST_BYTES;
+  private double tokenBytes;
   private double bytesPerMicro = 1;
   private long refillMicros;
 
-  PacedWindow(int sizeBytes, long nowMicros) {
+  PacedWindow(int sizeBytes, int burstPacketCount, long nowMicros) {
+    minimumBurstBytes = burstPacketCount * Frames.MAXIMUM_PACKET_LENGTH;
+    tokenBytes = minimumBurstBytes;
     this.sizeBytes = sizeBytes;
     refillMicros = nowMicros;
   }
@@ -48,6 +47,11 @@ final class PacedWindow {
     return Math.max(peakBytes, previousPeakBytes);
   }
 
+  /** Returns whether the window, and not the supply of data, limits the rate. */
+  boolean isLimiting() {
+    return 2.0 * getPeakBytes() > sizeBytes;
+  }
+
   void startRound() {
     previousPeakBytes = peakBytes;
     peakBytes = inFlightBytes;
@@ -58,10 +62,16 @@ final class PacedWindow {
     setSize(Math.max(sizeBytes, Math.min(sizeBytes + incrementBytes, 3.0 * getPeakBytes())));
   }
 
-  void refillTokens(long roundTripMicros, long nowMicros) {
-    bytesPerMicro = PACING_GAIN * sizeBytes / Math.max(1, roundTripMicros);
+  /** Multiplies the window by {@code factor}, after limiting it to a multiple of its use. */
+  void reduceSize(double factor, double useMultiple) {
+    setSize(factor * Math.min(sizeBytes, useMultiple * getPeakBytes()));
+  }
+
+  /** The rate is {@code gain} times the window in each round trip. */
+  void refillTokens(double gain, long roundTripMicros, long nowMicros) {
+    bytesPerMicro = gain * sizeBytes / Math.max(1, roundTripMicros);
     double burstBytes =
-        Math.clamp(bytesPerMicro * BURST_MICROS, MINIMUM_BURST_BYTES, MAXIMUM_BURST_BYTES);
+        Math.clamp(bytesPerMicro * BURST_MICROS, minimumBurstBytes, MAXIMUM_BURST_BYTES);
     tokenBytes = Math.min(burstBytes, tokenBytes + bytesPerMicro * (nowMicros - refillMicros));
     refillMicros = nowMicros;
   }

@@ -1,0 +1,100 @@
+package org.zinnia.transport.datagram;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.transport.api.Lane;
+
+/** The window, the pacing and the priorities at a bottleneck. All rates are in virtual time. */
+class CongestionTest {
+  private final SimulatedNetwork network = new SimulatedNetwork(1);
+
+  @ParameterizedTest
+  @CsvSource({"20,0", "300,0.03"})
+  void fillsALinkWithBulkDataWithoutFillingItsQueue(int roundTripMillis, double lossRate) {
+    var link = createLink(roundTripMillis, network.new Bottleneck(100, 200));
+    link.configurePaths(path -> path.lossRate = lossRate);
+    link.first.saturateLane(Lane.BULK, 12_000);
+    link.first.sendPeakLoad(12_000);
+    network.runFor(12_000);
+
+    assertThat(link.second.measureMegabits(Lane.BULK, 6_000)).isGreaterThan(85);
+    assertThat(link.second.measureAddedDelay(Lane.CONTROL, 50)).isLessThan(roundTripMillis / 8 + 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1500"})
+  void givesBulkDataATenthAndControlMessagesPrecedence(int maximumDatagramLength) {
+    var link = createLink(40, network.new Bottleneck(40, 20));
+    link.configurePaths(path -> path.maximumDatagramLength = maximumDatagramLength);
+    network.runFor(2_000);
+    network.repeat(20, 10_000, () -> link.first.sendMessage(Lane.REQUIRED, 250_000));
+    network.repeat(20, 10_000, () -> link.first.sendMessage(Lane.BULK, 100_000));
+    network.repeat(20, 10_000, () -> link.first.sendMessage(Lane.CONTROL, 200));
+    network.runFor(10_000);
+
+    double bulkMegabits = link.second.measureMegabits(Lane.BULK, 5_000);
+    double requiredMegabits = link.second.measureMegabits(Lane.REQUIRED, 5_000);
+    assertThat(bulkMegabits / (bulkMegabits + requiredMegabits)).isBetween(0.08, 0.15);
+    assertThat(link.second.measureAddedDelay(Lane.CONTROL, 90)).isLessThan(30);
+  }
+
+  @Test
+  void keepsGoodputAtCapacityWhenOverloaded() {
+    var bottleneck = network.new Bottleneck(18, 100);
+    var links = startPeakLinks(bottleneck);
+    network.runFor(30_000);
+
+    assertThat(measureGoodput(links)).isGreaterThan(16);
+    assertThat(bottleneck.droppedCount).isBetween(1L, bottleneck.packetCount / 12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50,19", "27,3"})
+  void leavesTheRestOfABottleneckToTcp(int megabits, int minimumTcpMegabits) {
+    var bottleneck = network.new Bottleneck(megabits, 100);
+    var links = startPeakLinks(bottleneck);
+    var competitor = new RenoFlow(network, bottleneck, 80);
+    network.runFor(30_000);
+
+    assertThat(measureGoodput(links)).isGreaterThan(20.5);
+    assertThat(competitor.deliveredBytes * 8 / 30e6).isGreaterThan(minimumTcpMegabits);
+  }
+
+  @Test
+  void backsOffAtABottleneckWithoutAQueue() {
+    var bottleneck = network.new Bottleneck(50, 3);
+    var link = createLink(80, bottleneck);
+    link.first.saturateLane(Lane.BULK, 10_000);
+    network.runFor(10_000);
+
+    assertThat(link.second.measureMegabits(Lane.BULK, 3_000)).isGreaterThan(33);
+    assertThat(bottleneck.droppedCount).isLessThan(bottleneck.packetCount / 5);
+  }
+
+  private SimulatedLink createLink(int roundTripMillis, SimulatedNetwork.Bottleneck bottleneck) {
+    var link = new SimulatedLink(network, roundTripMillis);
+    link.first.path.bottleneck = bottleneck;
+    return link;
+  }
+
+  /** Ten links offer 21.3 Mbit/s. */
+  private List<SimulatedLink> startPeakLinks(SimulatedNetwork.Bottleneck bottleneck) {
+    var links = Stream.generate(() -> createLink(80, bottleneck)).limit(10).toList();
+    links.forEach(link -> link.first.sendPeakLoad(30_000));
+    return links;
+  }
+
+  private static double measureGoodput(List<SimulatedLink> links) {
+    return links.stream()
+        .mapToDouble(
+            link ->
+                link.second.measureMegabits(Lane.BATCH, 5_000)
+                    + link.second.measureMegabits(Lane.CONTROL, 5_000))
+        .sum();
+  }
+}
