@@ -180,8 +180,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  public void sendDatagram(byte[] datagram, int length, boolean isLongTransfer) {
-    datagramSocket.writeDatagram(datagram, length, isLongTransfer);
+  public void sendDatagram(byte[] datagram, int length, boolean canJoin) {
+    datagramSocket.writeDatagram(datagram, length, canJoin);
   }
 
   @Override

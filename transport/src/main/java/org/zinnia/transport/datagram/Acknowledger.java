@@ -7,7 +7,7 @@ import org.zinnia.transport.stream.ReceiveStream;
 
 /** Counts the received packets, and decides when and what to acknowledge. */
 final class Acknowledger {
-  private static final long MAXIMUM_DELAY_MICROS = 20_000;
+  private static final long MAXIMUM_DELAY_MICROS = 18_000;
   private static final int MAXIMUM_UNACKNOWLEDGED_COUNT = 24;
 
   /** An acknowledgement that is not due joins another packet at most this often. */

@@ -5,8 +5,8 @@ public interface LinkOutput {
   /** Returns whether the UDP socket takes more datagrams without queueing them. */
   boolean isDatagramWritable();
 
-  /** {@code isLongTransfer} permits one system call to send many datagrams as one buffer. */
-  void sendDatagram(byte[] datagram, int length, boolean isLongTransfer);
+  /** {@code canJoin} permits one system call to send many datagrams as one buffer. */
+  void sendDatagram(byte[] datagram, int length, boolean canJoin);
 
   /** Returns whether the TLS connection takes more packets without queueing them. */
   boolean isStreamWritable();

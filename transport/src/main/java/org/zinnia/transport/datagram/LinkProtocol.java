@@ -26,6 +26,10 @@ public final class LinkProtocol {
   private static final int MAXIMUM_LOSS_COUNT = 10;
 
   private static final long LOSSY_PATH_PAUSE_MICROS = 5_000_000;
+
+  /** Deadlines other than those of pacing are rounded up to this, so that links share wake-ups. */
+  private static final long TIMER_STEP_MICROS = 4_000;
+
   private static final List<Lane> LANES = List.of(Lane.values());
   private static final List<Lane> LANES_WITH_BULK_FIRST =
       List.of(Lane.CONTROL, Lane.BULK, Lane.REQUIRED, Lane.BATCH);
@@ -122,8 +126,15 @@ public final class LinkProtocol {
         acknowledger.recordWindowUpdate(nowMicros);
       }
     }
-    long deadlineMicros = path.isUsable() ? sendDatagrams(nowMicros) : sendStreamPackets(nowMicros);
-    return Math.min(deadlineMicros, getPingMicros());
+    if (path.isUsable()) {
+      sendDatagrams(nowMicros);
+    } else {
+      sendStreamPackets(nowMicros);
+    }
+    long signalMicros = Math.min(acknowledger.getDeadlineMicros(), getPingMicros());
+    long timerMicros = Math.min(signalMicros, getSendStream(Lane.CONTROL).getRepeatDeadline());
+    return Math.min(
+        Math.ceilDiv(timerMicros, TIMER_STEP_MICROS) * TIMER_STEP_MICROS, computePacingDeadline());
   }
 
   public boolean usesDatagrams() {
@@ -244,7 +255,7 @@ public final class LinkProtocol {
     writer.writeSignal(ByteBuffer.wrap(new byte[] {Frames.PING}), true);
   }
 
-  private long sendStreamPackets(long nowMicros) {
+  private void sendStreamPackets(long nowMicros) {
     boolean isAcknowledgementDue = acknowledger.getDeadlineMicros() <= nowMicros;
     if (getPingMicros() <= nowMicros) {
       writePing();
@@ -268,13 +279,12 @@ public final class LinkProtocol {
         break;
       }
       streamFrameCount++;
-      getSendStream(lane).writeFrame(writer.selectLane(lane), 0, nowMicros);
+      getSendStream(lane).writeFrame(writer.selectLane(lane, 0), 0, nowMicros);
     }
     writer.finishPacket();
-    return acknowledger.getDeadlineMicros();
   }
 
-  private long sendDatagrams(long nowMicros) {
+  private void sendDatagrams(long nowMicros) {
     CongestionController controller = path.getController();
     controller.refillTokens(nowMicros);
     while (output.isDatagramWritable()) {
@@ -284,7 +294,7 @@ public final class LinkProtocol {
       }
       SendStream stream = getSendStream(lane);
       double lossRate = controller.getProtectedLossRate(lane, stream.getQueuedBytes(), nowMicros);
-      stream.writeFrame(writer.selectLane(lane), lossRate, nowMicros);
+      stream.writeFrame(writer.selectLane(lane, lossRate), lossRate, nowMicros);
     }
     SendStream control = getSendStream(Lane.CONTROL);
     boolean isAcknowledgementDue = acknowledger.getDeadlineMicros() <= nowMicros;
@@ -292,7 +302,7 @@ public final class LinkProtocol {
         || isAcknowledgementDue
         || control.getRepeatDeadline() <= nowMicros) {
       control.writeRepeats(
-          writer.selectLane(Lane.CONTROL), controller.getAvailableBytes(Lane.CONTROL), nowMicros);
+          writer.selectLane(Lane.CONTROL, controller.getRandomLossRate()), controller.getAvailableBytes(Lane.CONTROL), nowMicros);
     }
     if (!writer.hasData() && getPingMicros() <= nowMicros) {
       writePing();
@@ -305,9 +315,6 @@ public final class LinkProtocol {
       }
     }
     writer.finishPacket();
-    return Math.min(
-        computePacingDeadline(),
-        Math.min(acknowledger.getDeadlineMicros(), control.getRepeatDeadline()));
   }
 
   /** Returns the first lane by priority that has a frame and may send it, or null. */
@@ -324,7 +331,7 @@ public final class LinkProtocol {
   private long computePacingDeadline() {
     long deadlineMicros = Long.MAX_VALUE;
     for (Lane lane : LANES) {
-      if (output.isDatagramWritable() && getSendStream(lane).hasFrame()) {
+      if (path.isUsable() && output.isDatagramWritable() && getSendStream(lane).hasFrame()) {
         deadlineMicros = Math.min(deadlineMicros, path.getController().getReleaseMicros(lane));
       }
     }

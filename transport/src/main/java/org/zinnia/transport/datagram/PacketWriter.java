@@ -1,5 +1,6 @@
 package org.zinnia.transport.datagram;
 
+import org.zinnia.transport.stream.Redundancy;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.zinnia.transport.api.Lane;
@@ -15,9 +16,10 @@ final class PacketWriter implements FrameSink {
   private final byte[] datagram = new byte[LinkProtocol.MAXIMUM_DATAGRAM_LENGTH];
   private long nowMicros;
   private Lane lane = Lane.CONTROL;
+  private boolean isProtected;
   private int dataByteCount;
   private int bulkByteCount;
-  private boolean isLongTransfer = true;
+  private boolean canJoin = true;
   private boolean isEliciting;
   private long sentCount;
   private long sentByteCount;
@@ -32,8 +34,9 @@ final class PacketWriter implements FrameSink {
     nowMicros = micros;
   }
 
-  /** Returns the sink for the data frames of {@code frameLane}. */
-  FrameSink selectLane(Lane frameLane) {
+  /** Returns the sink for the data frames of {@code frameLane}, protected for {@code lossRate}. */
+  FrameSink selectLane(Lane frameLane, double lossRate) {
+    isProtected = Redundancy.isNeeded(lossRate);
     lane = frameLane;
     return this;
   }
@@ -43,7 +46,7 @@ final class PacketWriter implements FrameSink {
     ensureCapacity(length);
     dataByteCount += length;
     bulkByteCount += lane == Lane.BULK ? length : 0;
-    isLongTransfer &= lane == Lane.BULK || lane == Lane.REQUIRED;
+    canJoin &= lane == Lane.BULK || lane == Lane.REQUIRED || !isProtected;
     isEliciting = true;
     return packet;
   }
@@ -108,7 +111,7 @@ final class PacketWriter implements FrameSink {
     int length = cipher.encryptPacket(number, packet.array(), packet.position(), datagram);
     sentCount++;
     sentByteCount += length;
-    output.sendDatagram(datagram, length, isLongTransfer && dataByteCount > 0);
+    output.sendDatagram(datagram, length, canJoin && dataByteCount > 0);
     clearPacket();
   }
 
@@ -116,7 +119,7 @@ final class PacketWriter implements FrameSink {
     packet.clear();
     dataByteCount = 0;
     bulkByteCount = 0;
-    isLongTransfer = true;
+    canJoin = true;
     isEliciting = false;
   }
 }

@@ -1,7 +1,7 @@
 package org.zinnia.transport.stream;
 
 /** How much redundancy a rate of packet loss calls for. */
-final class Redundancy {
+public final class Redundancy {
   /** Below this loss rate, a link sends no redundancy. */
   private static final double NEGLIGIBLE_LOSS_RATE = 0.0001;
 
@@ -12,9 +12,13 @@ final class Redundancy {
 
   private Redundancy() {}
 
+  public static boolean isNeeded(double lossRate) {
+    return lossRate >= NEGLIGIBLE_LOSS_RATE;
+  }
+
   /** Returns how many more times a segment of the control lane is sent. */
   static int computeRepeatCount(double lossRate) {
-    if (lossRate < NEGLIGIBLE_LOSS_RATE) {
+    if (!isNeeded(lossRate)) {
       return 0;
     }
     return lossRate < SINGLE_REPEAT_LOSS_RATE ? 1 : 2;
@@ -22,7 +26,7 @@ final class Redundancy {
 
   /** Returns the number of parity symbols for a group of {@code segmentCount} segments. */
   static int computeParityCount(int segmentCount, double lossRate) {
-    if (lossRate < NEGLIGIBLE_LOSS_RATE) {
+    if (!isNeeded(lossRate)) {
       return 0;
     }
     int parityCount = 1;

@@ -24,7 +24,7 @@ public final class SendStream {
    */
   private static final long[] MINIMUM_REPEAT_DELAYS_MICROS = {2_000, 30_000};
 
-  private static final long[] MAXIMUM_REPEAT_DELAYS_MICROS = {12_000, 45_000};
+  private static final long[] MAXIMUM_REPEAT_DELAYS_MICROS = {10_000, 43_000};
 
   private static final class Segment {
     final long sequence;

@@ -80,7 +80,7 @@ class PacketFuzzTest {
     }
 
     @Override
-    public void sendDatagram(byte[] datagram, int length, boolean isLongTransfer) {
+    public void sendDatagram(byte[] datagram, int length, boolean canJoin) {
       long number = ByteBuffer.wrap(datagram).getLong();
       byte[] plaintext = new byte[length];
       byte[] packet =

@@ -174,7 +174,7 @@ final class SimulatedLink {
     }
 
     @Override
-    public void sendDatagram(byte[] datagram, int length, boolean isLongTransfer) {
+    public void sendDatagram(byte[] datagram, int length, boolean canJoin) {
       byte[] copy = Arrays.copyOf(datagram, length);
       path.observer.accept(copy);
       long queueMicros = path.bottleneck == null ? 0 : path.bottleneck.enqueuePacket(length);
