@@ -67,6 +67,13 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: Blocks take over 1 s from proposal to commit., runbook: active}
+      - alert: ZinniaLinkOnTcp
+        expr: zinnia_link_uses_udp == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "UDP to bank {{ $labels.bank }} does not work. Open the peer port for UDP."
+          runbook: active
       - alert: ZinniaDiskFilling
         expr: predict_linear(zinnia_disk_free_bytes[1h], 24 * 3600) < 0
         for: 15m

@@ -1,6 +1,5 @@
 package org.zinnia.transport;
 
-import java.util.Random;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -163,8 +163,8 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
   @Override
   public void onMessage(PublicKey peer, ByteBuffer message) {
     if (recordsMessages) {
- received.add(new Received(peer, message));
-}
+      received.add(new Received(peer, message));
+    }
   }
 
   @Override

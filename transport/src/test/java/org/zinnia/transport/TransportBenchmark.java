@@ -1,6 +1,5 @@
 package org.zinnia.transport;
 
-import org.zinnia.transport.api.LinkStatistics;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.zinnia.transport.api.Lane;
+import org.zinnia.transport.api.LinkStatistics;
 
 /**
  * Prints the CPU cost of transports on loopback, without replicas. The argument is {@code peak},

@@ -60,7 +60,8 @@ class WanTest {
             .applyEvent(new Event.BlockUdp(BankSet.of(1)))
             .applyEvent(new Event.Delay(BankSet.of(0), 5))
             .applyEvent(new Event.BlockUdp(BankSet.of(3)));
-    assertThat(ControlMessage.create(network, 0, null).udpBlockedReplicas()).isEqualTo(BankSet.of(1, 3));
+    assertThat(ControlMessage.create(network, 0, null).udpBlockedReplicas())
+        .isEqualTo(BankSet.of(1, 3));
     assertThat(network.applyEvent(new Event.Heal()).udpBlockedReplicas()).isEqualTo(BankSet.EMPTY);
   }
 

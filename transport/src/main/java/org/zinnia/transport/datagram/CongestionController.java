@@ -5,9 +5,9 @@ import org.zinnia.transport.stream.Frames;
 
 /**
  * Separates random loss from congestion by the queueing delay. Loss without a queue sets the
- * redundancy. Additional loss with a queue, or sustained heavy loss without one, reduces the window. Bulk
- * data has a second window inside the first, which a queue alone reduces. The constants are
- * explained in journal/datagram-transport.md.
+ * redundancy. Additional loss with a queue, or sustained heavy loss without one, reduces the
+ * window. Bulk data has a second window inside the first, which a queue alone reduces. The
+ * constants are explained in journal/datagram-transport.md.
  */
 final class CongestionController {
   private static final int INITIAL_WINDOW_BYTES = 256 << 10;
@@ -81,7 +81,8 @@ final class CongestionController {
 
   void refillTokens(long nowMicros) {
     window.refillTokens(getPacingGain(slowRoundCount), roundTrip.getSmoothedMicros(), nowMicros);
-    bulkWindow.refillTokens(getPacingGain(slowBulkRoundCount), roundTrip.getSmoothedMicros(), nowMicros);
+    bulkWindow.refillTokens(
+        getPacingGain(slowBulkRoundCount), roundTrip.getSmoothedMicros(), nowMicros);
   }
 
   /** A lane may send one more frame while the result is positive. */
@@ -187,9 +188,7 @@ final class CongestionController {
 
   private double computeToleratedLossRate(boolean isLimited) {
     double margin = LIMITED_LOSS_MARGIN + (double) TOLERATED_BURST_LENGTH / roundPacketCount;
-    return isLimited
-        ? Math.min(HEAVY_LOSS_RATE, getRandomLossRate() + margin)
-        : HEAVY_LOSS_RATE;
+    return isLimited ? Math.min(HEAVY_LOSS_RATE, getRandomLossRate() + margin) : HEAVY_LOSS_RATE;
   }
 
   private void updateRandomLossRate(double lossRate, boolean isLimited) {

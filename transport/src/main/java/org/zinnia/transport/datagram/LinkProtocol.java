@@ -302,7 +302,9 @@ public final class LinkProtocol {
         || isAcknowledgementDue
         || control.getRepeatDeadline() <= nowMicros) {
       control.writeRepeats(
-          writer.selectLane(Lane.CONTROL, controller.getRandomLossRate()), controller.getAvailableBytes(Lane.CONTROL), nowMicros);
+          writer.selectLane(Lane.CONTROL, controller.getRandomLossRate()),
+          controller.getAvailableBytes(Lane.CONTROL),
+          nowMicros);
     }
     if (!writer.hasData() && getPingMicros() <= nowMicros) {
       writePing();

@@ -1,11 +1,11 @@
 package org.zinnia.transport.datagram;
 
-import org.zinnia.transport.stream.Redundancy;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.zinnia.transport.api.Lane;
 import org.zinnia.transport.stream.FrameSink;
 import org.zinnia.transport.stream.Frames;
+import org.zinnia.transport.stream.Redundancy;
 
 /** Packs frames into packets, and sends them on the path that is in use. */
 final class PacketWriter implements FrameSink {

@@ -23,7 +23,8 @@ class CongestionTest {
     network.runFor(12_000);
 
     assertThat(link.second.measureMegabits(Lane.BULK, 6_000)).isGreaterThan(85);
-    assertThat(link.second.measureAddedDelay(Lane.CONTROL, 50)).isLessThan(roundTripMillis / 8 + 20);
+    assertThat(link.second.measureAddedDelay(Lane.CONTROL, 50))
+        .isLessThan(roundTripMillis / 8 + 20);
   }
 
   @ParameterizedTest

@@ -55,7 +55,8 @@ class PacketFuzzTest {
       this.network = network;
       random = network.random;
       mutationRate = random.nextBoolean() ? 0.03 : 0.3;
-      protocol = new LinkProtocol(createSecret(sendSecretByte), createSecret(receiveSecretByte), this, 0);
+      protocol =
+          new LinkProtocol(createSecret(sendSecretByte), createSecret(receiveSecretByte), this, 0);
       decryptor = new PacketCipher(createSecret(sendSecretByte));
       encryptor = new PacketCipher(createSecret(sendSecretByte));
     }
@@ -86,7 +87,8 @@ class PacketFuzzTest {
       byte[] packet =
           mutatePacket(plaintext, decryptor.decryptPacket(number, datagram, length, plaintext));
       byte[] mutated = new byte[length];
-      long mutatedNumber = random.nextInt(5_000) == 0 ? random.nextLong(number + 1, Long.MAX_VALUE) : number;
+      long mutatedNumber =
+          random.nextInt(5_000) == 0 ? random.nextLong(number + 1, Long.MAX_VALUE) : number;
       int mutatedLength = encryptor.encryptPacket(mutatedNumber, packet, packet.length, mutated);
       if (random.nextInt(15) > 0) {
         network.schedule(

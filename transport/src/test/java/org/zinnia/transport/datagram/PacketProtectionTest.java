@@ -15,7 +15,9 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 
 class PacketProtectionTest {
-  /** The expected datagram is computed from docs/network.md, with HMAC in place of the JDK's HKDF. */
+  /**
+   * The expected datagram is computed from docs/network.md, with HMAC in place of the JDK's HKDF.
+   */
   @Test
   void encryptsEachRangeOfPacketNumbersUnderItsOwnKey() throws GeneralSecurityException {
     byte[] secret = new byte[PacketCipher.SECRET_LENGTH];
@@ -37,7 +39,8 @@ class PacketProtectionTest {
 
       assertThat(cipher.encryptPacket(number, packet, 3, datagram)).isEqualTo(27);
       assertThat(datagram)
-          .isEqualTo(ByteBuffer.allocate(27).putLong(number).put(reference.doFinal(packet)).array());
+          .isEqualTo(
+              ByteBuffer.allocate(27).putLong(number).put(reference.doFinal(packet)).array());
     }
   }
 
