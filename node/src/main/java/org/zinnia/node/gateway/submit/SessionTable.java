@@ -10,19 +10,24 @@ import java.util.Set;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.io.ThrottledLog;
 import org.zinnia.node.gateway.common.ReplicaViews;
 
 /**
  * The open submit streams, and the responses that are being collected for them. Intake thread only.
  */
 final class SessionTable {
+  private static final ThrottledLog LOG = new ThrottledLog(SessionTable.class);
   private static final int MAXIMUM_SESSION_COUNT = 16_384;
 
   /** A new stream replaces the oldest, which may belong to a connection that died unnoticed. */
   private static final int MAXIMUM_SESSIONS_PER_GATEWAY = 8;
 
   private static final long MAXIMUM_SESSION_UNREAD_BYTES = 32 << 20;
-  private static final long MAXIMUM_TOTAL_UNREAD_BYTES = 256 << 20;
+
+  /** Unread responses are in direct memory, whose limit is by default that of the heap. */
+  private static final long MAXIMUM_TOTAL_UNREAD_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
 
   private final ReplicaViews views;
   private final Set<SubmitSession> sessions = new LinkedHashSet<>();
@@ -84,13 +89,9 @@ final class SessionTable {
       return;
     }
     Wire.ReplicaView view = views.createView(head, state);
-    for (SubmitSession session : answeredSessions) {
-      uncheckedBytes += session.sendResponse(view, head.history(), views);
-      if (session.isFinished()) {
-        closeSession(session, Status.OK);
-      }
-    }
+    List<SubmitSession> answered = List.copyOf(answeredSessions);
     answeredSessions.clear();
+    answered.forEach(session -> sendResponse(session, view, head));
     if (uncheckedBytes > MAXIMUM_SESSION_UNREAD_BYTES) {
       closeSlowSessions();
     }
@@ -123,6 +124,20 @@ final class SessionTable {
             Status.RESOURCE_EXHAUSTED.withDescription(
                 backlog.getValue() + " response bytes are unread"));
       }
+    }
+  }
+
+  /** One stream's failure, such as a lack of direct memory, must not cost another its answer. */
+  private void sendResponse(SubmitSession session, Wire.ReplicaView view, ChainHead head) {
+    try {
+      uncheckedBytes += session.sendResponse(view, head.history(), views);
+      if (session.isFinished()) {
+        closeSession(session, Status.OK);
+      }
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      LOG.atWarn().setCause(failure).log("cannot send a response; closing its stream");
+      closeSession(
+          session, Status.UNAVAILABLE.withDescription("the replica cannot send a response"));
     }
   }
 }
