@@ -114,9 +114,10 @@ public record BlockProof(
     }
     InvalidDataException.require(
         certifiedHeader.epoch() == statement.epoch() && header.epoch() <= statement.epoch(),
-        "a certificate of epoch %d cannot commit a block of epoch %d",
+        "a certificate of epoch %d cannot commit a block of epoch %d under a header of epoch %d",
         statement.epoch(),
-        header.epoch() > statement.epoch() ? header.epoch() : certifiedHeader.epoch());
+        header.epoch(),
+        certifiedHeader.epoch());
     InvalidDataException.require(
         certifiedHeader.instance() == instance && header.instance() == instance,
         "the certified block is not of instance %s",

@@ -80,13 +80,11 @@ public final class EpochHistory {
           "epoch %d has two successors: the epoch record contradicts the trusted one",
           epoch);
     }
-    if (other.getEpoch() >= getEpoch()) {
-      return other;
-    }
     return new EpochHistory(
         genesis,
         verifier,
-        committees,
+        Stream.concat(other.committees.stream(), committees.stream().skip(other.committees.size()))
+            .toList(),
         Stream.concat(otherRecords.stream(), records.stream().skip(otherRecords.size())).toList());
   }
 

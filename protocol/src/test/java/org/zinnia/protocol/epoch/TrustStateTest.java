@@ -58,7 +58,8 @@ class TrustStateTest {
 
     assertThat(restored.getHistory().getRecords()).isEqualTo(RECORDS);
     assertThat(restored.getAnchorEpoch()).isOne();
-    assertThat(restored.getRivalRecord()).isNull();
+    assertThat(restored.findStopReason()).isNull();
+    assertThat(restored.findAlarm()).isNull();
   }
 
   @Test
@@ -67,6 +68,7 @@ class TrustStateTest {
 
     assertThat(TrustState.restore(createHistory(1), stored).findStopReason())
         .contains("Epoch 1 has two successors");
+    assertThat(TrustState.restore(createHistory(1), stored).findAlarm()).isNull();
     TrustState resolved = TrustState.restore(createHistory(2), stored);
     assertThat(resolved.findStopReason()).isNull();
     assertThat(resolved.findAlarm()).contains("Epoch 1 has two successors");
@@ -82,8 +84,16 @@ class TrustStateTest {
             SURVIVORS,
             Keys::getReplicaKey,
             null);
+    EpochRecord rivalOfSuccessor =
+        CONSORTIUM.createRecord(
+            2,
+            CONSORTIUM.createDecision(List.of(), null, REPLAY),
+            SURVIVORS,
+            Keys::getReplicaKey,
+            null);
     TrustState deceived =
-        acceptRecords(GENESIS, List.of(RECORDS.getFirst(), RIVAL, successorOfRival));
+        acceptRecords(
+            GENESIS, List.of(RECORDS.getFirst(), RIVAL, successorOfRival, rivalOfSuccessor));
 
     TrustState restored = TrustState.restore(createHistory(2), deceived.encode());
 
@@ -106,6 +116,7 @@ class TrustStateTest {
         acceptRecords(createHistory(2), List.of(RECORDS.get(2), RIVAL, laterRival, RIVAL));
 
     assertThat(state.findStopReason()).contains("Epoch 2 has two successors");
+    assertThat(state.acceptRecord(laterRival)).isSameAs(state);
   }
 
   @Test
@@ -151,6 +162,12 @@ class TrustStateTest {
             List.of(RECORDS.getFirst(), RIVAL));
 
     assertThat(Documents.verify(document, GENESIS)).isNotEmpty();
+    assertThat(
+            Documents.readAnchor(file)
+                .mergeRecords(RECORDS.subList(0, 1))
+                .getCommittee()
+                .getEpoch())
+        .isEqualTo(2);
     assertRejected(() -> Documents.verify(document, Documents.readAnchor(file)), "two successors");
   }
 

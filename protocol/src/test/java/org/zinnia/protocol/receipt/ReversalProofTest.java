@@ -77,6 +77,12 @@ class ReversalProofTest {
   }
 
   @Test
+  void aProofAgainstExcludedKeysExplainsNoLaterFork() {
+    assertThat(ReversalProof.selectCauses(List.of(EQUIVOCATION), HISTORY, 0)).hasSize(1);
+    assertThat(ReversalProof.selectCauses(List.of(EQUIVOCATION), HISTORY, 2)).isEmpty();
+  }
+
+  @Test
   void aBlockAboveTheWinnerIsDisplaced() {
     Receipt receipt =
         createSavedReceipt(WINNER.appendEntries(0, 1, ChainBlock.createTransfer(20, 1)), 0, QUORUM);
