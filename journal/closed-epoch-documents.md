@@ -53,6 +53,10 @@ rotation, a verifier with an old anchor therefore shows a real culprit as unconf
 **Causes are proofs of the fork's epoch or an earlier one,** against its seats. Allowing only that epoch is
 too strict: a key that was proven earlier counts toward closing the epoch without signing anything in it.
 
+**`zinnia verify` keeps no state.** Commands that use the network remember the epochs that they have seen.
+If `verify` read that file, one document and one genesis would get different verdicts on two machines, and an
+auditor could not reproduce a result. It trusts only its arguments, and says which epoch it takes as the newest.
+
 ## Tests
 
 `ForgedDocumentTest` mixes the parts of genuine documents and of documents signed by closed epochs, repairs

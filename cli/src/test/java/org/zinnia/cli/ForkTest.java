@@ -43,7 +43,46 @@ class ForkTest {
           .last()
           .asString()
           .contains("Bank2,APPLIED,", ",EUR,-1000,");
+      checkStoredReceipts(banks, payee);
+      checkExcludedNode(banks);
     }
+  }
+
+  private static void checkStoredReceipts(TestConsortium banks, int displacedPayee) {
+    JsonNode fromNode = banks.runJson(0, "trust export @anchor.json --config @bank0/node.toml");
+    JsonNode fromMembers = banks.runJson(0, "trust export @other-anchor.json" + GENESIS);
+    assertThat(fromNode.get("epoch").asInt()).isOne();
+    assertThat(fromMembers.get("fingerprint")).isEqualTo(fromNode.get("fingerprint"));
+    banks.assertError(
+        2, "trust export @anchor.json --genesis @anchor.json", "is the trusted input");
+    assertThat(banks.runJson(0, "evidence list --genesis @anchor.json").get("culprits")).hasSize(2);
+    String surviving = "@receipt" + (1 - displacedPayee) + ".json --genesis @anchor.json";
+
+    banks.assertError(
+        1,
+        "receipt finalize @receipt" + displacedPayee + ".json --genesis @anchor.json",
+        "displaced");
+    assertThat(banks.runJson(0, "receipt finalize " + surviving).get("permanent").asBoolean())
+        .isTrue();
+
+    assertThat(banks.runJson(0, "verify " + surviving).get("finality").asString())
+        .isEqualTo("FINAL");
+  }
+
+  private static void checkExcludedNode(TestConsortium banks) throws IOException {
+    banks.startNode("bank2");
+    TestConsortium.waitUntil(
+        () ->
+            banks
+                .runJson(0, "status --config @bank2/node.toml")
+                .get("state")
+                .asString()
+                .equals("EXCLUDED"));
+
+    banks.assertError(
+        3,
+        "incident export 0 @own.bundle --config @bank2/node.toml",
+        "has stopped following the log: ask any other bank");
   }
 
   private void spendTwice(TestConsortium banks) throws IOException {
@@ -53,7 +92,8 @@ class ForkTest {
       String payment =
           "transfer submit --from 2:0 --amount 1000 --wait saved --timeout 120"
               + TestConsortium.formatEach(
-                  "--to %d:0 --journal @journal%d --first-sequence %d", payee);
+                  "--to %d:0 --journal @journal%d --first-sequence %d --receipt @receipt%d.json",
+                  payee);
       fork.runBranch(payee, () -> banks.runJson(0, payment + formatCaller(2)));
     }
     fork.recoverFromFork();

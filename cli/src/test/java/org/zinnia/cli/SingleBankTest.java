@@ -216,7 +216,7 @@ class SingleBankTest {
         .containsSubsequence(
             "height,",
             ",APPLIED,0,1,0,transfer,",
-            ",0,0,0,1,30\r\n",
+            ",0,0,0,1,30,FINAL\r\n",
             "REJECTED_INSUFFICIENT_FUNDS");
     runJson(1, "log export @entries.csv" + CONFIG);
     runJson(1, "log export @other.csv --to-height 1000000" + CONFIG);

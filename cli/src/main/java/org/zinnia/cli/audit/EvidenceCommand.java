@@ -13,18 +13,17 @@ import org.zinnia.cli.option.OperatorOptions;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.document.Culprit;
+import org.zinnia.protocol.document.Attribution;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.EvidenceDocument;
 import org.zinnia.protocol.document.Findings;
 import org.zinnia.protocol.document.ReceiptDocument;
-import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.epoch.EpochHistory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -69,14 +68,26 @@ public final class EvidenceCommand extends BaseCommand {
       }
     }
 
-    final void printCulprits(ObjectNode json, String heading, EvidenceDocument evidence) {
-      ArrayNode culprits = json.putArray("culprits");
+    final void printCulprits(ObjectNode json, String heading, EvidenceDocument evidence)
+        throws IOException {
+      Attribution culprits = attributeCulprits(evidence);
+      FileVerdict.addCulprits(json, culprits);
       List<String> lines = new ArrayList<>(List.of(heading));
-      for (Culprit culprit : evidence.culprits()) {
-        culprits.add(RecordMapper.toJson(culprit));
-        lines.add("  " + Findings.describeCulprit(culprit));
-      }
+      culprits.confirmed().forEach(culprit -> lines.add("  " + Findings.describeCulprit(culprit)));
+      culprits
+          .unconfirmed()
+          .forEach(culprit -> lines.add("  " + Findings.describeUnconfirmedCulprit(culprit)));
       printResult(json.put("proof_count", evidence.proofs().size()), lines);
+    }
+
+    /** An operator trusts its own node's epoch records, and an auditor only its anchor. */
+    private Attribution attributeCulprits(EvidenceDocument evidence) throws IOException {
+      if (genesisFile == null) {
+        return new Attribution(evidence.culprits(), List.of());
+      }
+      EpochHistory anchor = Documents.readAnchor(genesisFile);
+      return Attribution.of(
+          evidence.culprits(), anchor.mergeRecords(evidence.epochRecords()), anchor);
     }
   }
 

@@ -36,7 +36,7 @@ record FileVerdict(ObjectNode json, List<String> lines) {
       result.json.put("disposition", verdict.disposition().name());
     }
     if (!verdict.culprits().equals(Attribution.EMPTY)) {
-      result.addCulprits(verdict.culprits());
+      addCulprits(result.json, verdict.culprits());
     }
     return result;
   }
@@ -49,7 +49,7 @@ record FileVerdict(ObjectNode json, List<String> lines) {
             bundle.findings(),
             anchor);
     IncidentSummary summary = bundle.manifest().summary();
-    result.addCulprits(bundle.attribution());
+    addCulprits(result.json, bundle.attribution());
     result
         .json
         .put("incident", bundle.manifest().incident())
@@ -83,7 +83,7 @@ record FileVerdict(ObjectNode json, List<String> lines) {
     return new FileVerdict(json, lines);
   }
 
-  private void addCulprits(Attribution culprits) {
+  static void addCulprits(ObjectNode json, Attribution culprits) {
     json.putArray("culprits")
         .addAll(culprits.confirmed().stream().map(RecordMapper::toJson).toList());
     json.putArray("unconfirmed_culprits")

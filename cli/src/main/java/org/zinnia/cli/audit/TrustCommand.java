@@ -9,6 +9,7 @@ import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.QueryClient;
 import org.zinnia.history.audit.StoredChain;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.document.Documents;
@@ -63,7 +64,7 @@ public final class TrustCommand extends BaseCommand {
         throw new CommandException(
             ExitCodes.USAGE, file + " is the trusted input; write the new anchor to another file");
       }
-      EpochHistory history = fetchHistory(Documents.readAnchor(trustedFile), config);
+      EpochHistory history = fetchHistory(trustedFile, config);
       TrustAnchorDocument anchor =
           TrustAnchorDocument.of(history, TrustAnchorDocument.readFile(trustedFile).approvals());
       Documents.write(file, anchor);
@@ -81,15 +82,18 @@ public final class TrustCommand extends BaseCommand {
       return ExitCodes.SUCCESS;
     }
 
-    private static EpochHistory fetchHistory(EpochHistory anchor, @Nullable NodeConfig config)
+    private static EpochHistory fetchHistory(Path trustedFile, @Nullable NodeConfig config)
         throws IOException {
       if (config == null) {
-        try (ClientRuntime runtime = GenesisOption.connectRuntime(anchor)) {
-          return runtime.getHistory();
+        try (ClientRuntime runtime = GenesisOption.createRuntime(trustedFile)) {
+          return new QueryClient(runtime, null).listEpochs();
         }
       }
       try (StoredChain chain =
-          StoredChain.open(config.dataDirectory(), config.archiveDirectory(), anchor)) {
+          StoredChain.open(
+              config.dataDirectory(),
+              config.archiveDirectory(),
+              Documents.readAnchor(trustedFile))) {
         return chain.newestHistory();
       }
     }

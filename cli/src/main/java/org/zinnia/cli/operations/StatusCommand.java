@@ -15,6 +15,7 @@ import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.cli.option.OperatorOptions;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
@@ -22,7 +23,6 @@ import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.document.Documents;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,7 +57,8 @@ public final class StatusCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (ClientRuntime runtime = asksAllMembers ? new ClientRuntime(readGenesis()) : null) {
+    try (ClientRuntime runtime =
+        asksAllMembers ? GenesisOption.createRuntime(selectAnchorFile()) : null) {
       while (true) {
         try {
           int exitCode = runtime == null ? printNodeStatus() : printMemberStatuses(runtime);
@@ -76,15 +77,15 @@ public final class StatusCommand extends BaseCommand {
     }
   }
 
-  private Genesis readGenesis() throws IOException {
+  private Path selectAnchorFile() throws IOException {
     if (genesisFile != null) {
-      return Documents.readGenesis(genesisFile);
+      return genesisFile;
     }
     NodeConfig config = operator.readConfig();
     if (config == null) {
       throw new CommandException(ExitCodes.USAGE, "--all requires --genesis or --config");
     }
-    return Documents.readGenesis(config.genesisFile());
+    return config.genesisFile();
   }
 
   private int printNodeStatus() throws IOException, InterruptedException {

@@ -94,6 +94,11 @@ public final class Findings {
     return "bank %d (%s), key %s".formatted(culprit.bank(), culprit.name(), culprit.key());
   }
 
+  public static String describeUnconfirmedCulprit(Culprit culprit) {
+    return "Unconfirmed: key %s. An epoch record gives it to bank %d under an admin key that the trusted file lacks; verify with a newer trust anchor."
+        .formatted(culprit.key(), culprit.bank());
+  }
+
   /** Says what the verdict rests on beyond {@code anchor}, which {@code history} extends. */
   public static String describeTrust(EpochHistory history, EpochHistory anchor) {
     String assumption =
@@ -165,11 +170,7 @@ public final class Findings {
           .forEach(culprit -> findings.add("  " + describeCulprit(culprit)));
       culprits.unconfirmed().stream()
           .filter(culprit -> keys.contains(culprit.key()))
-          .forEach(
-              culprit ->
-                  findings.add(
-                      "  Unconfirmed: key %s. The file gives it to bank %d under an admin key that the trusted file lacks; verify with a newer trust anchor."
-                          .formatted(culprit.key(), culprit.bank())));
+          .forEach(culprit -> findings.add("  " + describeUnconfirmedCulprit(culprit)));
     }
     return findings;
   }
