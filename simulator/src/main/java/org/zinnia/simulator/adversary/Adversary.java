@@ -99,6 +99,7 @@ public final class Adversary {
       case SLOW_LEADER -> new SlowLeadership(context, output, command);
       case STARVE_COMMITS -> new CommitStarvation(context, output, command);
       case JUNK_BATCHES, UNEQUAL_JUNK, WITHHELD_JUNK -> new JunkBatches(context, output, command);
+      case COSTLY_ENTRIES -> new CostlyEntries(context, output, command);
       case NO_VOTES -> new VoteWithholding(context, output);
       case RECOVERY_TIMEOUTS -> new RecoveryTimeouts(context, output);
       case SPLIT_RECOVERY -> new RecoverySplit(context, output);

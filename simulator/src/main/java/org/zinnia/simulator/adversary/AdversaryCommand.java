@@ -59,6 +59,11 @@ public sealed interface AdversaryCommand {
       this(mode, floodRate, BankSet.EMPTY, 0);
     }
 
+    /** A rate below the default gives less junk, which keeps simulated runs short. */
+    int scaleCount(int count) {
+      return Math.clamp((long) count * floodRate / DEFAULT_FLOOD_RATE, 1, count);
+    }
+
     public Misbehave withAccomplices(BankSet banks) {
       return new Misbehave(mode, floodRate, banks, leadingCount);
     }

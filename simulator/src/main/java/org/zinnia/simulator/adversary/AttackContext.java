@@ -96,6 +96,10 @@ final class AttackContext {
     return getTimeMillis() + clockOffsetMillis;
   }
 
+  SigningKey getAdminKey() {
+    return host.getAdminKey();
+  }
+
   ChainHead getHead() {
     return host.getHead();
   }

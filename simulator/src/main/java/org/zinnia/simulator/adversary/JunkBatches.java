@@ -66,29 +66,21 @@ final class JunkBatches extends LeaderMisbehavior {
       sendTinyAndRepeatedBatches();
     } else if (backlogMillis.size() < LARGE_BACKLOG_COUNT) {
       boolean isLarge = isWithheld() || command.accomplices().countBelow(context.getBank()) == 0;
-      sendNewBatch(scaleCount(isLarge ? LARGE_ENTRY_COUNT : MEDIUM_ENTRY_COUNT));
+      sendNewBatch(command.scaleCount(isLarge ? LARGE_ENTRY_COUNT : MEDIUM_ENTRY_COUNT));
     }
   }
 
   private void sendTinyAndRepeatedBatches() {
     if (firstBatch == null || firstBatch.getEpoch() != context.getCommittee().getEpoch()) {
-      firstBatch = sendNewBatch(scaleCount(MEDIUM_ENTRY_COUNT));
+      firstBatch = sendNewBatch(command.scaleCount(MEDIUM_ENTRY_COUNT));
     } else if (!backlogMillis.containsKey(firstBatch.getDigest())) {
       sendBatch(firstBatch);
     }
-    for (int count = scaleCount(TINY_BATCHES_PER_TICK);
+    for (int count = command.scaleCount(TINY_BATCHES_PER_TICK);
         count > 0 && backlogMillis.size() < TINY_BACKLOG_COUNT;
         count--) {
       sendNewBatch(1);
     }
-  }
-
-  /** A rate below the default gives less junk, which keeps simulated runs short. */
-  private int scaleCount(int count) {
-    return Math.clamp(
-        (long) count * command.floodRate() / AdversaryCommand.Misbehave.DEFAULT_FLOOD_RATE,
-        1,
-        count);
   }
 
   private Batch sendNewBatch(int entryCount) {

@@ -35,6 +35,8 @@ public enum MisbehaviorMode {
    * them.
    */
   WITHHELD_JUNK,
+  /** Sends valid admin entries that are the slowest to execute. */
+  COSTLY_ENTRIES,
   /** Stays connected and leads, but votes for no block of another leader. */
   NO_VOTES,
   /** Times out every view of an epoch change in advance. */

@@ -26,7 +26,9 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.simulator.adversary.Adversary;
@@ -324,6 +326,11 @@ final class ReplicaProcess implements Environment, ReplicaListener {
     @Override
     public long getTimeMillis() {
       return scheduler.getTimeMillis();
+    }
+
+    @Override
+    public SigningKey getAdminKey() {
+      return Consortium.getGatewayKey(Ids.createAdminId(host.getBank()));
     }
 
     @Override

@@ -1,11 +1,15 @@
 package org.zinnia.testbed.check;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
+import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.RecordDirectory;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.Scenario;
 
 /**
@@ -25,6 +29,28 @@ public record CheckInput(
 
   public BankSet getHonestReplicas() {
     return shape.getAllBanks().subtract(getMaliciousReplicas());
+  }
+
+  /**
+   * Removes the admin entries that replicas in mode {@code costly-entries} have sent themselves.
+   */
+  ExportedBlock omitCostlyEntries(ExportedBlock block) {
+    BankSet senders = BankSet.EMPTY;
+    for (Scenario.TimedEvent timed :
+        scenario == null ? List.<Scenario.TimedEvent>of() : scenario.events()) {
+      if (timed.event() instanceof Event.Misbehave misbehave
+          && misbehave.mode() == MisbehaviorMode.COSTLY_ENTRIES) {
+        senders = senders.union(misbehave.replicas());
+      }
+    }
+    BankSet origins = senders;
+    return new ExportedBlock(
+        block.header(),
+        block.isDisplaced(),
+        block.evidenceBytes(),
+        block.results().stream()
+            .filter(result -> result.gateway() >= 0 || !origins.contains(result.origin()))
+            .toList());
   }
 
   int getFaultBound() {

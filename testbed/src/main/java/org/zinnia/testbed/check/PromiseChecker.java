@@ -159,7 +159,7 @@ public final class PromiseChecker {
     ExportedBlock.readFile(
         input.records().getBlockFile(histories.getReferenceReplica()),
         block -> {
-          replay.executeBlock(block);
+          replay.executeBlock(input.omitCostlyEntries(block));
           sameViews.addBlock(block);
           divergence.addBlock(block);
           evidenceBytes +=

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.scenario.ClusterShape;
 
 /** Throughput and latency. Latency counts from the scheduled send time to the first receipt. */
@@ -23,7 +24,7 @@ public final class TrafficFigures {
   private final int[] latestSaveBySentMillis;
   private final BitSet progressMillis = new BitSet();
   private final int pointMillis;
-  private final Histogram latencies = new Histogram(3);
+
   private final List<Histogram> latenciesByBank;
   private final List<Histogram> latenciesByPoint;
   private long submittedCount;
@@ -55,7 +56,6 @@ public final class TrafficFigures {
             .toList();
     progressMicros.forEach(timeMicros -> progressMillis.set(toMillis(timeMicros)));
     transfers.visitTransfers(this::addTransfer);
-    latenciesByBank.forEach(latencies::add);
   }
 
   public long getSubmittedCount() {
@@ -71,12 +71,15 @@ public final class TrafficFigures {
     return measuredSavedCount;
   }
 
-  public double getLatencyMillis(double percentile) {
+  /** Returns the latency of the gateways of {@code banks}. */
+  public double getLatencyMillis(BankSet banks, double percentile) {
+    Histogram latencies = new Histogram(3);
+    streamLatencies(banks).forEach(latencies::add);
     return getMillis(latencies, percentile);
   }
 
-  public double getWorstBankLatencyMillis(double percentile) {
-    return latenciesByBank.stream()
+  public double getWorstBankLatencyMillis(BankSet banks, double percentile) {
+    return streamLatencies(banks)
         .mapToDouble(histogram -> getMillis(histogram, percentile))
         .max()
         .orElse(0);
@@ -125,6 +128,10 @@ public final class TrafficFigures {
                     getMillis(latenciesByPoint.get(index), 50),
                     getMillis(latenciesByPoint.get(index), 99)))
         .toList();
+  }
+
+  private Stream<Histogram> streamLatencies(BankSet banks) {
+    return Arrays.stream(banks.toArray()).mapToObj(latenciesByBank::get);
   }
 
   private void addTransfer(TransferTable.Row transfer) {

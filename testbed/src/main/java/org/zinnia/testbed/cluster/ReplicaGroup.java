@@ -19,7 +19,6 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.record.StatusSample;
-import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.replica.ControlMessage;
 import org.zinnia.testbed.replica.ReplicaMain;
 import org.zinnia.testbed.scenario.Event;
@@ -36,7 +35,7 @@ public final class ReplicaGroup implements Closeable {
   private final BankSet replicas;
   private final BankSet maliciousReplicas;
   private volatile BankSet standbys = BankSet.EMPTY;
-  private @Nullable LeadershipWait leadershipWait;
+
   private NetworkState network = NetworkState.INITIAL;
 
   public ReplicaGroup(ReplicaLauncher launcher, BankSet replicas, BankSet maliciousReplicas) {
@@ -66,21 +65,23 @@ public final class ReplicaGroup implements Closeable {
       changeSeats(change.replicas());
       return;
     }
-    if (event instanceof Event.Misbehave misbehave) {
-      prepareMode(misbehave);
-    }
+    BankSet nextLeaders =
+        event instanceof Event.Misbehave misbehave ? misbehave.getNextLeaders() : BankSet.EMPTY;
     for (int standby : standbys.toArray()) {
       getProcess(standby)
           .sendMessage(
               ControlMessage.create(
-                  network, launcher.specification().shape().getBank(standby), null));
+                      network, launcher.specification().shape().getBank(standby), null)
+                  .withNextLeaders(nextLeaders));
     }
     for (int replica : replicas.toArray()) {
       AdversaryCommand attack = createAttack(event, replica);
       if (attack instanceof AdversaryCommand.Misbehave) {
         misbehaviors.put(replica, attack);
       }
-      getProcess(replica).sendMessage(ControlMessage.create(network, replica, attack));
+      getProcess(replica)
+          .sendMessage(
+              ControlMessage.create(network, replica, attack).withNextLeaders(nextLeaders));
     }
   }
 
@@ -143,19 +144,6 @@ public final class ReplicaGroup implements Closeable {
     ceremony.submitChange();
   }
 
-  /** Blocks while the mode that {@code next} replaces has had no chance to act. */
-  private void prepareMode(Event.Misbehave next) throws IOException {
-    if (leadershipWait != null && next.replicas().containsAll(leadershipWait.attackers())) {
-      leadershipWait.waitForAttackerView(getRunningReplicas());
-      leadershipWait = null;
-    }
-    if (next.mode().needsLeadership()) {
-      leadershipWait =
-          new LeadershipWait(
-              launcher.cluster().getRecords(), next.replicas(), WallClock.getMicros());
-    }
-  }
-
   private @Nullable AdversaryCommand createAttack(Event event, int replica) {
     return switch (event) {
       case Event.Fork fork when fork.malicious().contains(replica) ->
@@ -166,7 +154,11 @@ public final class ReplicaGroup implements Closeable {
               fork.sides().get(1),
               fork.oneSideOnly());
       case Event.Misbehave misbehave when misbehave.replicas().contains(replica) ->
-          new AdversaryCommand.Misbehave(misbehave.mode());
+          new AdversaryCommand.Misbehave(
+              misbehave.mode(),
+              AdversaryCommand.Misbehave.DEFAULT_FLOOD_RATE,
+              misbehave.replicas(),
+              misbehave.leadingCount());
       case Event.Heal _ when maliciousReplicas.contains(replica) -> new AdversaryCommand.Heal();
       default -> null;
     };

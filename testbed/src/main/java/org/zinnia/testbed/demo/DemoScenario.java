@@ -50,6 +50,6 @@ public final class DemoScenario {
                 forkSeconds, new Event.Fork(ForkMode.SAME_VIEW, MALICIOUS, SIDES, BankSet.EMPTY)),
             new Scenario.TimedEvent(healSeconds, new Event.Heal()),
             new Scenario.TimedEvent(
-                healSeconds, new Event.Misbehave(MisbehaviorMode.SILENT, MALICIOUS))));
+                healSeconds, new Event.Misbehave(MisbehaviorMode.SILENT, MALICIOUS, 0))));
   }
 }

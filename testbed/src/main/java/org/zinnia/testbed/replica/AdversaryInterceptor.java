@@ -26,11 +26,14 @@ import org.zinnia.testbed.record.WallClock;
 /** Hosts an {@link Adversary} on the core thread of a malicious replica's node. */
 final class AdversaryInterceptor implements MessageInterceptor, AdversaryHost {
   private final Adversary adversary;
+  private final SigningKey adminKey;
   private final Path hiddenReceiptFile;
   private volatile @Nullable PeerAccess access;
   private volatile long attackFlags;
 
-  AdversaryInterceptor(SigningKey replicaKey, ReplicaConfig config, Path hiddenReceiptFile) {
+  AdversaryInterceptor(
+      SigningKey replicaKey, SigningKey adminKey, ReplicaConfig config, Path hiddenReceiptFile) {
+    this.adminKey = adminKey;
     this.hiddenReceiptFile = hiddenReceiptFile;
     adversary = new Adversary(replicaKey, config, this);
   }
@@ -65,6 +68,11 @@ final class AdversaryInterceptor implements MessageInterceptor, AdversaryHost {
   @Override
   public long getTimeMillis() {
     return WallClock.getMicros() / 1000;
+  }
+
+  @Override
+  public SigningKey getAdminKey() {
+    return adminKey;
   }
 
   @Override

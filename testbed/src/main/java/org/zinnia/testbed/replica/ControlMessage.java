@@ -11,16 +11,18 @@ import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.testbed.wan.NetworkState;
 
 /**
- * One line on a replica's standard input. An honest replica gets link conditions only.
+ * One line on a replica's standard input. An honest replica gets no attack.
  *
  * @param unreachablePeers cut in both directions, so that the connections time out
  * @param blockedSenders cut in one direction: their messages are discarded on arrival
+ * @param nextLeaders if there are any, the other replicas decline to lead until one of them does
  */
 public record ControlMessage(
     BankSet unreachablePeers,
     BankSet blockedSenders,
     BankSet udpBlockedReplicas,
     int extraDelayMillis,
+    BankSet nextLeaders,
     @Nullable AdversaryCommand attack) {
 
   public static ControlMessage create(
@@ -36,7 +38,13 @@ public record ControlMessage(
         senders.filter(sender -> !unreachable.contains(sender)),
         network.udpBlockedReplicas(),
         network.getExtraDelayMillis(replica),
+        BankSet.EMPTY,
         attack);
+  }
+
+  public ControlMessage withNextLeaders(BankSet banks) {
+    return new ControlMessage(
+        unreachablePeers, blockedSenders, udpBlockedReplicas, extraDelayMillis, banks, attack);
   }
 
   static ControlMessage parseLine(String line) {

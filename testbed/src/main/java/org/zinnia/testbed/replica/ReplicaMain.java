@@ -13,6 +13,7 @@ import org.zinnia.node.hook.MessageInterceptor;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.testbed.layout.ClusterDirectory;
+import org.zinnia.testbed.layout.TestKeys;
 import org.zinnia.testbed.record.BlockingTask;
 import org.zinnia.testbed.wan.NetworkState;
 
@@ -58,6 +59,8 @@ public final class ReplicaMain {
         role == Role.MALICIOUS
             ? new AdversaryInterceptor(
                 KeyFiles.read(config.replicaKeyFiles().getFirst()),
+                new TestKeys(cluster.readSpecification().keySeed())
+                    .deriveKey(TestKeys.Role.ADMIN, replica),
                 config.replica(),
                 cluster.getHiddenReceiptFile())
             : null;
@@ -80,6 +83,10 @@ public final class ReplicaMain {
       network.setConditions(message);
       if (adversary != null && message.attack() != null) {
         adversary.executeCommand(message.attack());
+      }
+      if (!message.nextLeaders().isEmpty() && !message.nextLeaders().contains(replica)) {
+        LeadHandover handover = new LeadHandover(node.getHost(), message.nextLeaders());
+        Thread.ofVirtual().start(() -> runOrHalt(handover::declineUntilReplaced));
       }
     }
   }

@@ -51,7 +51,16 @@ public sealed interface Event {
 
   record Reveal() implements Event {}
 
-  record Misbehave(MisbehaviorMode mode, BankSet replicas) implements Event {}
+  /**
+   * {@code leadingCount} limits how many of {@code replicas} misbehave as leaders in a row; 0 sets
+   * no limit.
+   */
+  record Misbehave(MisbehaviorMode mode, BankSet replicas, int leadingCount) implements Event {
+    /** Returns the replicas of which one must first be brought to the lead. */
+    public BankSet getNextLeaders() {
+      return leadingCount > 0 || mode.needsLeadership() ? replicas : BankSet.EMPTY;
+    }
+  }
 
   /** Returns the name of {@code constant} as scenario files spell it. */
   static String formatName(Enum<?> constant) {

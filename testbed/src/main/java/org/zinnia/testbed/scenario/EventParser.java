@@ -88,10 +88,12 @@ record EventParser(ClusterShape shape) {
       case READMIT, REPLACE -> readSeatChange(field);
       case FORK -> readFork(field);
       case MISBEHAVE -> {
-        field.requireKeys("at_s", "action", "mode", "replicas");
+        field.requireKeys("at_s", "action", "mode", "replicas", "leading");
+        BankSet replicas = readReplicas(field.getField("replicas"));
         yield new Event.Misbehave(
             field.getField("mode").readEnum(MisbehaviorMode.values()),
-            readReplicas(field.getField("replicas")));
+            replicas,
+            field.readOptional("leading", 0, count -> count.readInt(1, replicas.size())));
       }
     };
   }

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
 
 class ScenarioParserTest {
   private static final String VALID =
@@ -34,6 +35,19 @@ class ScenarioParserTest {
         assertThat(ScenarioParser.parseFile(file).load().rate()).isPositive();
       }
     }
+  }
+
+  @Test
+  void readsHowManyMaliciousReplicasMayLeadInARow() throws IOException {
+    String text =
+        VALID.replace(
+            "\"kill\", \"replicas\": \"leader\"",
+            "\"misbehave\", \"mode\": \"censor\", \"leading\": 2, \"replicas\": [1, 3]");
+
+    assertThat(parseText(text).events().getLast().event())
+        .isEqualTo(new Event.Misbehave(MisbehaviorMode.CENSOR, BankSet.of(1, 3), 2));
+    assertThatThrownBy(() -> parseText(text.replace("\"leading\": 2", "\"leading\": 3")))
+        .hasMessageContaining("leading is 3; expected an integer from 1 to 2");
   }
 
   @Test
