@@ -78,8 +78,10 @@ class JournalCommandsTest {
 
   @Test
   void callsNoOrderRejectedWhenTheCredentialsAreRefused() throws IOException {
+    String asAdmin = " --sender 0:1 --gateway 0:0 --key @bank0/admin.key" + GENESIS;
     banks.runJson(0, SUBMIT_ONE + "paid");
     leaveFilePending();
+    banks.runJson(3, "transfer get 1" + asAdmin);
     banks.runJson(0, "gateway revoke 0:1" + ADMIN);
 
     for (String command :
@@ -92,9 +94,13 @@ class JournalCommandsTest {
     }
     assertThat(banks.runJson(0, "transfer pending" + CALLER).findValuesAsString("sequence"))
         .containsExactly("1", "2", "3");
-    String asAdmin = " --sender 0:1 --gateway 0:0 --key @bank0/admin.key" + GENESIS;
+
     assertThat(banks.runJson(0, "transfer get 0" + asAdmin).get("outcome").asString())
         .isEqualTo("APPLIED");
+    TestConsortium.waitUntil(
+        () -> CommandRun.execute(directory, "transfer get 1" + asAdmin).exitCode() == 1);
+    assertThat(banks.runJson(1, "transfer get 3" + asAdmin).get("reason").asString())
+        .isEqualTo("GATEWAY_REVOKED");
     banks.assertError(1, "gateway revoke 0:7" + ADMIN, "no replica knows gateway 0:7");
   }
 

@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,16 +25,25 @@ record AccountReading(AccountProof proof, Certificate checkpoint, Wire.ReplicaVi
       return null;
     }
     AccountProof proof = WireCodec.decodeValue(response.getAccountProof(), AccountProof::read);
-    Certificate checkpoint = WireCodec.decodeValue(response.getCheckpoint(), Certificate::read);
+    InvalidDataException.require(
+        proof.accountId() == accountId, "the proof is for another account");
+    Certificate checkpoint = verifyCheckpoint(response.getCheckpoint(), history);
+    proof.verify(checkpoint.statement().dataDigest());
+    return new AccountReading(proof, checkpoint, response.getView());
+  }
+
+  /**
+   * Returns a checkpoint certificate of any known epoch, or throws {@link InvalidDataException}.
+   */
+  static Certificate verifyCheckpoint(ByteString bytes, EpochHistory history) {
+    Certificate checkpoint = WireCodec.decodeValue(bytes, Certificate::read);
     Statement statement = checkpoint.statement();
     InvalidDataException.require(
-        statement.kind() == StatementKind.CONFIRM && proof.accountId() == accountId,
-        "the proof is for another account, or has no checkpoint certificate");
+        statement.kind() == StatementKind.CONFIRM, "the proof has no checkpoint certificate");
     history
         .getVerifier()
         .verifyCertificate(checkpoint, history.getCommittee(statement.epoch()).getCheckpointRule());
-    proof.verify(statement.dataDigest());
-    return new AccountReading(proof, checkpoint, response.getView());
+    return checkpoint;
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -232,6 +233,13 @@ final class EntrySender implements ReplicaSelector.Handler {
     String cause = "refused: " + refusal.getReason() + " in " + refusal.getState();
     if (!refusal.getRetryable() || sequences.isEmpty()) {
       abandonReplica(current, cause);
+      return;
+    }
+    if (refusal.getReason() == Wire.Refusal.Reason.REASON_OVERLOADED
+        && refusal.getRetryAfterMillis() >= Limits.MINIMUM_REDIRECT_MILLIS) {
+      recordError(current.bank, cause);
+      closeStream();
+      selector.replaceBusyReplica(current.bank, refusal.getRetryAfterMillis(), nowMillis);
       return;
     }
     // The entries of an earlier round have been sent again already.

@@ -26,6 +26,7 @@ import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.RegistryProof;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
@@ -40,6 +41,12 @@ import org.zinnia.protocol.receipt.ReversalProof;
 public final class QueryClient {
   /** An account as of the checkpoint that {@code checkpoint} certifies. */
   public record ProvenAccount(AccountProof proof, Certificate checkpoint, boolean isStale) {}
+
+  /**
+   * The proof that an entry has not executed and never can: at {@code checkpoint}, which is of the
+   * newest epoch, its gateway is revoked and its number unused.
+   */
+  public record UnusedProof(RegistryProof registry, Certificate checkpoint) {}
 
   /** Exactly one component is set: the receipt with a newer block proof, or its reversal proof. */
   public record ReceiptStatus(@Nullable Receipt inHistory, @Nullable ReversalProof reversal) {}
@@ -146,6 +153,40 @@ public final class QueryClient {
   /** Returns the gateways of the caller's bank as of the last checkpoint. */
   public Wire.GetGatewayResponse listGateways() {
     return readGateways(null);
+  }
+
+  /**
+   * Returns null unless some replica proves that {@code sequence} of a revoked gateway of the
+   * caller's bank is unused. The payment may then be made again.
+   */
+  public @Nullable UnusedProof proveUnused(int gatewayId, long sequence) {
+    refreshEpochs();
+    Wire.GetGatewayRequest request =
+        Wire.GetGatewayRequest.newBuilder()
+            .setKnownEpoch(getEpoch())
+            .setGatewayId(gatewayId)
+            .setWithProof(true)
+            .build();
+    return createFanOut(
+            GatewayServiceGrpc.getGetGatewayMethod(), request, Wire.GetGatewayResponse::getView)
+        .findAnswer(
+            response -> {
+              EpochHistory history = runtime.getHistory();
+              Certificate checkpoint =
+                  AccountReading.verifyCheckpoint(response.getCheckpoint(), history);
+              RegistryProof registry =
+                  WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read);
+              RegistryProof.Gateway gateway =
+                  registry.verifyGateway(
+                      checkpoint.statement().dataDigest(),
+                      gatewayId,
+                      history.getCommittee(0).getAdminKeys().get(Ids.getGatewayBank(gatewayId)));
+              return checkpoint.statement().epoch() == history.getEpoch()
+                      && gateway != null
+                      && gateway.excludesSequence(sequence)
+                  ? new UnusedProof(registry, checkpoint)
+                  : null;
+            });
   }
 
   /** Returns one replica's claim about a gateway, or null if no replica knows it. */

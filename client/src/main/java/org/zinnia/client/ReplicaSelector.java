@@ -3,8 +3,13 @@ package org.zinnia.client;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.client.grpc.Wire;
@@ -26,6 +31,13 @@ final class ReplicaSelector {
 
   private static final long FAULT_SUSPENSION_MILLIS = 10_000;
   private static final int MAXIMUM_SUSPENSION_DOUBLINGS = 5;
+  private static final long MINIMUM_BUSY_SUSPENSION_MILLIS = 30_000;
+  private static final long MAXIMUM_BUSY_SUSPENSION_MILLIS = 60_000;
+
+  /** Long enough for a near replica to answer a probe on a new connection. */
+  private static final long NEAR_SEARCH_MILLIS = 400;
+
+  private static final int NEAR_REPLICA_COUNT = 3;
 
   /** Receives the results of probes, on the client's loop. */
   interface Handler {
@@ -93,6 +105,40 @@ final class ReplicaSelector {
     for (int count = 1; count < Math.min(PARALLEL_PROBE_COUNT, candidates.size()); count++) {
       probeReplica(candidates.get(1 + Math.floorMod(cursor++, candidates.size() - 1)));
     }
+  }
+
+  /** Avoids a replica that has asked for that, and selects one of the nearest others at random. */
+  void replaceBusyReplica(int busyBank, long requestedMillis, long nowMillis) {
+    suspendedUntilMillis[busyBank] =
+        nowMillis
+            + Math.clamp(
+                requestedMillis, MINIMUM_BUSY_SUSPENSION_MILLIS, MAXIMUM_BUSY_SUSPENSION_MILLIS);
+    nextSearchMillis = nowMillis + NEAR_SEARCH_MILLIS + 1;
+    long number = ++searchNumber;
+    StatusProbes probes = caller.getRuntime().getProbes();
+    Map<Integer, CompletableFuture<Wire.GetStatusResponse>> answers = new LinkedHashMap<>();
+    listCandidates(nowMillis).stream()
+        .filter(bank -> bank != busyBank)
+        .forEach(bank -> answers.put(bank, probes.probeReplica(caller, bank)));
+    Runnable selectReplica =
+        () -> {
+          answers
+              .entrySet()
+              .removeIf(
+                  answer ->
+                      answer.getValue().state() != Future.State.SUCCESS
+                          || !isUsable(answer.getKey(), answer.getValue().resultNow()));
+          List<Integer> nearest =
+              answers.keySet().stream()
+                  .sorted(Comparator.comparingLong(probes::getRoundTripMillis))
+                  .limit(NEAR_REPLICA_COUNT)
+                  .toList();
+          if (number == searchNumber && !nearest.isEmpty()) {
+            handler.onReplicaFound(
+                nearest.get(caller.getLoop().getRandom().nextInt(nearest.size())));
+          }
+        };
+    caller.getLoop().scheduleAt(nowMillis + NEAR_SEARCH_MILLIS, selectReplica);
   }
 
   /** Probes the home replica from time to time while another one is in use. */

@@ -3,6 +3,7 @@ package org.zinnia.client;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 
@@ -14,6 +15,12 @@ final class StatusProbes {
   private record Probe(long startMillis, CompletableFuture<Wire.GetStatusResponse> response) {}
 
   private final Map<Integer, Probe> probes = new HashMap<>();
+  private final Map<Integer, Long> roundTripMillis = new ConcurrentHashMap<>();
+
+  /** Returns the shortest time in which {@code bank} has answered a probe. */
+  long getRoundTripMillis(int bank) {
+    return roundTripMillis.getOrDefault(bank, Long.MAX_VALUE);
+  }
 
   /** Runs on the caller's loop. The future completes on any thread. */
   CompletableFuture<Wire.GetStatusResponse> probeReplica(Caller caller, int bank) {
@@ -39,6 +46,7 @@ final class StatusProbes {
         .thenAccept(
             response -> {
               caller.acceptView(bank, response.getView());
+              roundTripMillis.merge(bank, runtime.getNowMillis() - nowMillis, Math::min);
               probe.response.complete(response);
             })
         .exceptionally(

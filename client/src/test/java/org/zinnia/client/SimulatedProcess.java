@@ -58,7 +58,7 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
         new ClientRuntime(
             anchor,
             new ClientEnvironment(List.of(this), this, this, Runnable::run, clock, tasks::clear),
-            LinkShaper.NONE);
+            cluster.shaper);
   }
 
   /** Opens a client as {@link GatewayClient.Builder#open} does on another thread. */

@@ -24,6 +24,9 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
@@ -32,11 +35,14 @@ import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.receipt.RegistryProof;
 
 class SnapshotTest {
   private final TestChain chain =
@@ -199,6 +205,49 @@ class SnapshotTest {
         .isEqualTo(new Account(505, USD, 7, 3));
     assertThat(snapshot.proveAccount(UNOPENED)).isNull();
     assertThat(snapshot.proveAccount(-1)).isNull();
+  }
+
+  @Test
+  void provesWhichNumbersARevokedGatewayCanNeverUse() {
+    // Each isolated number takes 16 bytes, so the registry has two fragments.
+    chain.executeEntries(
+        LongStream.range(0, 5_000)
+            .mapToObj(index -> createEntry(GATEWAY, 100 + 2 * index, new Operation.Cancel()))
+            .toArray(Entry[]::new));
+    PublicKey adminKey = getDefaultKey(ADMIN);
+    var before = chain.ledger.takeSnapshot();
+    chain.executeEntries(createEntry(ADMIN, 100, new Operation.RevokeGateway(GATEWAY)));
+    var snapshot = chain.ledger.takeSnapshot();
+    Digest root = snapshot.getStateRoot();
+    var proof = ByteReader.decode(snapshot.proveRegistry(0).encode(), RegistryProof::read);
+
+    assertThat(proof.fragments()).hasSize(2);
+    assertThat(
+            LongStream.range(100, 104)
+                .filter(proof.verifyGateway(root, GATEWAY, adminKey)::excludesSequence))
+        .containsExactly(101L, 103L);
+    assertThat(
+            before
+                .proveRegistry(0)
+                .verifyGateway(before.getStateRoot(), GATEWAY, adminKey)
+                .excludesSequence(101))
+        .isFalse();
+    var alteredProofs =
+        Stream.concat(
+            IntStream.of(0, 1)
+                .mapToObj(
+                    index ->
+                        new RegistryProof(
+                            1 + index,
+                            proof.chunkCount(),
+                            List.of(proof.fragments().get(index)),
+                            List.of(proof.paths().get(index)))),
+            Stream.of(before.proveRegistry(0), snapshot.proveRegistry(1)));
+    assertThat(alteredProofs)
+        .allSatisfy(
+            altered ->
+                assertThatThrownBy(() -> altered.verifyGateway(root, GATEWAY, adminKey))
+                    .isInstanceOf(InvalidDataException.class));
   }
 
   @Test

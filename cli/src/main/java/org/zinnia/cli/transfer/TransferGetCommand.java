@@ -3,15 +3,18 @@ package org.zinnia.cli.transfer;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.FieldTable;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "get",
@@ -78,12 +81,33 @@ final class TransferGetCommand extends ResultCommand {
                 null,
                 response.getDisposition().name().replace("DISPOSITION_", ""),
                 response.getPreviousOutcome().name().replace("OUTCOME_", ""));
-    // UNUSED
+    QueryClient.UnusedProof proof =
+        reading == null && gatewayId != caller.getGatewayId()
+            ? queries.proveUnused(gatewayId, sequence)
+            : null;
+    if (proof != null) {
+      return reportUnused(entry, proof.checkpoint().statement());
+    }
     int exitCode = reportResult(runtime, entry, result, SubmissionResult.Kind.APPLIED);
     if (exitCode == ExitCodes.UNAVAILABLE && result.receipt() != null) {
       printProgress(NOT_FINAL_ADVICE);
     }
     return exitCode;
+  }
+
+  /** There is no receipt, since nothing executed. */
+  private int reportUnused(EntryFields entry, Statement checkpoint) {
+    ObjectNode json =
+        formatResult(entry, SubmissionResult.UNKNOWN)
+            .put("outcome", SubmissionResult.Kind.REJECTED.name())
+            .put("reason", "GATEWAY_REVOKED")
+            .put("finality", SubmissionResult.Finality.FINAL.name())
+            .put("epoch", checkpoint.epoch())
+            .put("height", checkpoint.getHeight());
+    printResult(json, FieldTable.formatFields(json));
+    printProgress(
+        "At this checkpoint the gateway is revoked and the number unused, so it can never execute. It has no receipt.");
+    return ExitCodes.INVALID;
   }
 
   private static SubmissionResult createResult(QueryClient.@Nullable TransferReading reading) {

@@ -1,5 +1,6 @@
 package org.zinnia.ledger.snapshot;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
@@ -17,6 +18,7 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.receipt.RegistryProof;
 
 /**
  * The ledger at one height: immutable, for any thread. Encoding and hashing happen on first use, on
@@ -119,6 +121,25 @@ public final class LedgerSnapshot {
     AccountProof.Page page = ByteReader.decode(getChunk(chunkIndex), AccountProof.Page::read);
     return new AccountProof(
         accountId, page, chunkIndex, getChunkCount(), getCommitment().tree.getPath(chunkIndex));
+  }
+
+  /** {@code bank} must exist. */
+  public RegistryProof proveRegistry(int bank) {
+    List<byte[]> chunks = getLeadingChunks();
+    List<RegistryProof.Fragment> fragments = new ArrayList<>();
+    List<List<Digest>> paths = new ArrayList<>();
+    int end = 0;
+    // The header is the first chunk, and the registries follow.
+    for (int index = 1; index < chunks.size(); index++) {
+      RegistryProof.Fragment fragment =
+          ByteReader.decode(chunks.get(index), RegistryProof.Fragment::read);
+      if (fragment.bank() == bank) {
+        fragments.add(fragment);
+        paths.add(getCommitment().tree.getPath(index));
+        end = index + 1;
+      }
+    }
+    return new RegistryProof(end - fragments.size(), getChunkCount(), fragments, paths);
   }
 
   public Digest getChainId() {

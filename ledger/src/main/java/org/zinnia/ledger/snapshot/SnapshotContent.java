@@ -15,6 +15,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.receipt.RegistryProof.Fragment;
 
 /**
  * All replicated state, and its encoding as chunks: the header, each bank's registry in fragments,
@@ -26,8 +27,6 @@ public record SnapshotContent(
     Digest chainId, int epoch, long height, List<BankRecord> banks, List<AccountPage> pages) {
   private static final int FORMAT_VERSION = AccountProof.Page.FORMAT_VERSION;
   private static final int HEADER_TYPE = 1;
-  private static final int REGISTRY_TYPE = 2;
-  private static final int FRAGMENT_LENGTH = 65_536;
 
   private record Header(Digest chainId, int epoch, long height, int bankCount, int pageCount)
       implements Encodable {
@@ -52,24 +51,6 @@ public record SnapshotContent(
           .writeLong(height)
           .writeInt(bankCount)
           .writeInt(pageCount);
-    }
-  }
-
-  /** A part of a bank's registry. Exactly the last part is shorter than the fragment length. */
-  private record Fragment(int bank, byte[] bytes) implements Encodable {
-    static Fragment read(ByteReader reader) {
-      readPrefix(reader, REGISTRY_TYPE);
-      return new Fragment(
-          reader.readByte(), reader.readSizedBytes("fragment length", FRAGMENT_LENGTH));
-    }
-
-    @Override
-    public void write(ByteWriter writer) {
-      writer
-          .writeByte(FORMAT_VERSION)
-          .writeByte(REGISTRY_TYPE)
-          .writeByte(bank)
-          .writeSizedBytes(bytes);
     }
   }
 
@@ -104,8 +85,8 @@ public record SnapshotContent(
     chunks.add(new Header(chainId, epoch, height, banks.size(), pages.size()).encode());
     for (int bank = 0; bank < banks.size(); bank++) {
       byte[] registry = banks.get(bank).encode();
-      for (int start = 0; start <= registry.length; start += FRAGMENT_LENGTH) {
-        int end = Math.min(registry.length, start + FRAGMENT_LENGTH);
+      for (int start = 0; start <= registry.length; start += Fragment.LENGTH) {
+        int end = Math.min(registry.length, start + Fragment.LENGTH);
         chunks.add(new Fragment(bank, Arrays.copyOfRange(registry, start, end)).encode());
       }
     }
@@ -118,9 +99,12 @@ public record SnapshotContent(
     do {
       fragment = decodeNext(chunks, Fragment::read);
       InvalidDataException.require(
-          fragment.bank == bank, "registry chunk is of bank %d, expected %d", fragment.bank, bank);
-      registry.writeBytes(fragment.bytes);
-    } while (fragment.bytes.length == FRAGMENT_LENGTH);
+          fragment.bank() == bank,
+          "registry chunk is of bank %d, expected %d",
+          fragment.bank(),
+          bank);
+      registry.writeBytes(fragment.bytes());
+    } while (fragment.bytes().length == Fragment.LENGTH);
     return ByteReader.decode(registry.toBuffer(), reader -> BankRecord.read(reader, bank));
   }
 

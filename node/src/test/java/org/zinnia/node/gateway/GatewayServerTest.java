@@ -269,6 +269,27 @@ class GatewayServerTest {
   }
 
   @Test
+  void letsNoEntryOvertakeARefusedOneOfItsRound() throws Exception {
+    var transfer = createTransfer(0, 1, 1);
+    try (var stream = openStream(1, TlsIdentity.SERVER_NAME)) {
+      stream.submitEntry(signEntry(0, 0, transfer));
+      for (Entry entry : List.of(signEntry(1, 1, transfer), signEntry(0, 2, transfer))) {
+        stream.call.write(
+            Wire.SubmitRequest.newBuilder()
+                .setRound(1)
+                .setEntries(WireCodec.encodeValue(entry))
+                .build());
+        Wire.Refusal refusal = stream.readAnswer().getRefusals(0);
+        assertThat(refusal.getSequencesList()).containsExactly(entry.content().sequence());
+        assertThat(refusal.getRound()).isEqualTo(1);
+      }
+
+      stream.call.write(Wire.SubmitRequest.newBuilder().setRound(2).build());
+      assertThat(stream.submitEntry(signEntry(0, 1, transfer)).getBlocksCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void readsRequestsAboveTheWindowAndRejectsOneAboveTheLimit() throws Exception {
     var entries =
         Collections.nCopies(

@@ -132,7 +132,13 @@ public final class StateQueries {
     }
     ChainHead head = views.getReadableHead();
     Wire.GetGatewayResponse.Builder response = Wire.GetGatewayResponse.newBuilder();
-    if (request.hasGatewayId()) {
+    if (request.getWithProof()) {
+      CertifiedSnapshot checkpoint = requireCheckpoint(head);
+      response
+          .setRegistryProof(
+              WireCodec.encodeValue(checkpoint.snapshot().proveRegistry(principal.getBank())))
+          .setCheckpoint(WireCodec.encodeValue(checkpoint.checkpoint()));
+    } else if (request.hasGatewayId()) {
       // The head is read on the core thread, so that a freeze cannot come between it and the read.
       record Reading(ChainHead head, @Nullable GatewayState gateway) {}
       Reading reading =

@@ -1,0 +1,148 @@
+package org.zinnia.protocol.receipt;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
+
+/**
+ * Shows one bank's gateways under a state root: the consecutive state chunks of its registry, each
+ * with its path.
+ */
+public record RegistryProof(
+    int firstChunkIndex, int chunkCount, List<Fragment> fragments, List<List<Digest>> paths)
+    implements Encodable {
+  private static final int MAXIMUM_FRAGMENT_COUNT = 1024;
+  private static final int APPROVAL_LENGTH = 20;
+
+  /** A part of a bank's registry. Exactly the last part is shorter than {@link #LENGTH}. */
+  public record Fragment(int bank, byte[] bytes) implements Encodable {
+    public static final int LENGTH = 65_536;
+    private static final int CHUNK_TYPE = 2;
+
+    public static Fragment read(ByteReader reader) {
+      reader.readVersion("state chunk", AccountProof.Page.FORMAT_VERSION);
+      int type = reader.readByte();
+      InvalidDataException.require(
+          type == CHUNK_TYPE, "state chunk has type %d, expected %d", type, CHUNK_TYPE);
+      return new Fragment(reader.readByte(), reader.readSizedBytes("fragment length", LENGTH));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(AccountProof.Page.FORMAT_VERSION)
+          .writeByte(CHUNK_TYPE)
+          .writeByte(bank)
+          .writeSizedBytes(bytes);
+    }
+  }
+
+  /** The sequence numbers from {@code start} up to but excluding {@code end}. */
+  public record Interval(long start, long end) {}
+
+  /** What the registry says of one gateway. */
+  public record Gateway(int gatewayId, boolean isRevoked, List<Interval> usedSequences) {
+    static Gateway read(ByteReader reader) {
+      int gatewayId = reader.readInt();
+      reader.readKey();
+      boolean isRevoked = reader.readBoolean();
+      reader.readCounter("registrationHeight");
+      return new Gateway(
+          gatewayId,
+          isRevoked,
+          reader.readList(
+              "intervals",
+              Integer.MAX_VALUE,
+              element -> new Interval(element.readLong(), element.readLong())));
+    }
+
+    /** Returns whether no entry has executed under {@code sequence}, and none ever can. */
+    public boolean excludesSequence(long sequence) {
+      return isRevoked
+          && usedSequences.stream()
+              .noneMatch(used -> used.start <= sequence && sequence < used.end);
+    }
+  }
+
+  public static RegistryProof read(ByteReader reader) {
+    return new RegistryProof(
+        reader.readInt("firstChunkIndex", Integer.MAX_VALUE - MAXIMUM_FRAGMENT_COUNT),
+        reader.readInt("chunkCount", Integer.MAX_VALUE),
+        reader.readList("fragments", MAXIMUM_FRAGMENT_COUNT, Fragment::read),
+        reader.readList(
+            "paths",
+            MAXIMUM_FRAGMENT_COUNT,
+            path -> path.readList("path", Merkle.MAXIMUM_PATH_LENGTH, Digest::read)));
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer
+        .writeInt(firstChunkIndex)
+        .writeInt(chunkCount)
+        .writeList(fragments)
+        .writeList(paths, (output, path) -> output.writeList(path));
+  }
+
+  /**
+   * Returns the gateway, or null if it is not registered. Throws unless this is the whole registry
+   * of its bank under {@code stateRoot}.
+   *
+   * @param genesisAdminKey the bank's first admin key. A fragment does not state its position, and
+   *     only the first one starts with this key.
+   */
+  public @Nullable Gateway verifyGateway(
+      Digest stateRoot, int gatewayId, PublicKey genesisAdminKey) {
+    InvalidDataException.require(
+        paths.size() == fragments.size(),
+        "%d paths for %d fragments",
+        paths.size(),
+        fragments.size());
+    ByteWriter registry = new ByteWriter();
+    for (int index = 0; index < fragments.size(); index++) {
+      Fragment fragment = fragments.get(index);
+      Digest root =
+          Merkle.computeRoot(
+              Merkle.hashLeaf(fragment.encode()),
+              firstChunkIndex + index,
+              chunkCount,
+              paths.get(index));
+      InvalidDataException.require(
+          root.equals(stateRoot)
+              && fragment.bank == Ids.getGatewayBank(gatewayId)
+              && (fragment.bytes.length < Fragment.LENGTH) == (index == fragments.size() - 1),
+          "fragment %d is not that part of the registry under state root %s",
+          index,
+          stateRoot);
+      registry.writeBytes(fragment.bytes);
+    }
+    return ByteReader.decode(registry.toBuffer(), reader -> readGateways(reader, genesisAdminKey))
+        .stream()
+        .filter(gateway -> gateway.gatewayId == gatewayId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static List<Gateway> readGateways(ByteReader reader, PublicKey genesisAdminKey) {
+    List<PublicKey> adminKeys =
+        reader.readList(
+            "adminKeys",
+            Integer.MAX_VALUE,
+            element -> {
+              element.readCounter("admin key height");
+              return element.readKey();
+            });
+    InvalidDataException.require(
+        adminKeys.indexOf(genesisAdminKey) == 0,
+        "the registry does not start with the bank's first admin key");
+    reader.readList("approvals", Integer.MAX_VALUE, element -> element.readBytes(APPROVAL_LENGTH));
+    return reader.readList("gateways", Integer.MAX_VALUE, Gateway::read);
+  }
+}
