@@ -128,6 +128,43 @@ class PaymentFileTest {
         .isEqualTo("750");
   }
 
+  @Test
+  void rejectsARepeatedUetrWithinAndAcrossFiles() throws IOException {
+    Files.writeString(
+        directory.resolve("accounts.csv"), "bic,currency,index\nBANKDEF0,EUR,0\nBANKDEF1,EUR,0\n");
+    String example =
+        Files.readString(Path.of("../examples/payment-files/pacs.008.xml"))
+            .replace("TESTZZZ000", "BANKDEF")
+            .replace("USD", "EUR")
+            .replace("1250.50", "2.50")
+            .replace("1270.49", "5.00");
+    int start = example.indexOf("<CdtTrfTxInf>");
+    String transaction =
+        example.substring(start, example.indexOf("</CdtTrfTxInf>")) + "</CdtTrfTxInf>";
+    String message =
+        example.substring(0, start)
+            + transaction
+            + transaction.replace("INVOICE-17", "OTHER")
+            + "</FIToFICstmrCdtTrf></Document>";
+    String submit =
+        "transfer submit @file.xml --settlement-accounts @accounts.csv --timeout 120" + CALLER;
+
+    Files.writeString(directory.resolve("file.xml"), message);
+    for (int run = 0; run < 2; run++) {
+      consortium.runJson(1, submit);
+      assertThat(readStatuses())
+          .extracting(PaymentTransaction110::getTxSts)
+          .containsExactly("ACSC", "RJCT");
+    }
+    Files.writeString(directory.resolve("file.xml"), message.replace("INVOICE-17", "THIRD"));
+    assertThat(consortium.runJson(1, submit).get("rejected_count").asInt()).isEqualTo(2);
+    assertThat(readStatuses())
+        .extracting(status -> status.getStsRsnInf().getFirst().getRsn().getCd())
+        .containsExactly("AM05", "AM05");
+    assertThat(consortium.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
+        .isEqualTo("750");
+  }
+
   private void writeCsv(String rows) throws IOException {
     Files.writeString(directory.resolve("file.csv"), HEADER + rows);
   }

@@ -27,6 +27,10 @@ public record Payment(
       @Nullable String transactionId,
       @Nullable String uetr) {}
 
+  boolean hasUetr() {
+    return identification != null && identification.uetr() != null;
+  }
+
   /** Returns the reference of a transfer that states none. It must not vary between retries. */
   public static UUID deriveReference(int gatewayId, String idempotencyKey) {
     return UUID.nameUUIDFromBytes(

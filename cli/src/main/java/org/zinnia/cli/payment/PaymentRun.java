@@ -1,7 +1,11 @@
 package org.zinnia.cli.payment;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +19,8 @@ import org.zinnia.protocol.receipt.Receipt;
 /** Submits the payments of one file and collects their results. */
 public final class PaymentRun {
 
-  private record Item(Payment payment, Submission submission, boolean isRepeated) {}
+  /** {@code submission} is null if another transaction has the UETR of {@code payment}. */
+  private record Item(Payment payment, @Nullable Submission submission, boolean isRepeated) {}
 
   private final List<Item> items = new ArrayList<>();
   private final Consumer<String> progress;
@@ -34,9 +39,19 @@ public final class PaymentRun {
                 .formatted(payment.id(), exception.getMessage()));
       }
     }
+    Set<UUID> uetrs = new HashSet<>();
     for (int index = 0; index < payments.size(); index++) {
       Payment payment = payments.get(index);
       Submission previous = previousSubmissions.get(index);
+      UUID reference = payment.transfer().reference();
+      boolean isFirstInFile = !payment.hasUetr() || uetrs.add(reference);
+      // Also after a rejection: otherwise a second run of a file could pay what the first refused.
+      if (previous == null
+          && payment.hasUetr()
+          && (!isFirstInFile || client.findSubmissionByReference(reference) != null)) {
+        items.add(new Item(payment, null, false));
+        continue;
+      }
       // Submitting an unfinished key again makes the client send it.
       Submission submission =
           previous != null && previous.getFinal().isDone()
@@ -47,7 +62,7 @@ public final class PaymentRun {
   }
 
   public List<Submission> listSubmissions() {
-    return items.stream().map(Item::submission).toList();
+    return items.stream().map(Item::submission).filter(Objects::nonNull).toList();
   }
 
   /** Returns the outcomes as of now. One that a recovery has put in doubt is unknown. */
@@ -57,6 +72,10 @@ public final class PaymentRun {
 
   private PaymentResult createResult(Item item) {
     Submission submission = item.submission;
+    if (submission == null) {
+      return new PaymentResult(
+          item.payment, PaymentResult.NOT_SENT, false, SubmissionResult.UNKNOWN);
+    }
     if (submission.getFinal().state() == Future.State.FAILED
         && submission.getFinal().exceptionNow() instanceof SequenceConflictException conflict) {
       progress.accept("transfer \"" + item.payment.id() + "\": " + conflict.getMessage());

@@ -28,7 +28,7 @@ public final class PaymentSummary {
     for (SubmissionResult.Kind kind : SubmissionResult.Kind.values()) {
       json.put(
           kind.name().toLowerCase(Locale.ROOT) + "_count",
-          results.stream().filter(row -> row.result().getOutcome() == kind).count());
+          results.stream().filter(row -> row.getOutcome() == kind).count());
     }
     json.put(
             "final_count",

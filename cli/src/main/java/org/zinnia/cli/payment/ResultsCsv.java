@@ -41,14 +41,14 @@ public final class ResultsCsv {
     return List.of(
         CsvFile.escapeFormula(payment.id()),
         row.getStatus().name(),
-        result.getOutcome().name(),
-        Objects.toString(result.getReason(), ""),
+        row.getOutcome().name(),
+        row.isDuplicate() ? "DUPLICATE_UETR" : Objects.toString(result.getReason(), ""),
         Objects.toString(result.getFinality(), ""),
         Objects.toString(result.disposition(), ""),
         Amounts.convertToDecimal(payment.transfer().amount(), payment.currency()).toPlainString(),
         payment.currency().getCurrencyCode(),
         payment.transfer().reference().toString(),
-        Long.toString(row.sequence()),
+        row.isDuplicate() ? "" : Long.toString(row.sequence()),
         receipt == null ? "" : Long.toString(receipt.blockProof().header().height()),
         Boolean.toString(row.isRepeated()));
   }

@@ -64,7 +64,7 @@ public final class StatusReport {
     UUID reference = result.payment().transfer().reference();
     // The schema admits only a version 4 UUID.
     boolean hasValidUetr =
-        identification.uetr() != null && reference.version() == 4 && reference.variant() == 2;
+        result.payment().hasUetr() && reference.version() == 4 && reference.variant() == 2;
     startGroup("TxInfAndSts");
     writeField("OrgnlInstrId", identification.instructionId());
     writeField("OrgnlEndToEndId", identification.endToEndId());
@@ -72,7 +72,9 @@ public final class StatusReport {
     writeField("OrgnlUETR", hasValidUetr ? reference.toString() : null);
     writeField("TxSts", result.getStatus().name());
     Receipt receipt = result.result().receipt();
-    if (receipt != null) {
+    if (result.isDuplicate()) {
+      writeReason("AM05", "DUPLICATE_UETR");
+    } else if (receipt != null) {
       if (result.getStatus() == PaymentResult.Status.RJCT) {
         writeReason(getReasonCode(receipt.outcome()), receipt.outcome().name());
       }

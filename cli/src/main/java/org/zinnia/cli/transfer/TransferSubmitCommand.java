@@ -164,7 +164,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
                 + exception
                 + "); submit the same file again");
       }
-      if (!results.stream().allMatch(row -> wait.isSettled(row.result()))) {
+      if (!results.stream().allMatch(row -> row.isDuplicate() || wait.isSettled(row.result()))) {
         printProgress(
             "Some outcomes are unknown or not final. %s Do not pay those another way. Submit the same file again, with the same ids and journal."
                 .formatted(client.getStatus().lastError()));

@@ -74,6 +74,7 @@ public interface ChainStore extends BlockSource {
    * Returns the height of the committed block that consumed this sequence number, or -1 if the
    * index has none. Only {@link #readEntryHeight} can tell that the number is unused.
    */
+  @Override
   long findEntryHeight(int gatewayId, long sequence);
 
   /** Like {@link #findEntryHeight}, but absent only if the index covers every committed block. */
