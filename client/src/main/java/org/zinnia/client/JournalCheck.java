@@ -27,6 +27,7 @@ import org.zinnia.protocol.receipt.Receipt;
 final class JournalCheck {
   private static final int WINDOW_SIZE = 16_384;
   private static final long RETRY_MILLIS = 1_000;
+  private static final long BURST_MILLIS = 10;
 
   interface Handler {
     /** Fetches the receipt of a submission whose number is used. */
@@ -35,7 +36,8 @@ final class JournalCheck {
     /** Looks up a held submission, or else sends it, although the check has not ended. */
     void queueSubmission(Submission submission);
 
-    void onJournalComplete();
+    /** The journal accounts for every used number, and all are below {@code nextSequence}. */
+    void onJournalComplete(long nextSequence);
 
     void onJournalBehind(JournalBehindException exception);
   }
@@ -65,6 +67,7 @@ final class JournalCheck {
 
   private boolean needsSurvey = true;
   private boolean isSurveying;
+  private boolean isRunScheduled;
   private long nextSurveyMillis;
   private boolean isClosed;
   private volatile boolean isComplete;
@@ -129,6 +132,13 @@ final class JournalCheck {
     isComplete = false;
   }
 
+  /** Starts again, because another journal may have used numbers. */
+  void restartCheck() {
+    needsSurvey = true;
+    isComplete = false;
+    runTasks();
+  }
+
   /** A recovery has displaced the use of a number that the check waits for. */
   void acceptUnused(Submission submission) {
     if (isComplete || !awaited.contains(submission)) {
@@ -149,7 +159,16 @@ final class JournalCheck {
     firstCompletion.complete(false);
   }
 
+  /** Continues after the queued tasks, so that one run covers a burst of receipts. */
+  void scheduleTasks() {
+    if (!isComplete && !isRunScheduled) {
+      isRunScheduled = true;
+      caller.getLoop().scheduleAt(caller.getLoop().getNowMillis() + BURST_MILLIS, this::runTasks);
+    }
+  }
+
   void runTasks() {
+    isRunScheduled = false;
     if (isComplete || isSurveying || isClosed) {
       return;
     }
@@ -262,7 +281,7 @@ final class JournalCheck {
   private void finishCheck() {
     journal.skipSequences(options.firstSequence);
     isComplete = true;
-    handler.onJournalComplete();
+    handler.onJournalComplete(survey.nextSequence());
     firstAttempt.complete(true);
     firstCompletion.complete(true);
   }

@@ -92,11 +92,7 @@ final class SequenceSurvey {
         !response.getView().getStale() || state == Wire.ReplicaState.REPLICA_STATE_NO_QUORUM,
         "its reads are stale in %s",
         state);
-    RangeSet<Long> used = TreeRangeSet.create();
-    response.getGatewaysList().stream()
-        .flatMap(gateway -> gateway.getUsedSequencesList().stream())
-        .forEach(interval -> used.add(Range.closedOpen(interval.getStart(), interval.getEnd())));
-    answers.add(new Answer(bank, response.getView().getEpoch(), used));
+    answers.add(new Answer(bank, response.getView().getEpoch(), decodeUsed(response)));
   }
 
   /** A quorum has an honest member even if the faulty replicas of a past fork answer first. */
@@ -184,9 +180,21 @@ final class SequenceSurvey {
   }
 
   private long findNextSequence(Answer answer) {
-    return Ids.getGatewayIndex(gatewayId) == 0 || answer.used.isEmpty()
-        ? findFirstUnused(answer.used)
-        : answer.used.span().upperEndpoint();
+    return findNextSequence(gatewayId, answer.used);
+  }
+
+  static long findNextSequence(int gatewayId, RangeSet<Long> used) {
+    return Ids.getGatewayIndex(gatewayId) == 0 || used.isEmpty()
+        ? findFirstUnused(used)
+        : used.span().upperEndpoint();
+  }
+
+  static RangeSet<Long> decodeUsed(Wire.GetGatewayResponse response) {
+    RangeSet<Long> used = TreeRangeSet.create();
+    response.getGatewaysList().stream()
+        .flatMap(gateway -> gateway.getUsedSequencesList().stream())
+        .forEach(interval -> used.add(Range.closedOpen(interval.getStart(), interval.getEnd())));
+    return used;
   }
 
   private static long findFirstUnused(RangeSet<Long> used) {

@@ -44,6 +44,9 @@ public final class Submission {
   /** Whether its present content, or cancel request, is durable and so may be sent. */
   boolean isRecorded;
 
+  /** Whether an entry for it may have left this or an earlier process. */
+  boolean wasSent;
+
   /** Whether enough replicas have said that its number is used to overrule a denial. */
   boolean isKnownUsed;
 
@@ -75,6 +78,7 @@ public final class Submission {
         new Submission(entry.idempotencyKey(), entry.content(), entry.isFinal());
     submission.isCancelRequested = entry.isCancelRequested();
     submission.isRecorded = true;
+    submission.wasSent = true;
     submission.result =
         new SubmissionResult(entry.receipt(), entry.disposition(), entry.previousOutcome());
     return submission;
@@ -88,7 +92,10 @@ public final class Submission {
     return content;
   }
 
-  /** If another journal paid the same operation first, the result's receipt has another number. */
+  /**
+   * If another journal has used this gateway meanwhile, the result's receipt can have another
+   * number.
+   */
   public long getSequence() {
     return content.sequence();
   }

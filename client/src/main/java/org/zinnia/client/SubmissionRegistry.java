@@ -58,13 +58,7 @@ final class SubmissionRegistry {
   /** Returns the submission under {@code key} or a new one. */
   synchronized Submission registerOperation(@Nullable String key, Operation operation) {
     Submission submission = key == null ? null : findPrevious(key, operation);
-    if (submission == null) {
-      submission =
-          addSubmission(
-              new Submission(key, new EntryContent(gatewayId, nextSequence, operation), false));
-      nextSequence++;
-    }
-    return submission;
+    return submission == null ? addOperation(key, operation) : submission;
   }
 
   /**
@@ -164,20 +158,29 @@ final class SubmissionRegistry {
 
   /**
    * Ends {@code submission}, whose number another entry has used. Returns the submission of an
-   * imported entry with its operation, which takes over its key, or null if there is none.
+   * imported entry with its operation, or else a new one if it was never sent. That takes over its
+   * key. Otherwise returns null.
    */
   synchronized @Nullable Submission replaceSubmission(Submission submission) {
     String key = submission.getIdempotencyKey();
-    if (key == null || journal == null) {
+    if (journal == null || closeCause != null) {
       return null;
     }
+    Operation operation = submission.getContent().operation();
     // A crash can follow the claim and precede the submission's own final entry.
-    JournalEntry replacement = journal.findFinalEntry(key);
-    if (replacement == null) {
-      JournalEntry imported = findImportedEntry(submission.getContent().operation());
+    JournalEntry replacement = key == null ? null : journal.findFinalEntry(key);
+    if (key != null && replacement == null) {
+      JournalEntry imported = findImportedEntry(operation);
       replacement = imported == null ? null : claimEntry(imported, key);
     }
-    return replacement == null ? null : restoreEntry(replacement, false);
+    if (replacement != null) {
+      return restoreEntry(replacement, false);
+    }
+    return submission.wasSent
+            || submission.isCancelRequested
+            || operation instanceof Operation.Cancel
+        ? null
+        : addOperation(key, operation);
   }
 
   /** Assigns no number below {@code sequence} from now on. */
@@ -228,6 +231,14 @@ final class SubmissionRegistry {
     List<Submission> open = new ArrayList<>(listSubmissions());
     waiting.values().forEach(open::addAll);
     return open;
+  }
+
+  private Submission addOperation(@Nullable String key, Operation operation) {
+    Submission submission =
+        addSubmission(
+            new Submission(key, new EntryContent(gatewayId, nextSequence, operation), false));
+    nextSequence++;
+    return submission;
   }
 
   private List<ClientJournal.ImportedEntry> listImportedEntries(Operation operation) {

@@ -37,6 +37,8 @@ final class SubmissionTracker
   private final Caller caller;
   private final @Nullable ClientJournal journal;
   private final @Nullable JournalCheck check;
+  private final @Nullable IdleCheck idleCheck;
+  private final int homeBank;
   private final SubmissionRegistry registry;
   private final GatewayListener listener;
   private final Outbox outbox;
@@ -76,6 +78,9 @@ final class SubmissionTracker
                 this,
                 new JournalCheck.Options(
                     gatewayId, options.firstSequence, options.retention.entryCount()));
+    idleCheck =
+        check == null ? null : new IdleCheck(caller, gatewayId, check, this::queueIfPermitted);
+    homeBank = options.order.getFirst();
     outbox = new Outbox(caller.getRuntime(), options.credentials, this);
     sender = new EntrySender(caller, outbox, listener, options.order, options.timeoutMillis);
     auditor = new ReceiptAuditor(caller, this, options.order);
@@ -169,6 +174,9 @@ final class SubmissionTracker
       // Before the journal write: a crash in between repeats the notification instead of losing it.
       listener.onReversal(submission, proof);
     }
+    if (idleCheck != null && !submission.isHistorical) {
+      idleCheck.recordCurrent(0);
+    }
     checkOrigin(submission, receipt);
     recordState(submission, () -> trackReceipt(submission, block));
   }
@@ -252,12 +260,14 @@ final class SubmissionTracker
     if (!submission.needsReceipt() || outbox.isQueued(submission)) {
       return;
     }
+    submission.wasSent |= !submission.isHeld;
     (submission.isHeld ? outbox.lookups : outbox.entries).addSubmission(submission);
     sender.scheduleFlush();
   }
 
   @Override
-  public void onJournalComplete() {
+  public void onJournalComplete(long nextSequence) {
+    Objects.requireNonNull(idleCheck).recordCurrent(nextSequence);
     finishSuperseded();
     for (Submission submission : registry.listSubmissions()) {
       if (submission.needsReceipt() && isDuplicate(submission)) {
@@ -354,7 +364,13 @@ final class SubmissionTracker
   }
 
   private void queueIfPermitted(Submission submission) {
-    if (!submission.isHeld && submission.isRecorded && isJournalComplete()) {
+    if (!submission.isHeld
+        && submission.isRecorded
+        && submission.needsReceipt()
+        && isJournalComplete()
+        && (idleCheck == null
+            || idleCheck.clearSubmission(
+                submission, sender.getBank() < 0 ? homeBank : sender.getBank()))) {
       queueSubmission(submission);
     }
   }
@@ -372,6 +388,9 @@ final class SubmissionTracker
   private void trackReceipt(Submission submission, TrackedBlock block) {
     if (isClosed) {
       return;
+    }
+    if (check != null) {
+      check.scheduleTasks();
     }
     BlockProof proof = Objects.requireNonNull(submission.result.receipt()).blockProof();
     if (proof.isFinal() && caller.getRuntime().isInHistory(proof)) {
@@ -420,6 +439,7 @@ final class SubmissionTracker
             .appendEntry(
                 submission.createFinalEntry(getWallClockMillis()).withIdempotencyKey(null),
                 () -> {});
+        registry.removeSubmission(submission);
         replacement.getFinal().thenAccept(submission::completeFinal);
         replacement
             .getFinal()

@@ -45,6 +45,7 @@ class GatewayCrashTest {
     int emptyLength = (int) Files.size(original.resolve("journal"));
     var submissions = GatewayProcess.submitAll(client, 0);
     var executions = cluster.chain.listExecutions();
+    long savedLength = Files.size(original.resolve("journal"));
     cluster.chain.certifyCheckpoint();
     submissions.forEach(submission -> submission.getFinal().join());
     client.close();
@@ -65,6 +66,9 @@ class GatewayCrashTest {
         executions.stream()
             .limit(executedCount)
             .forEach(execution -> cluster.chain.executeEntry(execution.entry()));
+        if (crashLength > savedLength) {
+          cluster.chain.certifyCheckpoint();
+        }
         Path copy = Files.createDirectory(directory.resolve(length + "-" + executedCount));
         Files.write(copy.resolve("journal"), Arrays.copyOf(journal, crashLength));
 

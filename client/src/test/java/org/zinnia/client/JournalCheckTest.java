@@ -115,15 +115,36 @@ class JournalCheckTest {
   void catchesUpWhenASecondInstanceUsesItsNextNumber() {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(active);
+      process.awaitSaved(client.submit("order-9", createTransfer(9)));
       pay(standby, 1, 2);
 
       var repeated = client.submit("order-2", createTransfer(2));
 
-      assertThat(process.awaitFinal(repeated).receipt().content().sequence()).isEqualTo(1);
+      assertThat(process.awaitFinal(repeated).receipt().content().sequence()).isEqualTo(2);
       assertThat(repeated.getSaved().join().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
       process.awaitFinal(client.submit("order-1", createTransfer(1)));
     }
-    assertPaidOnce(1, 2);
+    assertPaidOnce(9, 1, 2);
+  }
+
+  @Test
+  void paysABurstOnceAfterWaitingAsAStandby() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      pay(active, 1, 2);
+
+      var submissions =
+          Stream.of(1L, 3L, 2L, 4L)
+              .map(amount -> client.submit("order-" + amount, createTransfer(amount)))
+              .toList();
+
+      assertThat(submissions)
+          .allMatch(
+              submission ->
+                  process.awaitFinal(submission).getOutcome() == SubmissionResult.Kind.APPLIED);
+    }
+    pay(standby, 1, 2, 3, 4);
+    assertPaidOnce(1, 2, 3, 4);
   }
 
   @Test
