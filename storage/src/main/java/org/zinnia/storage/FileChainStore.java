@@ -302,6 +302,16 @@ public final class FileChainStore implements ChainStore, Closeable {
   }
 
   @Override
+  public boolean joinReplacedChain(BlockId parentId) {
+    boolean canJoin = chain.canJoinReplacedChain(parentId);
+    if (canJoin) {
+      getWriter().appendRecord(LogRecord.Type.JOIN, _ -> {});
+      updateIndex(chain::joinReplacedChain);
+    }
+    return canJoin;
+  }
+
+  @Override
   public @Nullable BlockId getCommittedId(long height) {
     return chain.findCommittedId(height);
   }

@@ -166,6 +166,7 @@ final class LogRecovery {
         BlockId id = BlockId.read(reader);
         chain.backfillBlock(id, blocks.findBlock(id));
       }
+      case JOIN -> chain.joinReplacedChain();
       case ROLLBACK -> chain.rollBack(reader.readLong());
       case DOCUMENT ->
           tree.putValue(

@@ -41,12 +41,28 @@ class ChainStoreModelTest {
   private final Map<String, byte[]> documents = new HashMap<>();
   private int lowestHeight;
   private int resetHeight;
+  private boolean isJoining;
+  private int joinCount;
+  private List<FullBlock> replacedChain = List.of();
+  private int replacedLowestHeight;
   private Random random;
   private FileChainStore store;
 
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void matchesModel(int seed) throws IOException {
+    runOperations(seed);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void matchesModelWhenABackfillJoinsTheReplacedChain(int seed) throws IOException {
+    isJoining = true;
+    runOperations(seed);
+    assertThat(joinCount).isGreaterThan(1);
+  }
+
+  private void runOperations(int seed) throws IOException {
     random = new Random(seed);
     var options = StoreOptions.DEFAULTS.withSegmentBytes(2000 << seed);
     store = FileChainStore.open(directory, CHAIN_ID, options);
@@ -81,12 +97,14 @@ class ChainStoreModelTest {
       storeBlock(createNextBlock());
     } else if (choice < 126) {
       rollBackAndRecommit();
-    } else if (choice < 127) {
+    } else if (choice < (isJoining ? 130 : 127)) {
       resetToCheckpoint();
     } else if (choice < 170) {
       for (int count = 0; count < 3 && lowestHeight > 0; count++) {
-        FullBlock block = chain.get(--lowestHeight);
-        store.backfillBlock(storeBlock(block), block);
+        if (!isJoining || !joinReplacedChain()) {
+          FullBlock block = chain.get(--lowestHeight);
+          store.backfillBlock(storeBlock(block), block);
+        }
       }
     } else {
       String name = "document" + random.nextInt(3);
@@ -114,7 +132,25 @@ class ChainStoreModelTest {
         .forEach(block -> store.commitBlock(computeId(block), block));
   }
 
+  private boolean joinReplacedChain() {
+    int height = lowestHeight - 1;
+    BlockId parentId = computeId(chain.get(height));
+    boolean canJoin =
+        height >= replacedLowestHeight
+            && height < replacedChain.size()
+            && parentId.equals(computeId(replacedChain.get(height)));
+    assertThat(store.joinReplacedChain(parentId)).isEqualTo(canJoin);
+    if (canJoin) {
+      joinCount++;
+      lowestHeight = replacedLowestHeight;
+      replacedChain = List.of();
+    }
+    return canJoin;
+  }
+
   private void resetToCheckpoint() {
+    replacedChain = List.copyOf(chain);
+    replacedLowestHeight = lowestHeight;
     chain.subList(Math.max(0, chain.size() - random.nextInt(30)), chain.size()).clear();
     for (int count = random.nextInt(30); count > 0; count--) {
       chain.add(createNextBlock());
@@ -203,8 +239,10 @@ class ChainStoreModelTest {
         boolean isKnown =
             endHeight <= chain.size()
                 && (index << level >= lowestHeight || endHeight > resetHeight || isPeak);
-        assertThat(actual.getHistoryNode(level, index))
-            .isEqualTo(isKnown ? computeNode(level, index) : null);
+        Digest node = actual.getHistoryNode(level, index);
+        // A joined chain brings the nodes that it knew below its own lowest height.
+        boolean isInherited = joinCount > 0 && node != null && endHeight <= chain.size();
+        assertThat(node).isEqualTo(isKnown || isInherited ? computeNode(level, index) : null);
       }
     }
   }

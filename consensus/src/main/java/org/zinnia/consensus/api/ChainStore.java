@@ -51,6 +51,13 @@ public interface ChainStore extends BlockSource {
   /** Adds a stored block to the committed chain, one below {@link #getLowestHeight}. */
   void backfillBlock(BlockId id, FullBlock block);
 
+  /**
+   * Backfills in one step all that the chain before the last reset had up to {@code parentId}, the
+   * parent of the lowest committed block. Returns false, and does nothing, if that chain did not
+   * have this block.
+   */
+  boolean joinReplacedChain(BlockId parentId);
+
   /** Returns null if nothing is committed. */
   @Nullable BlockId getCommittedTip();
 

@@ -111,7 +111,13 @@ final class HistoryDownload {
     isReading = false;
     // The committed chain can have been replaced during the read.
     if (!blocks.isEmpty() && firstId.equals(findNextId())) {
-      blocks.forEach(block -> store.backfillBlock(block.getHeader().computeId(), block));
+      for (FullBlock block : blocks) {
+        BlockId id = block.getHeader().computeId();
+        if (store.joinReplacedChain(id)) {
+          break;
+        }
+        store.backfillBlock(id, block);
+      }
       linkStoredBlocks();
     }
   }

@@ -152,9 +152,8 @@ public final class SnapshotFetcher {
   }
 
   /**
-   * A snapshot makes the replica link its own history again before it can serve it. So a replica
-   * that holds more blocks than it lacks takes one only if it lacks the work of that many full
-   * blocks.
+   * A snapshot hides the old history until the backfill has reached it. So a replica that holds
+   * more blocks than it lacks takes one only if it lacks the work of that many full blocks.
    */
   private boolean isFarBehind(BlockId tip, Certificate checkpoint) {
     long limit = context.getConfig().snapshotSyncDistance();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.Block;
@@ -13,9 +14,12 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
 
 /** See {@link MisbehaviorMode#CORRUPT_SYNC}. Altered answers still decode. */
 final class SyncCorruption extends Misbehavior {
+  private int manifestCount;
+
   SyncCorruption(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
     super(MisbehaviorMode.CORRUPT_SYNC, context, output);
   }
@@ -39,7 +43,7 @@ final class SyncCorruption extends Misbehavior {
                   manifest.checkpoint(),
                   manifest.block(),
                   manifest.history(),
-                  changeLast(manifest.chunkHashes(), hash -> Digest.compute(hash.encode()))));
+                  corruptHashes(manifest.chunkHashes())));
       case SyncMessage.ChunkResponse(Digest stateRoot, int firstIndex, List<byte[]> chunks) ->
           sendAltered(
               peers,
@@ -47,6 +51,21 @@ final class SyncCorruption extends Misbehavior {
                   stateRoot, firstIndex, changeLast(chunks, Forgery::flipLastBit)));
       default -> super.sendOutbound(peers, message);
     }
+  }
+
+  /** Every second result lists the parents of the leaves, which have the certified root. */
+  private List<Digest> corruptHashes(List<Digest> hashes) {
+    if (manifestCount++ % 2 == 0) {
+      return changeLast(hashes, hash -> Digest.compute(hash.encode()));
+    }
+    return hashes.stream()
+        .gather(Gatherers.windowFixed(2))
+        .map(
+            pair ->
+                pair.size() == 1
+                    ? pair.getFirst()
+                    : Merkle.hashNode(pair.getFirst(), pair.getLast()))
+        .toList();
   }
 
   private static FullBlock corruptBlock(FullBlock original) {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class ChainContent {
   private final Map<EntryId, Long> entryHeights = new HashMap<>();
   private final Map<NodeId, Digest> historyNodes = new HashMap<>();
 
+  private @Nullable ChainContent replaced;
+
   private record EntryId(int gatewayId, long sequence) {}
 
   private record NodeId(int level, long index) {
@@ -52,6 +55,17 @@ final class ChainContent {
     addCommitted(id, block);
   }
 
+  boolean canJoinReplacedChain(BlockId parentId) {
+    return replaced != null
+        && parentId.height() == committedIds.firstKey() - 1
+        && parentId.equals(replaced.committedIds.get(parentId.height()));
+  }
+
+  void joinReplacedChain() {
+    copyChain(Objects.requireNonNull(replaced), committedIds.firstKey() - 1);
+    replaced = null;
+  }
+
   void rollBack(long height) {
     checkUsage(committedIds.containsKey(height), "rollBack", height);
     committedIds.tailMap(height, false).clear();
@@ -62,6 +76,8 @@ final class ChainContent {
   void resetToCheckpoint(BlockId id, FullBlock block, MerkleFrontier history) {
     checkUsage(
         history.computeRoot().equals(block.getHeader().historyRoot()), "resetToCheckpoint", id);
+    replaced = new ChainContent();
+    replaced.copyChain(this, Long.MAX_VALUE);
     committedIds.clear();
     entryHeights.clear();
     historyNodes.clear();
@@ -110,6 +126,22 @@ final class ChainContent {
         (batch, index, _, _) ->
             entryHeights.put(
                 new EntryId(batch.getGatewayId(index), batch.getSequence(index)), id.height()));
+  }
+
+  private void copyChain(ChainContent source, long lastHeight) {
+    committedIds.putAll(source.committedIds.headMap(lastHeight, true));
+    source.entryHeights.forEach(
+        (entry, height) -> {
+          if (height <= lastHeight) {
+            entryHeights.put(entry, height);
+          }
+        });
+    source.historyNodes.forEach(
+        (node, hash) -> {
+          if (node.getLastHeight() <= lastHeight) {
+            historyNodes.put(node, hash);
+          }
+        });
   }
 
   private void checkUsage(boolean condition, String operation, Object argument) {

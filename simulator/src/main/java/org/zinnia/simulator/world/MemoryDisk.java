@@ -232,6 +232,15 @@ public final class MemoryDisk implements ChainStore {
   }
 
   @Override
+  public boolean joinReplacedChain(BlockId parentId) {
+    boolean canJoin = content.canJoinReplacedChain(parentId);
+    if (canJoin) {
+      applyWrite(ChainContent::joinReplacedChain);
+    }
+    return canJoin;
+  }
+
+  @Override
   public @Nullable BlockId getCommittedTip() {
     return content.getTip();
   }

@@ -81,6 +81,27 @@ class SnapshotChoiceTest {
     script.assertNothingIsDisplaced();
   }
 
+  @Test
+  void regainsItsOldHistoryWithoutReadingItAfterASnapshot() {
+    var script = startCluster(7, BankSet.EMPTY, 4);
+    script.runUntil(() -> script.getHeight(0) > 100);
+    MemoryDisk disk = script.getHost(0).getDisk();
+    script.runUntil(
+        () -> disk.loadSnapshot() != null && disk.loadSnapshot().snapshot().getHeight() > 90);
+    disk.damageRecord(disk.getCommittedId(3));
+    script.simulation.runUntilCommitted(5);
+    script.getHost(0).crashReplica();
+    long height = 2 * script.getHeight(1) + 20;
+    script.runUntil(() -> script.getStatus(1).checkpointHeight() > height);
+
+    script.getHost(0).startReplica();
+    script.runUntil(() -> disk.getLowestHeight() > 0);
+    script.runUntil(() -> disk.getLowestHeight() == 0);
+
+    assertThat(disk.isIntact(disk.getCommittedId(3))).as("a read would have repaired it").isFalse();
+    script.assertNothingIsDisplaced();
+  }
+
   /** The keys of epoch 0 certify a genuine block of that epoch with the root of another state. */
   @Test
   void ignoresAManifestThatOnlyAClosedEpochCertifies() {

@@ -27,16 +27,22 @@ public final class ChainIndex {
   /**
    * @param generation the number of rollbacks and resets; a height is committed once in each
    * @param resetPosition the log position of the last reset, or 0
+   * @param resets stored under its own key
    */
   public record ChainState(
-      @Nullable BlockId tip, long lowestHeight, int generation, long resetPosition)
+      @Nullable BlockId tip,
+      long lowestHeight,
+      int generation,
+      long resetPosition,
+      ResetHistory resets)
       implements Encodable {
-    static ChainState read(ByteReader reader) {
+    static ChainState read(ByteReader reader, ResetHistory resets) {
       return new ChainState(
           reader.readOptional(BlockId::read),
           reader.readLong(),
           reader.readInt(),
-          reader.readLong());
+          reader.readLong(),
+          resets);
     }
 
     @Override
@@ -89,8 +95,13 @@ public final class ChainIndex {
   public ChainIndex(MergeTree tree) {
     this.tree = tree;
     byte[] value = tree.findValue(IndexKeys.createChainStateKey());
+    byte[] resetBytes = tree.findValue(IndexKeys.createResetHistoryKey());
+    ResetHistory resets =
+        resetBytes == null ? ResetHistory.EMPTY : ByteReader.decode(resetBytes, ResetHistory::read);
     state =
-        value == null ? new ChainState(null, 0, 0, 0) : ByteReader.decode(value, ChainState::read);
+        value == null
+            ? new ChainState(null, 0, 0, 0, resets)
+            : ByteReader.decode(value, reader -> ChainState.read(reader, resets));
     byte[] ids = tree.findValue(IndexKeys.createUnindexedBlocksKey());
     if (ids != null) {
       unindexedBlocks.addAll(
@@ -130,14 +141,23 @@ public final class ChainIndex {
   /** In this method and the next two, {@code block} is null if its record is corrupt. */
   public void commitBlock(BlockId id, @Nullable FullBlock block) {
     appendCommit(
-        new ChainState(id, state.lowestHeight(), state.generation(), state.resetPosition()),
+        new ChainState(
+            id, state.lowestHeight(), state.generation(), state.resetPosition(), state.resets()),
         id,
         block);
   }
 
   public void resetChain(
       BlockId id, @Nullable FullBlock block, MerkleFrontier history, long position) {
-    ChainState next = new ChainState(id, id.height(), state.generation() + 1, position);
+    ChainState next =
+        new ChainState(
+            id,
+            id.height(),
+            state.generation() + 1,
+            position,
+            state
+                .resets()
+                .replaceChain(state.lowestHeight(), state.getTipHeight(), state.resetPosition()));
     Iterator<Digest> peaks = history.peaks().iterator();
     for (int level = Long.SIZE - 2; level >= 0; level--) {
       if ((history.size() >> level & 1) == 1) {
@@ -150,7 +170,8 @@ public final class ChainIndex {
   public void backfillBlock(BlockId id, @Nullable FullBlock block) {
     long height = id.height();
     ChainState next =
-        new ChainState(state.tip(), height, state.generation(), state.resetPosition());
+        new ChainState(
+            state.tip(), height, state.generation(), state.resetPosition(), state.resets());
     putCommit(next, id, block);
     Digest node = id.hashHistoryLeaf();
     for (int level = 0; (height >> level & 1) == 0; level++) {
@@ -164,13 +185,52 @@ public final class ChainIndex {
     state = next;
   }
 
+  /**
+   * Returns whether the chain that the last reset replaced has {@code parentId} directly below the
+   * lowest height.
+   */
+  public boolean canJoinReplacedChain(BlockId parentId) {
+    ResetHistory.Replaced replaced = state.resets().replaced();
+    if (replaced == null
+        || parentId.height() != state.lowestHeight() - 1
+        || !replaced.containsHeight(parentId.height())) {
+      return false;
+    }
+    // The current chain has overwritten no commit below its lowest height.
+    byte[] value = tree.findValue(IndexKeys.createCommitKey(parentId.height()));
+    return value != null && ByteReader.decode(value, Commit::read).hash().equals(parentId.hash());
+  }
+
+  /** The old commits keep their generations, so their entries are current again. */
+  public void joinReplacedChain() {
+    long height = state.lowestHeight();
+    long lowestHeight = Objects.requireNonNull(state.resets().replaced()).lowestHeight();
+    ChainState next =
+        new ChainState(
+            state.tip(),
+            lowestHeight,
+            state.generation(),
+            state.resetPosition(),
+            state.resets().joinChain(height - 1));
+    // Only the nodes that cover heights of both chains are in neither.
+    for (int level = Long.numberOfTrailingZeros(height) + 1; level < Long.SIZE - 1; level++) {
+      Digest left = findHistoryNode(next, level - 1, 2 * (height >> level));
+      Digest right = findHistoryNode(next, level - 1, 2 * (height >> level) + 1);
+      if (left != null && right != null) {
+        putHistoryNode(next, level, height >> level, Merkle.hashNode(left, right));
+      }
+    }
+    state = next;
+  }
+
   public void rollBack(long height) {
     state =
         new ChainState(
             Objects.requireNonNull(findCommittedId(height)),
             state.lowestHeight(),
             state.generation() + 1,
-            state.resetPosition());
+            state.resetPosition(),
+            state.resets());
   }
 
   /** Indexes a committed block that is stored again: a rebuild cannot index a corrupt record. */
@@ -184,6 +244,9 @@ public final class ChainIndex {
 
   public void finishSegment() {
     tree.putValue(IndexKeys.createChainStateKey(), state.encode());
+    if (!state.resets().equals(ResetHistory.EMPTY)) {
+      tree.putValue(IndexKeys.createResetHistoryKey(), state.resets().encode());
+    }
     tree.startNextSegment();
   }
 
@@ -248,14 +311,17 @@ public final class ChainIndex {
         || index >= (chain.getTipHeight() + 1) >> level) {
       return null;
     }
-    byte[] value =
-        tree.findValue(IndexKeys.createHistoryNodeKey(chain.resetPosition(), level, index));
+    byte[] value = tree.findValue(createNodeKey(chain, level, index));
     return value == null || value.length == 0 ? null : Digest.fromBytes(value, 0);
   }
 
   private void putHistoryNode(ChainState chain, int level, long index, @Nullable Digest node) {
-    tree.putValue(
-        IndexKeys.createHistoryNodeKey(chain.resetPosition(), level, index),
-        node == null ? UNKNOWN_NODE : node.encode());
+    tree.putValue(createNodeKey(chain, level, index), node == null ? UNKNOWN_NODE : node.encode());
+  }
+
+  private static byte[] createNodeKey(ChainState chain, int level, long index) {
+    long lastHeight = ((index + 1) << level) - 1;
+    return IndexKeys.createHistoryNodeKey(
+        chain.resets().findResetPosition(lastHeight, chain.resetPosition()), level, index);
   }
 }

@@ -20,6 +20,7 @@ public final class IndexKeys {
   private static final byte HISTORY_NODE = 4;
   private static final byte SEQUENCE_BUCKET = 5;
   private static final byte UNINDEXED_BLOCKS = 6;
+  private static final byte RESET_HISTORY = 7;
 
   private IndexKeys() {}
 
@@ -29,6 +30,10 @@ public final class IndexKeys {
 
   static byte[] createUnindexedBlocksKey() {
     return new byte[] {UNINDEXED_BLOCKS};
+  }
+
+  static byte[] createResetHistoryKey() {
+    return new byte[] {RESET_HISTORY};
   }
 
   public static byte[] createDocumentKey(String name) {

@@ -29,7 +29,8 @@ public record LogRecord(long position, byte[] bytes, int start) {
     ROLLBACK,
     RESET,
     BACKFILL,
-    DOCUMENT
+    DOCUMENT,
+    JOIN
   }
 
   static long createPosition(int segment, int offset) {
