@@ -168,3 +168,12 @@ assertions are unchanged; honest manifests are now dropped until a corrupt answe
 `servesAndChecksTwoLoadsOnADetachedClusterWithAGeneratedHistory` ran one of two shards and expected a clean check, which the checker now rightly refuses. It runs both shards.
 
 **Independent check.** As strict: the assertions are unchanged, and the second load now runs completely.
+
+## Tests that took a saved outcome for a settled one
+
+Commands now wait for finality, and a saved rejection or cancel exits with 3.
+
+- `PaymentFileTest` expected exit code 1 for a saved rejection, and now expects 3. `ForkTest` and one step of `ConsortiumTest` add `--wait saved`, because three of four replicas finalize nothing.
+  `ForkTest` uses one journal for each branch, since a shared one shows the first receipt to the second branch.
+- `GatewayRecoveryTest` read a reverted receipt from `getSaved()` after the recovery. It reads it before, and also asserts that the result is withdrawn.
+- `GatewayClientTest` certifies a checkpoint before it expects `SequenceConflictException`, and `GatewayCrashTest` before it reopens a journal with final entries.
