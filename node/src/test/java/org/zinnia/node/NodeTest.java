@@ -234,6 +234,10 @@ class NodeTest {
         .isEqualTo(cluster.network.banks().get(2).peerAddress());
     assertThat(cluster.sendRequest(0, "/metrics", null).body())
         .contains("zinnia_committed_entries_total 1.0", "zinnia_committee_size 4.0");
+    waitUntil("UDP", () -> cluster.getJson(0, "/v1/status").at("/network/udp").size() == 3);
+    assertThat(cluster.sendRequest(0, "/metrics", null).body())
+        .containsPattern("zinnia_link_uses_udp\\{bank=\"2\",peer=\"\\w+\"} 1.0")
+        .contains("zinnia_link_recovered_segments_total{", "zinnia_peer_incompatible_banks 0.0");
     waitUntil("readiness", () -> cluster.sendRequest(0, "/readyz", null).statusCode() == 200);
   }
 

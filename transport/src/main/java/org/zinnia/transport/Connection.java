@@ -19,6 +19,7 @@ import org.zinnia.io.MonotonicClock;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.transport.api.Lane;
+import org.zinnia.transport.api.LinkLoad;
 import org.zinnia.transport.api.LinkStatistics;
 import org.zinnia.transport.api.TransportSetup;
 import org.zinnia.transport.datagram.LinkOutput;
@@ -50,6 +51,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private final DeadlineTimer sendTimer;
   private final List<Inbox> inboxes;
   private volatile LinkStatistics statistics = LinkStatistics.INITIAL;
+  private volatile LinkLoad load = LinkLoad.NORMAL;
 
   /** Null until the core thread has admitted the peer. */
   private @Nullable ScheduledFuture<?> ticker;
@@ -101,6 +103,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     return statistics;
   }
 
+  /** Any thread. */
+  LinkLoad getLoad() {
+    return load;
+  }
+
   void addMessage(Lane lane, byte[] message) {
     if (link.addMessage(lane, message)) {
       setup.counters().sentFrames.increment();
@@ -127,7 +134,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     if (!isRunning()) {
       return;
     }
-    long deadlineMicros = link.sendPackets(MonotonicClock.getMicros());
+    long nowMicros = MonotonicClock.getMicros();
+    long deadlineMicros = link.sendPackets(nowMicros);
+    LinkLoad newLoad = link.getLoad(nowMicros);
+    if (newLoad != load) {
+      load = newLoad;
+    }
     if (datagramSocket.flushDatagrams()) {
       setup.counters().socketWrites.increment();
     }

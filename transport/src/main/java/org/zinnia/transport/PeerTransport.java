@@ -134,7 +134,7 @@ public final class PeerTransport implements TransportStatus {
   @Override
   public List<PeerConnection> listConnections() {
     return connections.values().stream()
-        .map(each -> new PeerConnection(each.peer, each.bank, each.getStatistics()))
+        .map(each -> new PeerConnection(each.peer, each.bank, each.getLoad(), each.getStatistics()))
         .sorted(Comparator.comparingInt(PeerConnection::bank).thenComparing(PeerConnection::key))
         .toList();
   }

@@ -1,11 +1,11 @@
 package org.zinnia.node.runner;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
@@ -16,21 +16,19 @@ import org.zinnia.transport.api.FrameDecoder;
 
 /** Decodes the peer messages of one loop, and checks each round's batches in one call. */
 final class MessageDecoder implements FrameDecoder<Message> {
-  private static final int CHECKED_DIGEST_COUNT = 16_384;
-
   private final SignatureCheckBudget budget;
+  private final Set<Digest> checkedDigests;
   private final Consumer<List<Batch>> checker;
+  private final Map<Digest, Batch> batches = new LinkedHashMap<>();
 
   /**
-   * An origin sends a batch again while it stays unordered, which is mostly when verification is
-   * overloaded already. If the core keeps an unchecked copy, execution verifies it.
+   * @param checkedDigests shared by all loops, because a batch arrives from its origin and from the
+   *     peers that were asked for it. If the core keeps an unchecked copy, execution verifies it.
    */
-  private final Set<Digest> checkedDigests = BoundedMap.createSet(CHECKED_DIGEST_COUNT);
-
-  private List<Batch> batches = new ArrayList<>();
-
-  MessageDecoder(SignatureCheckBudget budget, Consumer<List<Batch>> checker) {
+  MessageDecoder(
+      SignatureCheckBudget budget, Set<Digest> checkedDigests, Consumer<List<Batch>> checker) {
     this.budget = budget;
+    this.checkedDigests = checkedDigests;
     this.checker = checker;
   }
 
@@ -39,8 +37,8 @@ final class MessageDecoder implements FrameDecoder<Message> {
     Message message = MessageCodec.decodeMessage(frame);
     if (message instanceof DisseminationMessage.BatchMessage batchMessage
         && budget.hasBudget(peer, System.nanoTime())
-        && checkedDigests.add(batchMessage.batch().getDigest())) {
-      batches.add(batchMessage.batch());
+        && !checkedDigests.contains(batchMessage.batch().getDigest())) {
+      batches.putIfAbsent(batchMessage.batch().getDigest(), batchMessage.batch());
     }
     return message;
   }
@@ -48,9 +46,10 @@ final class MessageDecoder implements FrameDecoder<Message> {
   @Override
   public void finishRound() {
     if (!batches.isEmpty()) {
-      List<Batch> roundBatches = batches;
-      batches = new ArrayList<>();
-      checker.accept(roundBatches);
+      checker.accept(List.copyOf(batches.values()));
+      // Only now, or an unchecked copy on another loop could reach the core before this one.
+      checkedDigests.addAll(batches.keySet());
+      batches.clear();
     }
   }
 }

@@ -1,6 +1,8 @@
 package org.zinnia.node.runner;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -8,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
@@ -21,6 +24,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.transport.PeerTransport;
 import org.zinnia.transport.api.FrameDecoder;
 import org.zinnia.transport.api.Lane;
@@ -31,6 +35,7 @@ import org.zinnia.transport.api.TransportSetup;
 
 /** Joins the peer transport to the replica, with the hooks in between. Core thread only. */
 public final class PeerLink implements TransportListener<Message>, PeerAccess, ReplicaListener {
+  private static final int CHECKED_DIGEST_COUNT = 16_384;
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
   private static final ThrottledLog SEND_LOG = new ThrottledLog(PeerLink.class);
 
@@ -39,6 +44,8 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
   private final ReplicaRunner runner;
   private final NodeHooks hooks;
   private final SignatureCheckBudget signatureBudget = new SignatureCheckBudget();
+  private final Set<Digest> checkedDigests =
+      Collections.synchronizedSet(BoundedMap.createSet(CHECKED_DIGEST_COUNT));
   private final DeferredSignatureChecks deferredChecks;
   private final ByteWriter writer = new ByteWriter(64 << 10);
   private @Nullable Message encodedMessage;
@@ -112,7 +119,7 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
 
   @Override
   public FrameDecoder<Message> createDecoder() {
-    return new MessageDecoder(signatureBudget, this::checkSignatures);
+    return new MessageDecoder(signatureBudget, checkedDigests, this::checkSignatures);
   }
 
   @Override

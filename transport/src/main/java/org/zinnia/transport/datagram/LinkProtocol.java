@@ -7,6 +7,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.transport.api.Lane;
+import org.zinnia.transport.api.LinkLoad;
 import org.zinnia.transport.api.LinkStatistics;
 import org.zinnia.transport.stream.Frames;
 import org.zinnia.transport.stream.ReceiveStream;
@@ -139,6 +140,15 @@ public final class LinkProtocol {
 
   public boolean usesDatagrams() {
     return path.isUsable();
+  }
+
+  public LinkLoad getLoad(long nowMicros) {
+    if (getSendStream(Lane.BATCH).isBacklogged(nowMicros)) {
+      return LinkLoad.BACKLOGGED;
+    }
+    return path.isUsable() && path.roundTrip.getExcessDelayMicros() > 0
+        ? LinkLoad.QUEUED
+        : LinkLoad.NORMAL;
   }
 
   public LinkStatistics createStatistics() {

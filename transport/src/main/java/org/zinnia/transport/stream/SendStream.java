@@ -26,6 +26,9 @@ public final class SendStream {
 
   private static final long[] MAXIMUM_REPEAT_DELAYS_MICROS = {10_000, 43_000};
 
+  private static final long BACKLOG_MICROS = 300_000;
+  private static final long STALL_MICROS = 700_000;
+
   private static final class Segment {
     final long sequence;
     final byte[] symbol;
@@ -50,6 +53,11 @@ public final class SendStream {
   private long firstUnacknowledged;
   private long nextSequence;
   private long limitSequence;
+  private long newSegmentMicros;
+
+  /** Since when segments have been ready to follow each one that was sent. */
+  private long backlogStartMicros = Long.MAX_VALUE;
+
   private long groupStart;
   private int pendingParityCount;
   private int parityIndex;
@@ -92,6 +100,9 @@ public final class SendStream {
     if (segment == null) {
       segment = new Segment(nextSequence, queue.takeSymbol());
       segments[getSlot(nextSequence++)] = segment;
+      newSegmentMicros = nowMicros;
+      backlogStartMicros =
+          hasNewSegment() ? Math.min(backlogStartMicros, nowMicros) : Long.MAX_VALUE;
       if (lane != Lane.CONTROL) {
         planParity(lossRate);
       }
@@ -181,6 +192,12 @@ public final class SendStream {
       segment.isQueued = true;
       retransmissions.add(segment);
     }
+  }
+
+  /** Returns whether the path, though it works, has been slower than the supply of messages. */
+  public boolean isBacklogged(long nowMicros) {
+    return backlogStartMicros < nowMicros - BACKLOG_MICROS
+        && nowMicros - newSegmentMicros < STALL_MICROS;
   }
 
   public boolean hasUnacknowledgedSegments() {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.transport.api.Lane;
+import org.zinnia.transport.api.LinkLoad;
 
 /** The window, the pacing and the priorities at a bottleneck. All rates are in virtual time. */
 class CongestionTest {
@@ -75,6 +76,30 @@ class CongestionTest {
 
     assertThat(link.second.measureMegabits(Lane.BULK, 3_000)).isGreaterThan(33);
     assertThat(bottleneck.droppedCount).isLessThan(bottleneck.packetCount / 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50,0.03,NORMAL", "1.5,0,BACKLOGGED"})
+  void reportsWhetherItKeepsUpWithBatches(double megabits, double lossRate, LinkLoad expected) {
+    var link = createLink(80, network.new Bottleneck(megabits, 100));
+    link.configurePaths(path -> path.lossRate = lossRate);
+    link.first.sendPeakLoad(10_000);
+    network.runFor(9_000);
+
+    assertThat(link.first.protocol.getLoad(network.nowMicros)).isEqualTo(expected);
+  }
+
+  @Test
+  void reportsAQueueButNoBacklogWhileAnotherFlowFillsThePath() {
+    var bottleneck = network.new Bottleneck(20, 200);
+    var link = createLink(20, bottleneck);
+    link.first.sendPeakLoad(10_000);
+    network.runFor(1_000);
+    var competitor = new RenoFlow(network, bottleneck, 20);
+    network.runFor(8_000);
+
+    assertThat(competitor.deliveredBytes).isPositive();
+    assertThat(link.first.protocol.getLoad(network.nowMicros)).isEqualTo(LinkLoad.QUEUED);
   }
 
   private SimulatedLink createLink(int roundTripMillis, SimulatedNetwork.Bottleneck bottleneck) {

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,7 +30,11 @@ import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.transport.api.LinkLoad;
+import org.zinnia.transport.api.PeerConnection;
 
 /**
  * The thread that owns the submit streams and their pending entries. Requests wait in their
@@ -55,6 +60,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
   private final PendingTable pending = new PendingTable();
+  private final GatewayRedirector redirector =
+      new GatewayRedirector(ThreadLocalRandom.current().nextLong());
   private final SessionTable sessions;
   private final Responder responder;
   private final Batcher batcher;
@@ -79,7 +86,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     responder = new Responder(host, pending, sessions);
     ReceiptLookup lookup =
         new ReceiptLookup(host, chain, responder, lookupThread, this::executeTask);
-    batcher = new Batcher(host, pending, sessions, responder, lookup, this::executeTask);
+    batcher =
+        new Batcher(host, pending, sessions, responder, lookup, redirector, this::executeTask);
     announcedState = host.getStatus().state();
     announcedEpoch = host.getStatus().epoch();
     thread.scheduleWithFixedDelay(() -> runTask(this::enforceLimits), 1, 1, TimeUnit.SECONDS);
@@ -87,6 +95,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
         () -> runTask(() -> batcher.retryUncommittedEntries(announcedEpoch)),
         RETRY_INTERVAL_MILLIS,
         RETRY_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+    thread.scheduleWithFixedDelay(
+        () -> runTask(this::updateRedirector),
+        0,
+        GatewayRedirector.UPDATE_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
   }
 
@@ -219,6 +232,22 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     announcedState = status.state();
     announcedEpoch = status.epoch();
     sessions.beginAllResponses();
+  }
+
+  private void updateRedirector() {
+    ReplicaStatus status = host.getStatus();
+    Committee committee = status.committee();
+    List<LinkLoad> loads =
+        host.getTransport().listConnections().stream()
+            .filter(connection -> status.isWritable() && isSeated(committee, connection))
+            .map(PeerConnection::load)
+            .toList();
+    redirector.updateShare(loads, committee.getSize(), status.entryCount());
+  }
+
+  private static boolean isSeated(Committee committee, PeerConnection connection) {
+    ReplicaIdentity seat = committee.getSeats().get(connection.bank());
+    return seat != null && seat.transportKey().equals(connection.key());
   }
 
   private void enforceLimits() {

@@ -43,6 +43,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   /** The cause of the first refusal in {@link #round}. */
   private Wire.Refusal.@Nullable Reason roundRefusal;
 
+  private boolean isRedirected;
   private boolean withWinnerPaths;
   private long unreadBytes;
   private int pendingCount;
@@ -108,6 +109,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
       round = request.getRound();
       roundRefusal = null;
     }
+    isRedirected &= roundRefusal != null;
     knownEpoch = Math.max(knownEpoch, Math.max(0, request.getKnownEpoch()));
     queuedBytes.addAndGet(-computeWeight(request));
     resumeReading();
@@ -116,6 +118,14 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   /** Returns why further entries are refused: they would overtake a refused one. Otherwise null. */
   Wire.Refusal.@Nullable Reason getRoundRefusal() {
     return roundRefusal;
+  }
+
+  /**
+   * Makes the overload refusals of this request, or of its round, name a long pause, which
+   * redirects the caller.
+   */
+  void requestRedirect() {
+    isRedirected = true;
   }
 
   void recordEndOfInput() {
@@ -166,9 +176,14 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
         reason != Wire.Refusal.Reason.REASON_UNKNOWN_KEY
             && reason != Wire.Refusal.Reason.REASON_INVALID_SIGNATURE;
     int retryAfterMillis =
-        reason == Wire.Refusal.Reason.REASON_NOT_WRITABLE
-            ? NOT_WRITABLE_RETRY_AFTER_MILLIS
-            : RETRY_AFTER_MILLIS;
+        switch (reason) {
+          case REASON_NOT_WRITABLE -> NOT_WRITABLE_RETRY_AFTER_MILLIS;
+          case REASON_OVERLOADED ->
+              isRedirected
+                  ? GatewayRedirector.computeAbsenceMillis(principal.gatewayId())
+                  : RETRY_AFTER_MILLIS;
+          default -> RETRY_AFTER_MILLIS;
+        };
     getResponse()
         .addRefusalsBuilder()
         .addSequences(sequence)
