@@ -28,13 +28,13 @@ final class FakeVerifier implements SignatureVerifier {
   }
 
   @Override
-  public boolean verify(PublicKey key, byte[] message, Signature signature) {
+  public synchronized boolean verify(PublicKey key, byte[] message, Signature signature) {
     signatureCount++;
     return signMessage(key, message).equals(signature);
   }
 
   @Override
-  public void verifyAll(
+  public synchronized void verifyAll(
       int count,
       PublicKey[] keys,
       byte[] messages,

@@ -28,6 +28,8 @@ import org.zinnia.protocol.receipt.Receipt;
  * Submits each approval of a funding account by itself, so that a refused one holds up no other.
  */
 public final class FundingSubmission {
+  private static final long POLL_MILLIS = 250;
+
   private final GovernanceClient client;
   private final Duration timeout;
   private final int requiredCount;
@@ -40,7 +42,7 @@ public final class FundingSubmission {
   }
 
   /**
-   * Returns once receipts show an admin quorum of applied approvals, or throws {@link
+   * Returns once final receipts show an admin quorum of applied approvals, or throws {@link
    * CommandException}.
    */
   public void submitApprovals(Proposal.OpenFundingAccount funding, List<AdminSignature> signatures)
@@ -70,16 +72,26 @@ public final class FundingSubmission {
       Arrays.stream(applied.toArray()).forEach(failures::remove);
       throw new CommandException(
           isRejected ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE,
-          "the approvals of banks %s are applied, and %d are required; the others by bank: %s"
+          "the approvals of banks %s are applied and final, and %d are required; the others by bank: %s"
               .formatted(applied, requiredCount, failures));
     }
   }
 
+  /** Returns only a final receipt, because a recovery can change any other. */
   private Optional<Receipt> submitEntry(int bank, Entry entry) throws InterruptedException {
     failures.putIfAbsent(bank, "no receipt");
-    return Optional.ofNullable(
-        client
-            .submitAdminEntries(List.of(entry), timeout, refusal -> failures.put(bank, refusal))
-            .get(entry.content()));
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
+      Receipt receipt =
+          client
+              .submitAdminEntries(List.of(entry), remaining, refusal -> failures.put(bank, refusal))
+              .get(entry.content());
+      if (receipt == null || receipt.blockProof().isFinal()) {
+        return Optional.ofNullable(receipt);
+      }
+      failures.put(bank, receipt.outcome() + ", but not final");
+      Thread.sleep(POLL_MILLIS);
+    }
   }
 }

@@ -11,6 +11,7 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.option.AdminKeyOption;
+import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.cli.option.OutputOption;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
@@ -153,7 +154,7 @@ public final class MemberCommand extends BaseCommand {
               .setAll(RecordMapper.toJson(MemberFiles.readMember(file)));
         }
       } else if (files == null && genesisFile != null) {
-        try (ClientRuntime runtime = new ClientRuntime(Documents.readGenesis(genesisFile))) {
+        try (ClientRuntime runtime = GenesisOption.createRuntime(genesisFile)) {
           EpochHistory history = new QueryClient(runtime, null).listEpochs();
           json.put("epoch", history.getEpoch());
           history

@@ -70,7 +70,9 @@ final class ProposalSubmitCommand extends BaseCommand {
         document.getSigners().size(),
         ProposalDocument.getRequiredCount(verified.history()),
         document.proposal().getRequiredSigners().subtract(document.getSigners()));
-    try (ClientRuntime runtime = GenesisOption.connectRuntime(verified.history())) {
+    try (ClientRuntime runtime = genesis.connectRuntime()) {
+      // Throws if the proposal is for another successor of an epoch than the replicas'.
+      runtime.getHistory().mergeRecords(document.epochRecords());
       String result =
           switch (document.proposal()) {
             case Proposal.ChangeSeats change ->

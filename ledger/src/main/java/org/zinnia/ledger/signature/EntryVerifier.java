@@ -1,7 +1,11 @@
 package org.zinnia.ledger.signature;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -19,6 +23,8 @@ final class EntryVerifier {
     @Nullable PublicKey selectKey(Batch batch, int index);
   }
 
+  private static final int TASK_ENTRY_COUNT = 32;
+
   private final SignatureVerifier verifier;
   private final byte[] signingPrefix;
   private final int messageLength;
@@ -29,10 +35,34 @@ final class EntryVerifier {
     messageLength = signingPrefix.length + Entry.UNSIGNED_LENGTH;
   }
 
-  boolean verifyEntry(Batch batch, int index, PublicKey key) {
-    Request request = new Request(1);
-    request.addEntry(batch, index, key);
-    return request.verifyAll()[0];
+  /**
+   * Verifies the entries of a range whose selected key has no verdict, and returns the batch's new
+   * verdicts. A bank can cause this on the executing thread with each new key, so it uses all
+   * cores.
+   */
+  SignatureChecks refreshVerdicts(Batch batch, int startIndex, int endIndex, KeySelector selector) {
+    SignatureChecks oldChecks = Objects.requireNonNull(batch.getSignatureChecks());
+    SignatureChecks checks =
+        new SignatureChecks(oldChecks.keys().clone(), oldChecks.results().clone());
+    IntArrayList indexes = new IntArrayList();
+    for (int index = startIndex; index < endIndex; index++) {
+      PublicKey key = selector.selectKey(batch, index);
+      if (key != null && !key.equals(checks.keys()[index])) {
+        checks.keys()[index] = key;
+        indexes.add(index);
+      }
+    }
+    IntStream.range(0, Math.ceilDiv(indexes.size(), TASK_ENTRY_COUNT))
+        .parallel()
+        .map(task -> task * TASK_ENTRY_COUNT)
+        .forEach(
+            start ->
+                verifyEntries(
+                    batch,
+                    indexes.subList(start, Math.min(indexes.size(), start + TASK_ENTRY_COUNT)),
+                    checks));
+    batch.setSignatureChecks(checks);
+    return checks;
   }
 
   /**
@@ -56,6 +86,18 @@ final class EntryVerifier {
         }
       }
       pending.batch.setSignatureChecks(pending.checks);
+    }
+  }
+
+  private void verifyEntries(Batch batch, IntList indexes, SignatureChecks checks) {
+    Request request = new Request(indexes.size());
+    indexes
+        .intStream()
+        .forEach(
+            index -> request.addEntry(batch, index, Objects.requireNonNull(checks.keys()[index])));
+    boolean[] results = request.verifyAll();
+    for (int position = 0; position < results.length; position++) {
+      checks.results()[indexes.getInt(position)] = results[position];
     }
   }
 

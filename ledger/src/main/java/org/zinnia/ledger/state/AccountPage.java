@@ -28,7 +28,15 @@ public final class AccountPage {
   private static final ThreadLocal<long[]> CHUNK_BALANCES =
       ThreadLocal.withInitial(() -> new long[SIZE]);
 
+  private static final long[] NO_BALANCES = {};
+
   private final long firstAccountId;
+
+  /**
+   * While this is not null, it holds the accounts instead of {@link #balances} and the terms below.
+   */
+  private @Nullable SparseAccounts sparse;
+
   private long[] balances;
 
   /** Where this version of {@link #balances} ends in their undo log, and its number. */
@@ -54,6 +62,12 @@ public final class AccountPage {
     this.uniformTerms = uniformTerms;
   }
 
+  static AccountPage createEmpty(long firstAccountId) {
+    AccountPage page = new AccountPage(firstAccountId, NO_BALANCES, AccountTerms.NOT_OPEN);
+    page.sparse = new SparseAccounts();
+    return page;
+  }
+
   /** Returns an array in which every slot has {@code balance}. */
   static long[] createBalances(long balance) {
     long[] values = new long[SIZE];
@@ -71,15 +85,25 @@ public final class AccountPage {
 
   /** Returns a frozen page, or throws if {@code chunk} is empty or exceeds a credit limit. */
   public static AccountPage fromChunk(AccountProof.Page chunk) {
+    int openCount =
+        chunk.runs().stream().filter(run -> run.currency() != 0).mapToInt(Run::count).sum();
     AccountPage page =
-        new AccountPage(
-            chunk.firstAccountId(),
-            BalanceArrays.createArray(chunk.balances()),
-            AccountTerms.NOT_OPEN);
+        openCount <= SparseAccounts.MAXIMUM_COUNT
+            ? createEmpty(chunk.firstAccountId())
+            : new AccountPage(
+                chunk.firstAccountId(),
+                BalanceArrays.createArray(chunk.balances()),
+                AccountTerms.NOT_OPEN);
     int start = 0;
     for (Run run : chunk.runs()) {
-      page.setTerms(
-          start, start + run.count(), new AccountTerms(run.currency(), run.creditLimit()));
+      AccountTerms terms = new AccountTerms(run.currency(), run.creditLimit());
+      if (page.sparse == null) {
+        page.setTerms(start, start + run.count(), terms);
+      } else if (terms.isOpen()) {
+        for (int slot = start; slot < start + run.count(); slot++) {
+          page.sparse.setAccount(slot, terms, chunk.balances()[slot]);
+        }
+      }
       start += run.count();
     }
     boolean isValid = !page.isEmpty() && page.toChunk().runs().equals(chunk.runs());
@@ -99,14 +123,19 @@ public final class AccountPage {
   }
 
   long getBalance(int slot) {
-    return BalanceArrays.getBalance(balances, logPosition, slot);
+    return sparse != null
+        ? sparse.getBalance(slot)
+        : BalanceArrays.getBalance(balances, logPosition, slot);
   }
 
   long prefetchBalance(int slot) {
-    return BalanceArrays.prefetchBalance(balances, slot);
+    return sparse != null ? 0 : BalanceArrays.prefetchBalance(balances, slot);
   }
 
   AccountTerms getTerms(int slot) {
+    if (sparse != null) {
+      return sparse.getTerms(slot);
+    }
     return slotTerms == null ? uniformTerms : slotTerms[slot];
   }
 
@@ -119,7 +148,7 @@ public final class AccountPage {
   }
 
   boolean isEmpty() {
-    return !isAnyOpen(0, SIZE);
+    return sparse != null ? sparse.getCount() == 0 : !isAnyOpen(0, SIZE);
   }
 
   boolean isAnyOpen(int startSlot, int endSlot) {
@@ -139,6 +168,10 @@ public final class AccountPage {
     if (isFrozen()) {
       return;
     }
+    if (sparse != null) {
+      logPosition = 0;
+      return;
+    }
     if (slotTerms != null && findRunEnd(0) == SIZE) {
       setTerms(0, SIZE, slotTerms[0]);
     }
@@ -147,6 +180,11 @@ public final class AccountPage {
   }
 
   AccountPage createWritableCopy() {
+    if (sparse != null) {
+      AccountPage copy = createEmpty(firstAccountId);
+      copy.sparse = sparse.createCopy();
+      return copy;
+    }
     AccountPage copy =
         new AccountPage(
             firstAccountId,
@@ -164,6 +202,16 @@ public final class AccountPage {
   }
 
   void setAccounts(int startSlot, int endSlot, AccountTerms terms, long balance) {
+    if (sparse != null) {
+      if (!terms.isOpen()
+          || sparse.getCount() + endSlot - startSlot <= SparseAccounts.MAXIMUM_COUNT) {
+        for (int slot = startSlot; slot < endSlot; slot++) {
+          sparse.setAccount(slot, terms, balance);
+        }
+        return;
+      }
+      expandAccounts(sparse);
+    }
     setTerms(startSlot, endSlot, terms);
     for (int slot = startSlot; slot < endSlot; slot++) {
       setBalance(slot, balance);
@@ -176,7 +224,11 @@ public final class AccountPage {
 
   /** The result holds {@code values}, which this fills. */
   private AccountProof.Page toChunk(long[] values) {
-    BalanceArrays.copyBalances(balances, logPosition, values, 0);
+    if (sparse != null) {
+      sparse.copyBalances(values);
+    } else {
+      BalanceArrays.copyBalances(balances, logPosition, values, 0);
+    }
     List<Run> runs = new ArrayList<>();
     int start = 0;
     while (start < SIZE) {
@@ -200,7 +252,20 @@ public final class AccountPage {
     return result;
   }
 
+  private void expandAccounts(SparseAccounts accounts) {
+    long[] values = new long[SIZE];
+    accounts.copyBalances(values);
+    balances = BalanceArrays.createArray(values);
+    slotTerms = new AccountTerms[SIZE];
+    Arrays.setAll(slotTerms, accounts::getTerms);
+    sparse = null;
+  }
+
   private void setBalance(int slot, long balance) {
+    if (sparse != null) {
+      sparse.setBalance(slot, balance);
+      return;
+    }
     while (!BalanceArrays.trySetBalance(balances, slot, balance)) {
       balances = BalanceArrays.copyArray(balances, logPosition);
     }
@@ -223,6 +288,9 @@ public final class AccountPage {
   }
 
   private int findRunEnd(int startSlot) {
+    if (sparse != null) {
+      return sparse.findRunEnd(startSlot);
+    }
     if (slotTerms == null) {
       return SIZE;
     }

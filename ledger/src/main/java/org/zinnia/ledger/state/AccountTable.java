@@ -59,10 +59,7 @@ public final class AccountTable {
       page =
           page != null
               ? page.createWritableCopy()
-              : new AccountPage(
-                  AccountPage.getFirstAccountId(accountId),
-                  AccountPage.createBalances(0),
-                  AccountTerms.NOT_OPEN);
+              : AccountPage.createEmpty(AccountPage.getFirstAccountId(accountId));
       putPage(page);
     }
     return page;

@@ -82,6 +82,39 @@ class AccountPageTest {
   }
 
   @Test
+  void encodesASparsePageLikeAFullOneWhileItGrowsAndShrinks() {
+    for (int maximumCount : new int[] {3, SparseAccounts.MAXIMUM_COUNT, 200}) {
+      AccountPage sparse = AccountPage.createEmpty(0);
+      AccountPage full = new AccountPage(0, AccountPage.createBalances(0), AccountTerms.NOT_OPEN);
+      for (int step = 0; step < 1_000; step++) {
+        int slot = (AccountPage.SIZE - 2 + random.nextInt(maximumCount)) % AccountPage.SIZE;
+        boolean isOpen = step == 0 || random.nextInt(4) > 0;
+        var terms =
+            isOpen ? new AccountTerms(Fixtures.EUR, random.nextInt(2)) : AccountTerms.NOT_OPEN;
+        long balance = isOpen ? random.nextInt(100) : 0;
+        sparse.freeze();
+        AccountPage frozen = sparse;
+        byte[] frozenChunk = frozen.toChunk().encode();
+        sparse = frozen.createWritableCopy();
+        for (AccountPage page : List.of(sparse, full)) {
+          page.setAccounts(slot, slot + 1, terms, balance);
+          if (isOpen) {
+            page.addToBalance(slot, 7);
+          }
+        }
+
+        assertThat(frozen.toChunk().encode()).isEqualTo(frozenChunk);
+        assertThat(sparse.toChunk().encode()).isEqualTo(full.toChunk().encode());
+        assertThat(sparse.isEmpty()).isEqualTo(full.isEmpty());
+        if (!full.isEmpty()) {
+          assertThat(AccountPage.fromChunk(full.toChunk()).toChunk().encode())
+              .isEqualTo(full.toChunk().encode());
+        }
+      }
+    }
+  }
+
+  @Test
   void keepsTheTermsOfAFrozenPage() {
     AccountPage page = first.page.createWritableCopy();
     page.setAccounts(1, 2, AccountTerms.NOT_OPEN, 0);
