@@ -19,6 +19,7 @@ import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.invariant.Invariant;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.GovernancePlan;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 
@@ -80,7 +81,8 @@ public final class RandomScenario {
         malicious,
         config,
         RandomChoices.selectElement(random, List.of(5, 40, 150)),
-        !isLarge && random.nextInt(8) == 0);
+        !isLarge && random.nextInt(8) == 0,
+        GovernanceScenario.createPlan(random, size, malicious));
   }
 
   /** Returns the name of the first attack, or "none". */
@@ -91,8 +93,18 @@ public final class RandomScenario {
   /** Returns the result of {@link Simulation#finishRun}. */
   @Nullable Map<Disposition, Integer> runScript() {
     cluster.setTransferRate(TRANSFER_RATE);
+    AdminTraffic adminTraffic = new AdminTraffic(cluster);
+    if (random.nextBoolean()) {
+      adminTraffic.startTraffic();
+    }
+    if (!malicious.isEmpty() && random.nextBoolean()) {
+      simulation.getNetwork().addPermanentFilter(new ReportInflater(cluster));
+    }
     simulation.runFor(random.nextInt(2_500));
-    if (malicious.isEmpty() && random.nextInt(8) == 0) {
+    GovernancePlan plan = cluster.getOptions().governance();
+    if (plan != null) {
+      new GovernanceScenario(simulation, this, plan).runScript();
+    } else if (malicious.isEmpty() && random.nextInt(8) == 0) {
       runSignerRollback();
     } else if (countSpareSeats() >= 0) {
       int choice = malicious.isEmpty() ? -1 : random.nextInt(5);
@@ -113,6 +125,7 @@ public final class RandomScenario {
         faults.damageDisplacedBlocks();
       }
     }
+    adminTraffic.stopTraffic();
     return simulation.finishRun();
   }
 
@@ -155,7 +168,7 @@ public final class RandomScenario {
     faults.allowDiskLoss(
         RandomChoices.selectBanks(random, committee.getBanks().subtract(malicious), diskLossCount));
     if (!getMaliciousSeats().isEmpty() && random.nextInt(5) == 0) {
-      startFork();
+      startFork(/* allowsTwins= */ true);
       simulation.runFor(random.nextInt(5_000));
     }
     injectFaults(random.nextInt(3, random.nextInt(8) == 0 ? 30 : 9));
@@ -206,7 +219,7 @@ public final class RandomScenario {
     if (random.nextInt(8) == 0) {
       runAdaptiveAttack(random.nextInt(4_000, 16_000));
     } else {
-      twins = startFork();
+      twins = startFork(/* allowsTwins= */ true);
       simulation.tryRunUntil(
           () -> simulation.getMonitor().hasForked(getCommittee().getEpoch()), STEP_TIMEOUT_MILLIS);
       simulation.runFor(random.nextInt(3_000));
@@ -254,7 +267,7 @@ public final class RandomScenario {
         STEP_TIMEOUT_MILLIS);
   }
 
-  private void injectFaults(int faultCount) {
+  void injectFaults(int faultCount) {
     for (int index = 0; index < faultCount; index++) {
       if (!malicious.isEmpty() && random.nextInt(3) == 0) {
         changeMisbehavior(
@@ -303,7 +316,7 @@ public final class RandomScenario {
     }
   }
 
-  private void changeMisbehavior(BankSet banks) {
+  void changeMisbehavior(BankSet banks) {
     MisbehaviorMode mode = RandomChoices.selectElement(random, List.of(MisbehaviorMode.values()));
     simulation.setMisbehavior(banks, new AdversaryCommand.Misbehave(mode, FLOOD_RATE));
   }
@@ -311,12 +324,12 @@ public final class RandomScenario {
   /**
    * Chooses sides that can both reach a quorum if any can. Returns the twins that it has started.
    */
-  private List<Host> startFork() {
+  List<Host> startFork(boolean allowsTwins) {
     Committee committee = getCommittee();
     int quorum = committee.getQuorum();
     BankSet attackers = getMaliciousSeats();
     BankSet honest = committee.getBanks().subtract(attackers);
-    boolean isTwins = committee.getEpoch() == 0 && random.nextInt(4) == 0;
+    boolean isTwins = allowsTwins && committee.getEpoch() == 0 && random.nextInt(4) == 0;
     int spareCount = Math.max(0, attackers.size() - (2 * quorum - committee.getSize()));
     int oneSideCount =
         isTwins

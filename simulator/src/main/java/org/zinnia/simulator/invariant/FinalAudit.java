@@ -22,6 +22,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
@@ -44,7 +45,7 @@ public final class FinalAudit {
   private final Cluster cluster;
   private final ClusterOptions options;
   private final SafetyMonitor monitor;
-  private final List<Host> hosts;
+  private List<Host> hosts;
   private final boolean hasVisibleConflict;
 
   public FinalAudit(Cluster cluster, SafetyMonitor monitor) {
@@ -149,6 +150,7 @@ public final class FinalAudit {
 
   /** Returns why some honest replica or gateway is not yet in normal operation, or null. */
   public @Nullable String findObstacle() {
+    hosts = cluster.getHonestHosts();
     int epoch = monitor.getEpochChangeCount();
     for (Host host : hosts) {
       ReplicaStatus status = host.getReplica().getStatus();
@@ -200,6 +202,9 @@ public final class FinalAudit {
     }
     cluster.listReceipts().forEach(receipt -> checkReceipt(selectHost(), receipt));
     checkLedger(reference);
+    if (listCorruptHeights(reference).isEmpty() && reference.getDisk().getLowestHeight() == 0) {
+      new ReplayAudit(cluster, reference).checkReplays(monitor.getCheckpoints());
+    }
   }
 
   /** Returns how many receipts have each disposition in the history of one honest replica. */
@@ -255,8 +260,25 @@ public final class FinalAudit {
     }
     Invariant.SAVED_TRANSFER_IS_FOUND.check(
         options,
-        proof != null && proof.current() != null,
+        proof != null && (proof.current() != null || isSkippedAfterRotation(host, receipt)),
         () -> "%s has no current entry for the %s".formatted(host, name));
+  }
+
+  /**
+   * The replay of a block whose commit certificate no report cites skips what a replaced admin key
+   * signed or registered.
+   */
+  private static boolean isSkippedAfterRotation(Host host, Receipt receipt) {
+    EpochHistory history = host.getReplica().getHead().history();
+    int bank = Ids.getGatewayBank(receipt.content().gatewayId());
+    PublicKey adminKey = host.getReplica().getGatewayKeys().getKey(Ids.createAdminId(bank));
+    BlockId id = receipt.blockProof().header().computeId();
+    return receipt.getEpoch() < history.getEpoch()
+        && !history.getCommittee(receipt.getEpoch()).getAdminKeys().get(bank).equals(adminKey)
+        && history.getRecords().get(receipt.getEpoch()).decision().displaced().stream()
+            .filter(segment -> !segment.isCommitted() && segment.parentHeight() < id.height())
+            .map(segment -> Branch.find(host.getDisk(), segment.tip()))
+            .anyMatch(branch -> branch != null && branch.contains(id));
   }
 
   private void checkLedger(Host reference) {

@@ -4,6 +4,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.GovernancePlan;
 
 /** Each promise, with the largest number of malicious replicas under which it holds. */
 public enum Invariant {
@@ -59,6 +60,14 @@ public enum Invariant {
   CONFLICT_REFUSES_WRITES(size -> size),
   /** Receipts verify, each number executes once, and balances match an independent calculation. */
   LEDGER_IS_CORRECT(size -> Thresholds.getQuorum(size) - 1),
+  /** A decision's proven seat is in the next committee only with a fresh machine. */
+  PROVEN_SEAT_IS_EXCLUDED(size -> size),
+  /** No change on the winner that is not attested voids an entry of a commit-certified branch. */
+  SAVED_ENTRY_KEEPS_ITS_AUTHORITY(Invariant::getSupermajorityBound),
+  /** No entry of a gateway is applied after its final revocation. */
+  FINAL_REVOCATION_HOLDS(Invariant::getSupermajorityBound),
+  /** A replay reads the divergent suffix, and one committed block for each displaced rejection. */
+  REPLAY_COST_IS_BOUNDED(Invariant::getSupermajorityBound),
   /** No input makes a replica throw. */
   REPLICA_DOES_NOT_FAIL(size -> size);
 
@@ -73,8 +82,21 @@ public enum Invariant {
     return maliciousBound.applyAsInt(replicaCount);
   }
 
+  /** Fresh seats and a waiver count against most bounds. */
   public boolean isPromised(ClusterOptions options) {
-    return options.malicious().size() <= getMaliciousBound(options.replicaCount());
+    int size = options.replicaCount();
+    boolean isWithinBound = options.malicious().size() <= getMaliciousBound(size);
+    GovernancePlan plan = options.governance();
+    if (!isWithinBound || plan == null) {
+      return isWithinBound;
+    }
+    return switch (this) {
+      case WRITES_RESUME -> true;
+      case SAVED_TRANSFER_IS_NEVER_REVERTED -> SAVED_TRANSFER_IS_FOUND.isPromised(options);
+      case REVERSAL_HAS_PROOF, CONFLICT_YIELDS_PROOF ->
+          SAVED_TRANSFER_IS_FOUND.isPromised(options) || plan.keepsAccountability(size);
+      default -> plan.countUnreliableSeats(size, options.malicious()) <= getMaliciousBound(size);
+    };
   }
 
   /**

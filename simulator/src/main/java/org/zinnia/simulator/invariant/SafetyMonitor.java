@@ -315,6 +315,18 @@ public final class SafetyMonitor implements ClusterObserver {
         () -> "%s holds a second decision for epoch %d".formatted(host, epoch));
     record.getAllProofs().forEach(proof -> checkProof(host, proof, history));
     Committee closed = history.getCommittee(epoch);
+    BankSet retained =
+        closed
+            .findBanks(Proof.collectKeys(decision.proofs()))
+            .intersect(history.getCommittee(epoch + 1).getBanks())
+            .subtract(
+                decision.change() == null
+                    ? BankSet.EMPTY
+                    : decision.change().findFreshSeats(closed));
+    Invariant.PROVEN_SEAT_IS_EXCLUDED.check(
+        options,
+        retained.isEmpty(),
+        () -> "the proven banks %s keep their seats after epoch %d".formatted(retained, epoch));
     BankSet unexplained =
         closed
             .getBanks()

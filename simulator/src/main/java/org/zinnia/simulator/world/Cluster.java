@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,7 @@ import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.FormerSeats;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.simulator.adversary.AdversaryEvent;
 
@@ -117,8 +119,12 @@ public final class Cluster {
     return Arrays.stream(banks.toArray()).mapToObj(this::getHost).toList();
   }
 
+  /** Omits the machines whose transport key the newest epoch has revoked. */
   public List<Host> getHonestHosts() {
-    return getHosts().stream().filter(host -> !host.isMalicious()).toList();
+    Set<PublicKey> revokedKeys = FormerSeats.findRevokedTransportKeys(newestHistory);
+    return getHosts().stream()
+        .filter(host -> !host.isMalicious() && !revokedKeys.contains(host.getTransportKey()))
+        .toList();
   }
 
   public BankSet getHonestBanks() {

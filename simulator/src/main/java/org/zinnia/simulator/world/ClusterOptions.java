@@ -1,5 +1,6 @@
 package org.zinnia.simulator.world;
 
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.protocol.committee.BankSet;
 
@@ -9,6 +10,7 @@ import org.zinnia.protocol.committee.BankSet;
  * @param malicious the banks whose keys the adversary holds
  * @param maximumDelayMillis the largest fixed one-way delay of a link
  * @param isEncodingMessages whether messages pass through the wire codec, which is slower
+ * @param governance null unless a random run has several committee changes or waivers
  */
 public record ClusterOptions(
     long seed,
@@ -16,10 +18,21 @@ public record ClusterOptions(
     BankSet malicious,
     ReplicaConfig config,
     int maximumDelayMillis,
-    boolean isEncodingMessages) {
+    boolean isEncodingMessages,
+    @Nullable GovernancePlan governance) {
   /** Long intervals keep the number of events in a simulated second low. */
   public static final ReplicaConfig DEFAULT_CONFIG =
       new ReplicaConfig(150, 400, 1_500, 300, 2_000, 400, 4_096, 1 << 20);
+
+  public ClusterOptions(
+      long seed,
+      int replicaCount,
+      BankSet malicious,
+      ReplicaConfig config,
+      int maximumDelayMillis,
+      boolean isEncodingMessages) {
+    this(seed, replicaCount, malicious, config, maximumDelayMillis, isEncodingMessages, null);
+  }
 
   public ClusterOptions(long seed, int replicaCount, BankSet malicious) {
     this(seed, replicaCount, malicious, DEFAULT_CONFIG, 30, true);
@@ -27,6 +40,12 @@ public record ClusterOptions(
 
   public ClusterOptions withConfig(ReplicaConfig otherConfig) {
     return new ClusterOptions(
-        seed, replicaCount, malicious, otherConfig, maximumDelayMillis, isEncodingMessages);
+        seed,
+        replicaCount,
+        malicious,
+        otherConfig,
+        maximumDelayMillis,
+        isEncodingMessages,
+        governance);
   }
 }

@@ -45,6 +45,7 @@ public final class Network {
   private final Map<PublicKey, List<Host>> hostsByKey = new LinkedHashMap<>();
   private final Link[][] links = new Link[MAXIMUM_HOST_COUNT][];
   private final List<MessageFilter> filters = new ArrayList<>();
+  private final List<MessageFilter> permanentFilters = new ArrayList<>();
   private final List<Runnable> heldDeliveries = new ArrayList<>();
   private Conditions conditions = Conditions.RELIABLE;
 
@@ -65,8 +66,14 @@ public final class Network {
     filters.add(filter);
   }
 
+  /** Adds a filter that precedes the others and outlasts {@link #removeFilters}. */
+  public void addPermanentFilter(MessageFilter filter) {
+    permanentFilters.add(filter);
+    filters.addFirst(filter);
+  }
+
   public void removeFilters() {
-    filters.clear();
+    filters.retainAll(permanentFilters);
   }
 
   public void releaseHeldMessages() {

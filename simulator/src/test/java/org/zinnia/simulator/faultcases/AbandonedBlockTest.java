@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
@@ -28,6 +29,7 @@ import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.evidence.Offense;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
@@ -136,6 +138,39 @@ class AbandonedBlockTest {
     assertThat(Entries.awaitReversalProof(script, auditor.getBank(), receipt).getDisposition())
         .isEqualTo(Disposition.REPLAYED);
     assertThat(Entries.getCreditedAmount(auditor, 1)).isEqualTo(10);
+  }
+
+  /**
+   * Each voter's list of abandoned blocks has evicted this one, as 64 later ones would make it do.
+   */
+  @Test
+  void provesTheReversalOfATransferThatEveryReportHasEvicted() {
+    int[] leaders = ScriptedCluster.listLeaders(7, 0);
+    var script = new ScriptedCluster(7, BankSet.of(Arrays.copyOfRange(leaders, 0, 3)));
+    BankSet voters = BankSet.of(Arrays.copyOfRange(leaders, 5, 7));
+    HiddenLock lock = HiddenLock.createLock(script, voters, true);
+    Receipt receipt = lock.createReceipt();
+    lock.commitOtherBranch();
+    script.healNetwork();
+    script.simulation.runFor(PRUNING_MILLIS);
+    for (Host host : script.cluster.getHosts(voters)) {
+      host.crashReplica();
+      SignerState state = script.loadSignerState(host.getBank());
+      assertThat(state.abandoned()).isNotEmpty();
+      byte[] evicted = Records.replaceComponent(state, "abandoned", List.of()).encode();
+      script.restartWithDisk(host.getBank(), host.getDisk().copyWithSignerState(evicted));
+    }
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks(), 1);
+    assertThat(script.getDecision(0).displaced()).isEmpty();
+
+    script.cluster.presentReceipt(script.getHost(leaders[3]), receipt);
+    script.runUntilWritable(script.cluster.getHonestBanks(), 2);
+
+    ReversalProof proof = Entries.awaitReversalProof(script, leaders[3], receipt);
+    proof.verify(script.cluster.getNewestHistory());
+    assertThat(proof.getDisposition()).isEqualTo(Disposition.REVERTED);
+    script.assertProvenBanks(script.cluster.getOptions().malicious());
   }
 
   @Test

@@ -1,0 +1,157 @@
+package org.zinnia.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.zinnia.consensus.Replica;
+import org.zinnia.ledger.api.Account;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.simulator.world.Cluster;
+import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.FakeSignatures;
+import org.zinnia.simulator.world.Gateway;
+import org.zinnia.simulator.world.Host;
+
+/**
+ * One bank's admin, who registers, uses and revokes gateways and rotates the admin key through one
+ * replica, and an attacker who copies single entries of it to other replicas. During a fork, a copy
+ * reaches the other branch without what preceded it. The attacker also holds the gateways' keys.
+ */
+final class AdminTraffic {
+  /** The first bank without simulated gateways, whose admin key nothing else uses for entries. */
+  private static final int BANK = Consortium.TRADING_BANK_COUNT;
+
+  private static final int ADMIN_ID = Ids.createAdminId(BANK);
+  private static final long ACCOUNT_ID = Ids.createAccountId(BANK, 0);
+  private static final int FUNDING_INTERVAL_MILLIS = 5_000;
+
+  private final Cluster cluster;
+  private final RandomGenerator random;
+  private final Host home;
+  private final List<Integer> gatewayIds = new ArrayList<>();
+  private int nextGatewayIndex = 1;
+  private long nextSequence;
+  private long nextFundingMillis;
+  private boolean isStopped;
+
+  AdminTraffic(Cluster cluster) {
+    this.cluster = cluster;
+    random = cluster.getRandom();
+    home = RandomChoices.selectElement(random, cluster.getHonestHosts());
+  }
+
+  void startTraffic() {
+    cluster
+        .getScheduler()
+        .scheduleAfter(
+            random.nextInt(200, 1_200),
+            () -> {
+              if (!isStopped) {
+                sendEntries();
+                startTraffic();
+              }
+            });
+  }
+
+  void stopTraffic() {
+    isStopped = true;
+  }
+
+  private void sendEntries() {
+    if (!isAcceptingEntries(home)) {
+      return;
+    }
+    List<Entry> entries = new ArrayList<>();
+    Account account = home.getReplica().readAccount(ACCOUNT_ID).account();
+    if (account == null) {
+      entries.add(
+          signEntry(ADMIN_ID, new Operation.OpenAccount(ACCOUNT_ID, Currency.parseCode("EUR"))));
+    } else if (account.balance() == 0) {
+      requestFunds();
+    }
+    if (gatewayIds.isEmpty() || random.nextBoolean()) {
+      int gatewayId = Ids.createGatewayId(BANK, nextGatewayIndex++);
+      gatewayIds.add(gatewayId);
+      entries.add(
+          signEntry(
+              ADMIN_ID,
+              new Operation.RegisterGateway(
+                  gatewayId, Consortium.getGatewayKey(gatewayId).getPublicKey())));
+    }
+    Integer gatewayId = RandomChoices.selectElement(random, gatewayIds);
+    entries.add(signTransfer(gatewayId));
+    if (random.nextInt(3) == 0) {
+      gatewayIds.remove(/* element */ gatewayId);
+      entries.add(signEntry(ADMIN_ID, new Operation.RevokeGateway(gatewayId)));
+    }
+    if (random.nextInt(5) == 0) {
+      PublicKey key = FakeSignatures.createKey("admin " + nextSequence).getPublicKey();
+      entries.add(signEntry(ADMIN_ID, new Operation.RotateAdminKey(key)));
+    }
+    submitEntries(home, entries);
+    Host other = RandomChoices.selectElement(random, cluster.getHonestHosts());
+    if (isAcceptingEntries(other)) {
+      Entry copy =
+          random.nextBoolean() ? entries.getLast() : RandomChoices.selectElement(random, entries);
+      submitEntries(other, List.of(random.nextInt(4) == 0 ? signTransfer(gatewayId) : copy));
+    }
+  }
+
+  private void requestFunds() {
+    long nowMillis = cluster.getScheduler().getTimeMillis();
+    if (nowMillis >= nextFundingMillis) {
+      nextFundingMillis = nowMillis + FUNDING_INTERVAL_MILLIS;
+      Gateway payer = RandomChoices.selectElement(random, cluster.getGateways());
+      long debitAccount = Ids.createAccountId(Ids.getGatewayBank(payer.getGatewayId()), 0);
+      payer.addOperation(
+          new Operation.Transfer(debitAccount, ACCOUNT_ID, 1, new UUID(ADMIN_ID, nowMillis)));
+    }
+  }
+
+  private Entry signTransfer(int gatewayId) {
+    return signEntry(
+        gatewayId,
+        new Operation.Transfer(ACCOUNT_ID, ACCOUNT_ID, 1, new UUID(gatewayId, nextSequence)));
+  }
+
+  /** All senders draw from one counter, so no number is used for two entries. */
+  private Entry signEntry(int senderId, Operation operation) {
+    Replica replica = home.getReplica();
+    SigningKey key =
+        senderId == ADMIN_ID
+            ? FakeSignatures.toSigningKey(
+                Objects.requireNonNull(replica.getGatewayKeys().getKey(ADMIN_ID)))
+            : Consortium.getGatewayKey(senderId);
+    EpochHistory history = replica.getHead().history();
+    return Entry.sign(
+        history.getChainId(),
+        history.getEpoch(),
+        new EntryContent(senderId, nextSequence++, operation),
+        key);
+  }
+
+  private static boolean isAcceptingEntries(Host host) {
+    return host.isResponsive()
+        && host.getReplica().getStatus().isWritable()
+        && host.getReplica().getBank() >= 0;
+  }
+
+  private static void submitEntries(Host host, List<Entry> entries) {
+    host.callReplica(
+        replica -> {
+          Batch batch = Batch.of(replica.getStatus().epoch(), replica.getBank(), entries);
+          replica.getGatewayKeys().checkSignatures(batch);
+          replica.submitBatch(batch);
+        });
+  }
+}
