@@ -146,6 +146,21 @@ class ForgedBundleTest {
   }
 
   @Test
+  void marksADisplacedBlockThatTheEpochRecordDoesNotList() throws IOException {
+    var bundle = new EditableBundle(exported);
+    assertThat(verifyWithMatchingSummary(bundle, 1).coverage().unlisted()).isEmpty();
+    BlockHeader invented = createEmptyChild(0);
+    bundle.getFrames(FrameType.DISPLACED_BLOCK).add(encodeEmptyBlock(invented));
+    bundle
+        .getArray("/commit_certificates")
+        .add(RecordMapper.toJson(signBlock(invented, StatementKind.COMMIT)));
+
+    assertThat(verifyWithMatchingSummary(bundle, 1).findings())
+        .anyMatch(
+            line -> line.startsWith("Unconfirmed: the displaced heights " + invented.height()));
+  }
+
+  @Test
   void namesNoCulpritOfALaterEpoch() throws IOException {
     var bundle = new EditableBundle(exported);
     addLaterProof(bundle);
@@ -279,7 +294,7 @@ class ForgedBundleTest {
     List<byte[]> frames = bundle.getFrames(FrameType.SURVIVING_BLOCK);
     frames.removeIf(
         frame -> ByteReader.decode(frame, FullBlock::read).getHeader().height() >= end.height());
-    frames.add(new FullBlock(new Block(end, EntryPayload.EMPTY, null), List.of()).encode());
+    frames.add(encodeEmptyBlock(end));
     bundle.manifest.set(
         "end_proof", RecordMapper.toJson(new BlockProof(end, null, signBlock(end, kind))));
     ArrayNode anchors = bundle.getArray("/anchors");
@@ -290,6 +305,10 @@ class ForgedBundleTest {
           Merkle.computePath(chain.store()::getHistoryNodeOrZero, header.height(), end.height());
       anchors.set(index, RecordMapper.toJson(new BundleManifest.Anchor(header, path)));
     }
+  }
+
+  private static byte[] encodeEmptyBlock(BlockHeader header) {
+    return new FullBlock(new Block(header, EntryPayload.EMPTY, null), List.of()).encode();
   }
 
   private static Certificate signBlock(BlockHeader header, StatementKind kind) {
