@@ -65,7 +65,7 @@ verifier must make the same claims about the same forgeries. With one check remo
 five of six faults. It missed an unchecked winner path, because a random mix seldom moves an optional field to
 a document without one, so such a document is now among its inputs.
 
-`ForgedBundleTest` does the same for a bundle, and rewrites the summary to whatever the verifier computes.
+`-Dzinnia.forgeryCount` and `-Dzinnia.forgerySeed` extend either test. `ForgedBundleTest` does the same for a bundle, and rewrites the summary to whatever the verifier computes.
 
 A wrong first rule: a net change was unconfirmed if either account was missing from the genesis and the state
 came from a closed epoch. That flagged an honest export. An applied transfer has one currency, so one account suffices.

@@ -15,8 +15,14 @@ function createTextElement(tagName: string, text: string): HTMLElement {
   return element;
 }
 
-function showMessage(state: string, headline: string, details: readonly string[] = []): void {
+function showMessage(
+  state: string,
+  headline: string,
+  details: readonly string[] = [],
+  isUnconfirmed = false,
+): void {
   output.className = state;
+  output.toggleAttribute("data-unconfirmed", isUnconfirmed);
   output.replaceChildren(
     createTextElement("h2", headline),
     ...details.map((detail) => createTextElement("p", detail)),
@@ -55,11 +61,19 @@ async function verifySelection(): Promise<void> {
     return;
   }
   showMessage("waiting", "Verifying…");
-  const { verdict, headline, details } = await Promise.all([genesisFile, documentFile])
+  const { verdict, headline, details, isUnconfirmed } = await Promise.all([
+    genesisFile,
+    documentFile,
+  ])
     .then((files) => createVerdict(...files), createInvalidVerdict)
-    .catch((error) => ({ verdict: "failed", headline: "No verdict", details: [String(error)] }));
+    .catch((error) => ({
+      verdict: "failed",
+      headline: "No verdict",
+      details: [String(error)],
+      isUnconfirmed: false,
+    }));
   if (selection === selectionCount) {
-    showMessage(verdict, headline, details);
+    showMessage(verdict, headline, details, isUnconfirmed);
   }
 }
 

@@ -12,6 +12,8 @@ import type { Statement } from "./structures.js";
 export interface Verdict {
   readonly verdict: "valid" | "invalid" | "unsupported";
   readonly headline: string;
+  /** Set if the document is valid, but does not show that its receipt is in the history. */
+  readonly isUnconfirmed?: boolean;
   /** One paragraph each, without control characters. */
   readonly details: readonly string[];
   /** What a valid document proves, in the form of test-vectors/index.json. */
@@ -120,6 +122,7 @@ function describeDocument(document: VerifiedDocument): Omit<Verdict, "verdict"> 
           document.finality === "CERTIFIED_IN_CLOSED_EPOCH"
             ? `Valid receipt, only certified in epoch ${document.epoch}`
             : `Valid receipt: ${document.receipt.outcome}, ${document.finality}`,
+        isUnconfirmed: document.finality === "CERTIFIED_IN_CLOSED_EPOCH",
         details: [describeReceipt(document), FINALITY_DESCRIPTIONS[document.finality]],
         result: { outcome: document.receipt.outcome, finality: document.finality },
       };

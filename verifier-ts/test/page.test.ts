@@ -78,5 +78,7 @@ test("the page judges a file that is chosen again as it is now", { skip }, async
     await page.setInputFiles("#document", file);
     await page.locator(`#verdict.${verdict}`).waitFor();
   }
+  await page.setInputFiles("#genesis", resolveVectorPath("trust-anchor.json"));
+  await page.locator("#verdict.valid[data-unconfirmed]").waitFor();
   assert.match(await page.innerText("#document-name"), /^document.json, as it was at /);
 });

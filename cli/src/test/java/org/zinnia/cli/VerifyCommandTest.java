@@ -54,6 +54,14 @@ class VerifyCommandTest {
     assertThat(runJson(0, command + "genesis.json").get("finality").asString()).isEqualTo("FINAL");
     assertThat(runJson(0, command + "trust-anchor.json").get("finality").asString())
         .isEqualTo("CERTIFIED_IN_CLOSED_EPOCH");
+    assertThat(CommandRun.execute(directory, command + "trust-anchor.json").output())
+        .startsWith("VALID receipt, only certified in epoch 0");
+  }
+
+  @Test
+  void checksTheGenesisOfATrustAnchor() {
+    assertThat(runJson(0, "genesis verify @vectors/trust-anchor.json").get("chain_id"))
+        .isEqualTo(runJson(0, "genesis verify @vectors/genesis.json").get("chain_id"));
   }
 
   @Test

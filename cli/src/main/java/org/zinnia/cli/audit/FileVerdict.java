@@ -9,8 +9,10 @@ import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.document.Attribution;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.document.Verdict;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,8 +29,14 @@ record FileVerdict(ObjectNode json, List<String> lines) {
   }
 
   static FileVerdict ofDocument(Document document, Verdict verdict, EpochHistory anchor) {
+    String qualifier =
+        document instanceof ReceiptDocument stored
+                && verdict.finality() == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH
+            ? ", only certified in epoch " + stored.receipt().getEpoch()
+            : "";
     FileVerdict result =
-        createValid(Documents.getTypeName(document.getClass()), "", verdict.findings(), anchor);
+        createValid(
+            Documents.getTypeName(document.getClass()), qualifier, verdict.findings(), anchor);
     if (verdict.finality() != null) {
       result.json.put("finality", verdict.finality().name());
     }

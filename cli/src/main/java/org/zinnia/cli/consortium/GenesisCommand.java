@@ -223,7 +223,7 @@ public final class GenesisCommand extends BaseCommand {
       },
       footer = "  zinnia genesis verify genesis.json --bank 3")
   static final class Verify extends Reporting {
-    @Parameters(paramLabel = "FILE", description = "The genesis file.")
+    @Parameters(paramLabel = "FILE", description = "The genesis file, or a trust anchor.")
     private Path file;
 
     @Option(
@@ -234,7 +234,9 @@ public final class GenesisCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException {
-      return printGenesis(file, readValidGenesis(file), Objects.requireNonNullElse(bank, -1))
+      GenesisValidator.validate(Documents.readGenesis(file), LibraryVerifier.INSTANCE);
+      GenesisDocument document = TrustAnchorDocument.readFile(file).toGenesisDocument();
+      return printGenesis(file, document, Objects.requireNonNullElse(bank, -1))
           ? ExitCodes.SUCCESS
           : ExitCodes.INVALID;
     }

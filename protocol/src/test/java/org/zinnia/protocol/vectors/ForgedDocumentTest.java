@@ -30,6 +30,7 @@ import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.document.ProposalDocument;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.ReversalDocument;
+import org.zinnia.protocol.document.SeatDocument;
 import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.epoch.BlockVerdict;
@@ -71,7 +72,12 @@ class ForgedDocumentTest {
     List<Document> originals = new ArrayList<>();
     for (String name :
         List.of(
-            "genesis", "member", "change-seats", "waive-supermajority", "open-funding-account")) {
+            "genesis",
+            "member",
+            "seat",
+            "change-seats",
+            "waive-supermajority",
+            "open-funding-account")) {
       originals.add(Documents.read(fixtures.resolve(name + ".json")));
     }
 
@@ -121,6 +127,16 @@ class ForgedDocumentTest {
           proposal.approvals().isEmpty()
               || (proposal.computeId().equals(real.computeId())
                   && real.approvals().containsAll(proposal.approvals()));
+      // The verdict of a seat file without a signature marks its other fields as unconfirmed.
+      case SeatDocument seat when original instanceof SeatDocument real ->
+          seat.signature() == null
+              && seat.bank() == real.bank()
+              && seat.epoch() == real.epoch()
+              && seat.occupant().checkpoint().equals(real.occupant().checkpoint())
+              && seat.occupant()
+                  .identity()
+                  .replicaKey()
+                  .equals(real.occupant().identity().replicaKey());
       case TrustAnchorDocument anchor when original instanceof TrustAnchorDocument real ->
           anchor.computeFingerprint().equals(real.computeFingerprint())
               && anchor.addresses().equals(real.addresses());
