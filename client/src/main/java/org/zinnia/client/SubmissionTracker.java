@@ -12,6 +12,7 @@ import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -55,6 +56,7 @@ final class SubmissionTracker
   /** Submissions whose displaced receipt has no successor yet. */
   private int displacedCount;
 
+  private int alarmedEpoch;
   private boolean isClosed;
 
   SubmissionTracker(Caller caller, @Nullable ClientJournal journal, Options options) {
@@ -305,8 +307,14 @@ final class SubmissionTracker
    * allows.
    */
   private void reopenSubmission(Submission submission, TrackedBlock.Displacement displacement) {
-    LOGGER.error(
-        "a recovery displaced the final receipt of sequence number {}", submission.getSequence());
+    int epoch = caller.getRuntime().getHistory().getEpoch();
+    if (epoch > alarmedEpoch) {
+      alarmedEpoch = epoch;
+      LOGGER.error(
+          "a recovery displaced final receipts of gateway {}, such as that of sequence number {}; its event feed lists all of them",
+          Ids.formatGatewayId(submission.getContent().gatewayId()),
+          submission.getSequence());
+    }
     if (registry.reopenSubmission(submission)) {
       submission.withdrawFinalResult();
       recordState(submission, () -> onDisplaced(submission, displacement));

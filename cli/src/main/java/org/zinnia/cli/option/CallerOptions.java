@@ -60,7 +60,12 @@ public final class CallerOptions {
 
   public QueryClient createQueryClient(ClientRuntime runtime) throws IOException {
     QueryClient client = new QueryClient(runtime, readCredentials());
-    return replicaBank == null ? client : client.atBank(replicaBank);
+    if (replicaBank == null) {
+      return client;
+    }
+    // The selected replica may be an excluded one, which hides the newer epoch.
+    client.listEpochs();
+    return client.atBank(replicaBank);
   }
 
   /**
