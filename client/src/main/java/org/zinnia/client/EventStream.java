@@ -79,7 +79,7 @@ final class EventStream implements AutoCloseable {
   }
 
   private FeedVerifier.@Nullable VerifiedBatch verifyBatch(Wire.EventBatch batch) {
-    transport.acceptEpochRecords(batch.getView());
+    transport.acceptView(replicaBank, batch.getView());
     EpochHistory history = transport.getHistory();
     if (history.getEpoch() != epoch) {
       return null;

@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /** The calls and the clock that an {@link EventFeed} uses. */
@@ -19,8 +20,11 @@ interface FeedTransport {
 
   Call startCall(int bank, Wire.WatchEventsRequest request);
 
-  /** Verifies the epoch records in {@code view}, and adds them to the history. */
-  void acceptEpochRecords(Wire.ReplicaView view);
+  /**
+   * Verifies the epoch records in {@code view}, and adds them to the history. Throws {@link
+   * InvalidDataException} if the replica follows another successor of some epoch.
+   */
+  void acceptView(int bank, Wire.ReplicaView view);
 
   EpochHistory getHistory();
 

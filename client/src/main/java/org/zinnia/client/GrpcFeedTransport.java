@@ -11,16 +11,17 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /** Makes a feed's calls on the runtime's shared connections. */
-record GrpcFeedTransport(ClientRuntime runtime, Credentials credentials) implements FeedTransport {
+record GrpcFeedTransport(ClientRuntime runtime, Caller caller, Credentials credentials)
+    implements FeedTransport {
   @Override
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
     ReplicaIdentity replica = runtime.findReplica(bank);
     Channel channel = runtime.getTransport().getSharedChannel(replica);
-
     runtime.getTransport().resetBackoff(replica);
     ClientCall<Wire.WatchEventsRequest, Wire.EventBatch> call =
         channel.newCall(
@@ -38,8 +39,12 @@ record GrpcFeedTransport(ClientRuntime runtime, Credentials credentials) impleme
   }
 
   @Override
-  public void acceptEpochRecords(Wire.ReplicaView view) {
-    runtime.acceptEpochRecords(view);
+  public void acceptView(int bank, Wire.ReplicaView view) {
+    caller.acceptView(bank, view);
+    InvalidDataException.require(
+        !runtime.getEpochs().isContradictedBy(view),
+        "the replica follows another decision for epoch %d",
+        view.getEpoch());
   }
 
   @Override

@@ -326,7 +326,10 @@ public final class QueryClient {
             Ids.getGatewayBank(credentials.gatewayId()),
             new SecureRandom());
     return new EventFeed(
-        new GrpcFeedTransport(runtime, credentials), this::listBanks, tracker, includeSaved);
+        new GrpcFeedTransport(runtime, caller, credentials),
+        this::listBanks,
+        tracker,
+        includeSaved);
   }
 
   private Wire.GetGatewayResponse readGateways(@Nullable Integer gatewayId) {

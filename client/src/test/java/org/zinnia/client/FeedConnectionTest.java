@@ -1,6 +1,7 @@
 package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
@@ -21,6 +22,7 @@ import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.io.TlsIdentity;
+import org.zinnia.protocol.hash.Digest;
 
 @Timeout(60)
 class FeedConnectionTest {
@@ -60,6 +62,33 @@ class FeedConnectionTest {
     replaceServer(1, createFeedService(Wire.EventCursor.getDefaultInstance(), new AtomicInteger()));
     try (var feed = openFeed()) {
       assertThat(feed.readBatch().cursor().getStartHeight()).isZero();
+    }
+  }
+
+  @Test
+  void refusesAReplicaThatFollowsAnotherSuccessorOfAnEpoch() throws Exception {
+    cluster.chain.recoverFromFork(0);
+    var view =
+        Wire.ReplicaView.newBuilder()
+            .setEpoch(1)
+            .setDecisionHash(WireCodec.encodeValue(Digest.ZERO))
+            .addAllEpochRecords(WireCodec.encodeValues(cluster.chain.getHistory().getRecords()));
+    replaceServer(
+        2,
+        new GatewayServiceGrpc.GatewayServiceImplBase() {
+          @Override
+          public void watchEvents(
+              Wire.WatchEventsRequest request, StreamObserver<Wire.EventBatch> responses) {
+            responses.onNext(Wire.EventBatch.newBuilder().setView(view).build());
+          }
+        });
+
+    try (var feed =
+        new QueryClient(cluster.runtime, MockChain.createCredentials())
+            .atBank(2)
+            .watchEvents(Wire.EventCursor.getDefaultInstance(), true)) {
+      assertThatThrownBy(feed::readBatch)
+          .hasMessageContaining("follows another decision for epoch 1");
     }
   }
 

@@ -74,7 +74,7 @@ final class MockFeedTransport implements FeedTransport {
   }
 
   @Override
-  public void acceptEpochRecords(Wire.ReplicaView view) {}
+  public void acceptView(int bank, Wire.ReplicaView view) {}
 
   @Override
   public EpochHistory getHistory() {
