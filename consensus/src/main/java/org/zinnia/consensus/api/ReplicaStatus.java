@@ -12,7 +12,7 @@ import org.zinnia.protocol.committee.Committee;
  * @param isReadable false while the replica is catching up, or is stale and may lack the last
  *     certified checkpoint
  * @param leader the bank that leads the view, or -1
- * @param checkpointMillis the wall-clock time at which the checkpoint was learned, or 0
+ * @param checkpointMillis the time of the checkpoint's block, or 0
  * @param provenFaulty the banks with a proven key in any epoch and no seat under a newer key
  * @param lowestHeight the lowest stored height; above 0 during a backfill
  * @param fetchedBytes the bytes of blocks and state fetched since the start

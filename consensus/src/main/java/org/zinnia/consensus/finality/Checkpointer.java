@@ -15,6 +15,7 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
@@ -131,7 +132,13 @@ public final class Checkpointer {
   /** Adopts a state that was loaded, recomputed at a restart, or fetched. */
   public void setCheckpoint(@Nullable CertifiedSnapshot state) {
     checkpoint = state;
-    checkpointMillis = state == null ? 0 : context.getEnvironment().getWallClockMillis();
+    BlockHeader header =
+        state == null ? null : context.getStore().getHeader(state.checkpoint().getBlockId());
+    // By its block, so that a restart or a catch-up does not make an old checkpoint look new.
+    checkpointMillis =
+        header == null
+            ? 0
+            : Math.min(header.timestampMillis(), context.getEnvironment().getWallClockMillis());
   }
 
   /** Adopts a state that a restart has recomputed, if it has the certified root. */

@@ -179,8 +179,8 @@ public final class IncidentAnalysis {
     if (lastMatch != null && lastMatch.findLeafIndex(gatewayId, sequence) >= 0) {
       return lastMatch.getBlock().getHeader().height();
     }
-    long height = store.findEntryHeight(gatewayId, sequence);
-    if (height < 0 || height > scope.end().height()) {
+    Long height = store.readEntryHeight(gatewayId, sequence).getIfPresent();
+    if (height == null || height > scope.end().height()) {
       return -1;
     }
     lastMatch = reader.readCommittedBlock(height);

@@ -47,6 +47,19 @@ class LocalFaultStatusTest {
     assertThat(script.getStatus(0).reason()).contains("no loaded replica key");
   }
 
+  @Test
+  void keepsTheAgeOfItsCheckpointAcrossARestart() {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 0);
+    script.getHost(3).crashReplica();
+    script.simulation.runFor(30_000);
+    long checkpointMillis = script.getStatus(0).checkpointMillis();
+
+    script.restartBanks(TARGET);
+
+    assertThat(script.getStatus(0).checkpointMillis()).isPositive().isEqualTo(checkpointMillis);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void namesTheProcedureAfterEveryReplicaRestoresABackup(boolean keepsSignerState) {
