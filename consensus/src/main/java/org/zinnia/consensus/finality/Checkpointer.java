@@ -135,10 +135,7 @@ public final class Checkpointer {
     BlockHeader header =
         state == null ? null : context.getStore().getHeader(state.checkpoint().getBlockId());
     // By its block, so that a restart or a catch-up does not make an old checkpoint look new.
-    checkpointMillis =
-        header == null
-            ? 0
-            : Math.min(header.timestampMillis(), context.getEnvironment().getWallClockMillis());
+    checkpointMillis = header == null ? 0 : header.timestampMillis();
   }
 
   /** Adopts a state that a restart has recomputed, if it has the certified root. */
