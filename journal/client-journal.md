@@ -41,7 +41,8 @@ record that it visits, so damage is an error and never a forgotten key. The jour
 An embedded B-tree store was considered and not tried: each commit of random keys rewrites most leaves, and one that falls back to an older version after damage forgets keys silently.
 A merge runs on the journal's writer and is capped at 2^20 records. A lookup searches every file, so a gateway with hundreds of millions of retained keys needs a filter for each; none exists yet.
 
-One million payments, at most 60,000 of them not final, now finish with a heap of 256 MiB.
+One million payments, at most 60,000 of them not final, now finish with a heap of 256 MiB. A journal of 0.1.0 with 1.2 million keys, which did not open with 384 MiB,
+converts with 128 MiB in 17 s, and a lookup then takes 18 µs. An empty journal repeats a paid file of 100,000 rows in 32 s. Each is one run on a loaded machine.
 
 ## Order
 
