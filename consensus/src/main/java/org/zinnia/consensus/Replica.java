@@ -107,9 +107,9 @@ public final class Replica {
     context.setDeclineRequested(isDeclining);
   }
 
-  /** Returns whether the batch is held until a block commits it. */
-  public boolean isPooled(Digest batchDigest) {
-    return parts.batchPool.getBatch(batchDigest) != null;
+  /** Returns whether the batch is held, or was committed recently. */
+  public boolean isBatchKnown(Digest digest) {
+    return parts.batchPool.isKnown(digest);
   }
 
   /**

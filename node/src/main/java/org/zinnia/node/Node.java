@@ -5,8 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.gateway.GatewayServer;
 import org.zinnia.node.hook.NodeHooks;
@@ -31,6 +34,8 @@ public final class Node implements AutoCloseable {
   private static final long DISK_CHECK_INTERVAL_SECONDS = 1;
   private static final long KEY_REGISTRATION_INTERVAL_SECONDS = 5;
   private static final long ARCHIVE_INTERVAL_SECONDS = 60;
+  private static final long HANDOVER_TIMEOUT_NANOS = 1_000_000_000;
+  private static final long HANDOVER_POLL_NANOS = 10_000_000;
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private final NodeThreads threads;
@@ -72,6 +77,7 @@ public final class Node implements AutoCloseable {
     if (isClosed.getAndSet(true)) {
       return;
     }
+    handOverLead();
     for (AutoCloseable server : servers.reversed()) {
       try {
         server.close();
@@ -81,6 +87,28 @@ public final class Node implements AutoCloseable {
     }
     threads.coreLoop().submit(runner::stopReplica).awaitUninterruptibly();
     threads.shutDown();
+  }
+
+  /**
+   * Keeps proposing and voting until the next leader has taken over, so that commits do not pause.
+   */
+  private void handOverLead() {
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT_NANOS;
+    while (System.nanoTime() < deadlineNanos
+        && runner
+            .callReplica(Node::declineLead)
+            .completeOnTimeout(false, HANDOVER_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+            .exceptionally(_ -> false)
+            .join()) {
+      LockSupport.parkNanos(HANDOVER_POLL_NANOS);
+    }
+  }
+
+  /** Returns whether the replica still leads. */
+  private static boolean declineLead(Replica replica) {
+    replica.setDeclining(true);
+    ReplicaStatus status = replica.getStatus();
+    return status.isWritable() && status.leader() == replica.getBank();
   }
 
   private OperatorServer startOperatorServerAndLoad(NodeConfig config, NodeHooks hooks)

@@ -86,6 +86,16 @@ public final class PeerTransport implements TransportStatus {
     }
   }
 
+  /**
+   * Closes the connection to a peer, which discards what both ends have queued. It is dialed again.
+   */
+  public void closeConnection(PublicKey key) {
+    Connection connection = connections.get(key);
+    if (connection != null) {
+      removeConnection(connection);
+    }
+  }
+
   /** Closes every connection. The sockets that remain close with the event loops. */
   public void close() {
     setEnabled(false);

@@ -47,6 +47,11 @@ public final class BatchPool {
     return pooled == null ? null : pooled.batch;
   }
 
+  public boolean isKnown(Digest digest) {
+    return batches.containsKey(digest)
+        || committed.isInLatestBlocks(digest, CommittedBatches.ANCESTOR_COUNT);
+  }
+
   /** Throws unless a block at {@code height} on the executed chain may have {@code payload}. */
   public void verifyPayload(EntryPayload payload, long height) {
     InvalidDataException.require(

@@ -138,7 +138,7 @@ public final class Dissemination {
    * Returns whether this replica is behind in reading its links: many batches are missing, and
    * those of most origins are arriving late. Faulty origins alone are too few to feign that.
    */
-  public boolean isBacklogged() {
+  private boolean isBacklogged() {
     int seatCount = context.getCommittee().getSize();
     long sinceMillis = context.getTimeMillis() - context.getTimeouts().unitMillis();
     return fetcher.getItemCount() > 2 * seatCount
@@ -158,7 +158,8 @@ public final class Dissemination {
       pool.removeExpired();
       resendOwnBatches();
     }
-    return Math.min(fetcher.sendRequests(isBacklogged()), server.sendBatches(leader));
+    context.setBacklogged(isChainReady && isBacklogged());
+    return Math.min(fetcher.sendRequests(context.isBacklogged()), server.sendBatches(leader));
   }
 
   private @Nullable PooledBatch addFromOrigin(Batch batch, BatchQuotas.Reason reason) {

@@ -21,6 +21,9 @@ public final class Peer {
   /** A rejected message also costs about 40 times the check of each signature that it can hold. */
   private static final long SIGNATURE_COST_MILLIS = 2;
 
+  /** One long message does not silence a peer for minutes. */
+  private static final long MAXIMUM_MESSAGE_COST_MILLIS = 20_000;
+
   private final PublicKey key;
   private final Map<Integer, Vote> newestVotes = new TreeMap<>();
 
@@ -94,7 +97,8 @@ public final class Peer {
 
   /** Adds to the last rejection the cost of a message of {@code length} bytes. */
   public void chargeSignatureChecks(int length) {
-    rejectionDebtEndMillis += SIGNATURE_COST_MILLIS * (length / Signature.LENGTH);
+    rejectionDebtEndMillis +=
+        Math.min(MAXIMUM_MESSAGE_COST_MILLIS, SIGNATURE_COST_MILLIS * (length / Signature.LENGTH));
   }
 
   /** Notes a message and returns whether to handle it: not from a culprit or beyond the budget. */

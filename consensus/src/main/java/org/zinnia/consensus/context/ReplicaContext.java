@@ -33,6 +33,7 @@ public final class ReplicaContext {
   private final CommitteeClock clock = new CommitteeClock(this);
   private TrustState trust;
   private boolean isDeclineRequested;
+  private boolean isBacklogged;
 
   public ReplicaContext(ReplicaSetup setup) {
     this.setup = setup;
@@ -153,6 +154,15 @@ public final class ReplicaContext {
   /** Returns the timeouts for the measured round trips, without a leader's backoff. */
   public Timeouts getTimeouts() {
     return Timeouts.of(getConfig(), roundTrips.getQuorumMillis());
+  }
+
+  /** Returns whether this replica is behind in reading batches that its peers have already sent. */
+  public boolean isBacklogged() {
+    return isBacklogged;
+  }
+
+  public void setBacklogged(boolean backlogged) {
+    isBacklogged = backlogged;
   }
 
   public boolean isDeclineRequested() {

@@ -9,8 +9,11 @@ import org.zinnia.protocol.chain.BlockHeader;
 
 /** The part of a wait that this replica's own disk and processor explain. */
 final class OwnTime {
-  /** A commit can follow the syncs of a proposal and two votes, and two that were under way. */
-  private static final int SYNC_COUNT = 5;
+  /**
+   * A batch that misses a last block waits for that proposal and its prepare votes, and then for
+   * its own proposal and two votes. Each of the five can also wait for a sync that is under way.
+   */
+  private static final int SYNC_COUNT = 10;
 
   private static final int MAXIMUM_EXECUTION_COUNT = 4_096;
 

@@ -105,7 +105,8 @@ public final class BranchDownload {
     if (storedCount == suffix.size()) {
       return linked;
     }
-    if (isRequestDue()) {
+    // The blocks would repeat the batches that are waiting on the links.
+    if (!context.isBacklogged() && isRequestDue()) {
       fetcher.requestBlocks(
           suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT)),
           holders);

@@ -2,6 +2,7 @@ package org.zinnia.node.runner;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
@@ -22,6 +24,7 @@ import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
@@ -39,6 +42,9 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
   private static final ThrottledLog SEND_LOG = new ThrottledLog(PeerLink.class);
 
+  /** Limits the handshakes that a continuing flood causes. */
+  private static final long DISCONNECT_INTERVAL_MILLIS = 2_000;
+
   public final PeerTransport transport;
 
   private final ReplicaRunner runner;
@@ -48,6 +54,8 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
       Collections.synchronizedSet(BoundedMap.createSet(CHECKED_DIGEST_COUNT));
   private final DeferredSignatureChecks deferredChecks;
   private final ByteWriter writer = new ByteWriter(64 << 10);
+  private final Map<PublicKey, IntervalTimer> disconnectTimers =
+      new BoundedMap<>(Ids.MAXIMUM_BANK_COUNT);
   private @Nullable Message encodedMessage;
   private byte[] encodedFrame = new byte[0];
   private EpochHistory history;
@@ -167,14 +175,30 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
             replica.onMessage(peer, intercepted);
           }
         });
+    if (runner.isThrottled(peer)) {
+      discardBacklog(peer);
+    }
+  }
+
+  /**
+   * A flood leaves megabytes in the queues of both ends. Read at the throttled rate, they would
+   * keep the peer's valid messages waiting for minutes after the flood.
+   */
+  private void discardBacklog(PublicKey peer) {
+    IntervalTimer timer =
+        disconnectTimers.computeIfAbsent(peer, _ -> new IntervalTimer(DISCONNECT_INTERVAL_MILLIS));
+    if (timer.tryRestart(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))) {
+      transport.closeConnection(peer);
+    }
   }
 
   private void deliverBatch(
       Replica replica, PublicKey peer, DisseminationMessage.BatchMessage message) {
     Batch batch = message.batch();
-    boolean isDuplicate = replica.isPooled(batch.getDigest());
+
     replica.onMessage(peer, message);
-    if (isDuplicate || !replica.isPooled(batch.getDigest())) {
+    // A copy is not checked again, and faulty origins can make correct peers send many.
+    if (!replica.isBatchKnown(batch.getDigest())) {
       signatureBudget.chargeDiscardedEntries(peer, batch.getEntryCount(), System.nanoTime());
     }
   }

@@ -24,6 +24,7 @@ final class SlowLeadership extends LeaderMisbehavior {
   @Override
   void sendOutbound(List<PublicKey> peers, Message message) {
     if (message instanceof OrderingMessage.Proposal) {
+      recordDeviation();
       long delayMillis = context.getTimeouts().getDeadlineMillis(0);
       queue.addLast(
           new DelayedProposal(context.getTimeMillis() + delayMillis, List.copyOf(peers), message));

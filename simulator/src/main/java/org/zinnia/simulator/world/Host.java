@@ -32,6 +32,7 @@ public final class Host {
 
   private ReplicaConfig config;
   private @Nullable ReplicaProcess process;
+  private @Nullable Long wallClockOffsetMillis;
 
   Host(
       Cluster cluster,
@@ -89,6 +90,15 @@ public final class Host {
       savedTrust = null;
     }
     disk = otherDisk;
+  }
+
+  /** Sets the wall clock to the simulated time plus an offset. By default each start draws one. */
+  public void setWallClockOffsetMillis(long offsetMillis) {
+    wallClockOffsetMillis = offsetMillis;
+  }
+
+  @Nullable Long getWallClockOffsetMillis() {
+    return wallClockOffsetMillis;
   }
 
   /** Takes effect at the next start. */

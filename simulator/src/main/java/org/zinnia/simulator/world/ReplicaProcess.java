@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -167,7 +168,8 @@ final class ReplicaProcess implements Environment, ReplicaListener {
 
   @Override
   public long getWallClockMillis() {
-    return getTimeMillis();
+    return scheduler.getTimeMillis()
+        + Objects.requireNonNullElse(host.getWallClockOffsetMillis(), clockOffsetMillis);
   }
 
   @Override

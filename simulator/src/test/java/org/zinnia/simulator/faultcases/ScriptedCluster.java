@@ -153,6 +153,22 @@ final class ScriptedCluster {
                     : MessageFilter.Verdict.DELIVER);
   }
 
+  /** Delivers the matching messages {@code delayMillis} later, until {@link #removeFilters}. */
+  void delayMessages(long delayMillis, MessageMatcher matcher) {
+    dropMessages(
+        (sender, receiver, message) -> {
+          boolean isDelayed = matcher.matches(sender, receiver, message);
+          if (isDelayed) {
+            cluster
+                .getScheduler()
+                .scheduleAfter(
+                    delayMillis,
+                    () -> injectMessage(sender.getBank(), BankSet.of(receiver.getBank()), message));
+          }
+          return isDelayed;
+        });
+  }
+
   /** Replaces each message of {@code senders} by the result of {@code rewrite}. */
   void rewriteMessages(BankSet senders, UnaryOperator<Message> rewrite) {
     dropMessages(

@@ -1,0 +1,54 @@
+package org.zinnia.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.node.hook.MessageInterceptor;
+import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.protocol.crypto.PublicKey;
+
+class LeadHandoverTest {
+  @TempDir Path directory;
+
+  @Test
+  void declinesToLeadBeforeItStops() throws IOException {
+    Set<Integer> timeoutSenders = ConcurrentHashMap.newKeySet();
+    try (var cluster = new TestCluster(directory, 4)) {
+      for (int index = 0; index < 4; index++) {
+        int bank = index;
+        MessageInterceptor recorder =
+            new MessageInterceptor() {
+              @Override
+              public Message interceptOutbound(PublicKey peer, Message message) {
+                if (message instanceof OrderingMessage.Timeout) {
+                  timeoutSenders.add(bank);
+                }
+                return message;
+              }
+            };
+        // The leader must stay until the test stops it, also on a loaded machine.
+        cluster.startNode(
+            index,
+            Map.of("view_duration_ms", 600_000, "timeout_unit_ms", 1_000),
+            new NodeHooks(NodeHooks.NONE.socketHook(), recorder, false));
+      }
+      IntStream.range(0, 4).forEach(cluster::waitUntilActive);
+      cluster.commitTransfer(0, 0);
+      int leader = cluster.getHost(0).getStatus().leader();
+      timeoutSenders.clear();
+
+      cluster.stopNode(leader);
+
+      assertThat(timeoutSenders).contains(leader);
+    }
+  }
+}

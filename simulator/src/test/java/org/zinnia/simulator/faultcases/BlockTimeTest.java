@@ -1,0 +1,152 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.BlockForger;
+import org.zinnia.simulator.world.MemoryDisk;
+
+class BlockTimeTest {
+  private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
+  private static final long DAY_MILLIS = 86_400_000;
+  private static final long TRUE_OFFSET_MILLIS = 1_000 * DAY_MILLIS;
+  private static final int LIAR = LEADERS[1];
+
+  private final ScriptedCluster script = new ScriptedCluster(7, BankSet.of(LIAR, LEADERS[2]));
+
+  BlockTimeTest() {
+    script.cluster.getHosts().forEach(host -> host.setWallClockOffsetMillis(TRUE_OFFSET_MILLIS));
+    script.hideDistances();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-400, 400})
+  void datesBlocksCorrectlyUnderALeaderWhoseClockIsWrong(long errorDays) {
+    script
+        .getHost(LEADERS[0])
+        .setWallClockOffsetMillis(TRUE_OFFSET_MILLIS + errorDays * DAY_MILLIS);
+
+    script.runUnderLoad(20);
+
+    assertThat(script.getStatus(0).leader()).isEqualTo(LEADERS[0]);
+    assertThat(listBlockTimes())
+        .isSorted()
+        .allMatch(time -> Math.abs(time - getTrueTimeMillis()) < 10_000);
+  }
+
+  /** The block follows a pause of two minutes, so that its parent's time permits a late one. */
+  @ParameterizedTest
+  @CsvSource({"-130000, false", "-45000, false", "0, true", "45000, false"})
+  void votesOnlyForABlockNearTheTrueTime(long errorMillis, boolean isVoteExpected) {
+    script.runUnderLoad(3);
+    List<Block> withheld = new ArrayList<>();
+    script.dropMessages(
+        (sender, _, message) ->
+            sender.getBank() == LIAR
+                && message instanceof OrderingMessage.Proposal proposal
+                && withheld.add(proposal.block()));
+    script.simulation.moveLeadTo(LIAR);
+    script.runUntil(() -> !withheld.isEmpty());
+    script
+        .cluster
+        .getHosts()
+        .forEach(host -> host.setWallClockOffsetMillis(TRUE_OFFSET_MILLIS + 120_000));
+    script.simulation.runFor(300);
+
+    Block real = withheld.getFirst();
+    BlockHeader header =
+        Records.replaceComponent(
+            real.header(), "timestampMillis", getTrueTimeMillis() + 120_000 + errorMillis);
+    Block block = new Block(header, real.payload(), real.justify());
+    script.injectMessage(LIAR, script.getBanks(), script.simulation.signProposal(LIAR, block));
+    script.simulation.runFor(30_000);
+
+    assertThat(script.listHonestVotes(Statement.forBlock(StatementKind.PREPARE, header)::equals))
+        .hasSize(isVoteExpected ? 5 : 0);
+  }
+
+  @Test
+  void refusesABlockWhoseTimeFalls() {
+    script.runUnderLoad(3);
+    script.dropMessages(
+        (sender, _, message) ->
+            sender.getBank() == LIAR && message instanceof OrderingMessage.Proposal);
+    script.simulation.moveLeadTo(LIAR);
+    script.simulation.runFor(300);
+    Certificate lock = script.loadSignerState(LEADERS[0]).main().lock();
+    long view = script.getStatus(LEADERS[0]).view();
+    Block block =
+        BlockForger.createEmptyBlock(script.getHost(LEADERS[0]).getDisk(), lock, view, false, -1);
+
+    script.injectMessage(LIAR, script.getBanks(), script.simulation.signProposal(LIAR, block));
+    script.simulation.runFor(300);
+
+    assertThat(script.listHonestVotes(vote -> vote.getView() == view))
+        .isNotEmpty()
+        .allMatch(vote -> vote.statement().kind() == StatementKind.TIMEOUT);
+  }
+
+  /**
+   * The faulty seats tell the leader the latest time and the voters the earliest, or vice versa.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsAlthoughEveryClockIsWrongAndFaultySeatsEquivocate(boolean isLeaderToldLate) {
+    for (int index = 0; index < LEADERS.length; index++) {
+      script.getHost(LEADERS[index]).setWallClockOffsetMillis((index + 1) * DAY_MILLIS);
+    }
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (!sender.isMalicious() || !(message instanceof Heartbeat heartbeat)) {
+            return false;
+          }
+          boolean isLeader = script.getStatus(receiver.getBank()).leader() == receiver.getBank();
+          long timeMillis = isLeader == isLeaderToldLate ? 100 * DAY_MILLIS : 0;
+          script.injectMessage(
+              sender.getBank(),
+              BankSet.of(receiver.getBank()),
+              new Heartbeat(heartbeat.state(), timeMillis, heartbeat.acknowledgements()));
+          return true;
+        });
+    script.cluster.setTransferRate(2);
+
+    script.simulation.runFor(20_000);
+
+    assertThat(listBlockTimes()).hasSizeGreaterThan(60).isSorted();
+  }
+
+  @Test
+  void keepsCommittingAfterAllClocksAreSetBack() {
+    script.runUnderLoad(5);
+    script.cluster.getHosts().forEach(host -> host.setWallClockOffsetMillis(DAY_MILLIS));
+
+    script.simulation.runUntilCommitted(20);
+
+    assertThat(listBlockTimes()).isSorted().allMatch(time -> time >= TRUE_OFFSET_MILLIS);
+  }
+
+  private long getTrueTimeMillis() {
+    return TRUE_OFFSET_MILLIS + script.simulation.getTimeMillis();
+  }
+
+  private List<Long> listBlockTimes() {
+    MemoryDisk disk = script.getHost(LEADERS[0]).getDisk();
+    return LongStream.rangeClosed(1, script.getHeight(LEADERS[0]))
+        .mapToObj(height -> disk.getCommittedBlock(height).getHeader().timestampMillis())
+        .toList();
+  }
+}

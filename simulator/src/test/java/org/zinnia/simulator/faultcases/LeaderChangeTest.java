@@ -1,0 +1,266 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.context.Timeouts;
+import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.simulator.Clusters;
+import org.zinnia.simulator.TimedAttack;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.AdversaryEvent;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MemoryDisk;
+
+/** When the lead changes and when it stays, under the production configuration. */
+class LeaderChangeTest {
+  private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
+  private static final Timeouts TIMEOUTS = Timeouts.of(ReplicaConfig.DEFAULT, 0);
+  private static final BankSet MALICIOUS = BankSet.of(LEADERS[3], LEADERS[4]);
+  private static final int LEADER = LEADERS[0];
+  private static final int WITNESS = LEADERS[6];
+
+  private final ScriptedCluster script =
+      new ScriptedCluster(
+          ScriptedCluster.createOptions(7, MALICIOUS).withConfig(ReplicaConfig.DEFAULT));
+
+  @Test
+  void keepsTheLeaderFromViewToViewAndLetsAWipedReplicaRejoin() {
+    script.hideDistances();
+    script.runUnderLoad(5);
+    script.restartWithDisk(WITNESS, new MemoryDisk(null));
+
+    script.runUntilAll(BankSet.of(WITNESS), ReplicaStatus::isSigning);
+
+    assertThat(script.loadSignerState(LEADER).main().view()).isEqualTo(1 + 2 * 7);
+    assertNoHonestTimeout();
+  }
+
+  @Test
+  void replacesAPausedLeaderWithinThreeUnits() {
+    script.runUnderLoad(5);
+
+    script.getHost(LEADER).pauseReplica(10_000);
+
+    assertLeaderIsReplacedWithin(3 * TIMEOUTS.unitMillis());
+  }
+
+  @Test
+  void replacesALeaderWhoseDiskStopsWithinThreeUnits() {
+    script.runUnderLoad(5);
+    script.getHost(LEADER).getDisk().stallNextSync(10_000);
+    script.runUntil(script.getHost(LEADER).getDisk()::isSyncing);
+
+    assertLeaderIsReplacedWithin(3 * TIMEOUTS.unitMillis());
+  }
+
+  @Test
+  void keepsALeaderThatPausesBrieflyAndBlamesNoLeaderForAnOwnPause() {
+    script.runUnderLoad(5);
+
+    script.getHost(LEADER).pauseReplica(200);
+    script.simulation.runFor(1_000);
+    script.getHost(WITNESS).pauseReplica(1_000);
+    script.simulation.runFor(3_000);
+
+    assertNoHonestTimeout();
+  }
+
+  @Test
+  void keepsTheLeaderWhenEverySyncTakes280Milliseconds() {
+    script.hideDistances();
+    script.runUnderLoad(5);
+    Clusters.setMode(script.simulation, MisbehaviorMode.NO_VOTES);
+    long height = script.getHeight(WITNESS);
+
+    script.simulation.tryRunUntil(
+        () -> {
+          script.cluster.getHosts().forEach(host -> host.getDisk().stallNextSync(280));
+          return false;
+        },
+        25_000);
+
+    assertThat(script.getHeight(WITNESS)).isGreaterThan(height + 50);
+    assertNoHonestTimeout();
+  }
+
+  @Test
+  void commitsWithoutTimeoutsOnceRoundTripsOfThreeSecondsAreMeasured() {
+    script.runUnderLoad(5);
+    script.delayMessages(1_500, (_, _, _) -> true);
+    script.simulation.runFor(30_000);
+    ReplicaStatus before = script.getStatus(WITNESS);
+
+    script.simulation.runFor(60_000);
+
+    assertThat(script.getStatus(WITNESS).entryCount()).isGreaterThan(before.entryCount() + 500);
+    assertThat(script.getStatus(WITNESS).view() - before.view()).isLessThan(8 * 8);
+  }
+
+  @Test
+  void passesOnTheLeadOfADistantReplicaAtTheEndOfItsView() {
+    script.delayMessages(100, (sender, _, _) -> sender.getBank() == LEADER);
+    script.cluster.setTransferRate(2);
+
+    script.simulation.runFor(TIMEOUTS.viewMillis() - 1_000);
+    assertNoHonestTimeout();
+
+    assertLeaderIsReplacedWithin(3_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void declinesWithoutDatagramPathsOnlyIfAQuorumHasThem(boolean haveOthersPaths) {
+    script.runUnderLoad(5);
+    BankSet others = haveOthersPaths ? script.getBanks().subtract(BankSet.of(LEADER)) : MALICIOUS;
+    for (Host host : script.cluster.getHosts(others)) {
+      for (Host peer : script.cluster.getHosts()) {
+        host.callReplica(
+            replica ->
+                replica.onDatagramPathChanged(peer.getTransportKey(), peer.getBank() != LEADER));
+      }
+    }
+
+    script.simulation.runFor(2_000);
+
+    assertThat(script.getStatus(WITNESS).leader()).isEqualTo(LEADERS[haveOthersPaths ? 1 : 0]);
+  }
+
+  /** Each view has too few timeouts, and the leader ends it before the others can join. */
+  @Test
+  void countsTheTimeoutsOfAllViewsOfALeader() {
+    script.hideDistances();
+    script.runUnderLoad(5);
+    for (int index = 0; index < 3; index++) {
+      assertNoHonestTimeout();
+      long view = 1 + 7L * index;
+      script.runUntilAll(script.getBanks(), status -> status.view() == view);
+      int sender = LEADERS[3 + index];
+      Vote timeout =
+          script.simulation.signVote(sender, Statement.forTimeout(0, Instance.MAIN, view));
+      script.injectMessage(sender, script.getBanks(), new OrderingMessage.Timeout(timeout, null));
+    }
+
+    assertLeaderIsReplacedWithin(TIMEOUTS.unitMillis());
+  }
+
+  @Test
+  void namesALeaderThatStaysJustInsideTheDeadline() {
+    script.runUnderLoad(5);
+    assertThat(script.getStatus(WITNESS).reason()).doesNotContain("leader");
+
+    script.delayMessages(1_000, (_, _, message) -> message instanceof OrderingMessage.Proposal);
+    script.simulation.runFor(5_000);
+
+    assertThat(script.getStatus(WITNESS).reason()).contains("the leader, bank " + LEADER);
+    assertNoHonestTimeout();
+  }
+
+  @Test
+  void votesForProposalsThatTheLeaderSendsOnlyToOthers() {
+    script.runUnderLoad(5);
+    script.dropMessages(
+        (sender, receiver, message) ->
+            sender.getBank() == LEADER
+                && receiver.getBank() == WITNESS
+                && (message instanceof OrderingMessage.Proposal
+                    || message instanceof OrderingMessage.ProposalResponse));
+    long height = script.getHeight(WITNESS) + 2;
+
+    script.simulation.runUntilCommitted(15);
+
+    assertThat(
+            script.listVotes(
+                BankSet.of(WITNESS),
+                vote -> vote.kind() == StatementKind.PREPARE && vote.getHeight() > height))
+        .hasSizeGreaterThan(10);
+    assertThat(script.getStatus(WITNESS).fetchedBytes()).isZero();
+  }
+
+  @Test
+  void doesNotProposeAgainABatchThatArrivesAfterItsFetchedBlock() {
+    script.simulation.runUntilCommitted(1);
+    script.delayMessages(
+        2_000,
+        (_, receiver, message) ->
+            receiver.getBank() == LEADERS[1] && message instanceof BatchMessage);
+    List<Digest> proposedDigests = new ArrayList<>();
+    script.dropMessages(
+        (_, receiver, message) -> {
+          if (receiver.getBank() == WITNESS && message instanceof OrderingMessage.Proposal sent) {
+            proposedDigests.addAll(sent.block().getEntryPayload().batchDigests());
+          }
+          return false;
+        });
+    Host origin = script.getHost(WITNESS);
+    var content = new EntryContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
+    Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, content)));
+    script.simulation.runFor(1_200);
+    script.simulation.moveLeadTo(LEADERS[1]);
+    script.simulation.runFor(3_000);
+
+    assertThat(script.getStatus(LEADERS[1]).fetchedBytes()).isPositive();
+    assertThat(proposedDigests).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JUNK_BATCHES", "UNEQUAL_JUNK", "WITHHELD_JUNK", "WITHHOLD_BATCHES"})
+  void keepsAnHonestLeaderAndShortWaitsUnderTheFullAttack(MisbehaviorMode mode) {
+    script.runUnderLoad(5);
+    var attack = new TimedAttack(script.simulation);
+
+    attack.attackOrdering(new AdversaryCommand.Misbehave(mode), 4_000);
+
+    assertThat(script.cluster.getAdversaryEvents()).contains(new AdversaryEvent.Misbehaved(mode));
+    assertThat(attack.getLongestWaitMillis()).isBetween(1L, TIMEOUTS.getSlowWaitMillis());
+    assertNoHonestTimeout();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CENSOR,1", "CENSOR,2", "SLOW_LEADER,1", "SLOW_LEADER,2", "STARVE_COMMITS,1"})
+  void boundsThePauseForEachFaultyLeaderInARow(MisbehaviorMode mode, int leadingCount) {
+    script.runUnderLoad(5);
+    script.simulation.moveLeadTo(LEADERS[3]);
+    var attack = new TimedAttack(script.simulation);
+
+    attack.attackOrdering(new AdversaryCommand.Misbehave(mode, 1, MALICIOUS, leadingCount), 7_000);
+
+    assertThat(script.cluster.getAdversaryEvents()).contains(new AdversaryEvent.Misbehaved(mode));
+    assertThat(attack.getLongestWaitMillis())
+        .isLessThan(TIMEOUTS.computeCommitBoundMillis(leadingCount - 1));
+    assertThat(script.getStatus(WITNESS).leader()).isNotEqualTo(LEADERS[3]);
+  }
+
+  private void assertLeaderIsReplacedWithin(long timeoutMillis) {
+    long view = script.getStatus(WITNESS).view();
+    MemoryDisk disk = script.getHost(WITNESS).getDisk();
+    script.simulation.runUntil(
+        () ->
+            script.getStatus(WITNESS).leader() == LEADERS[1]
+                && disk.getHeader(disk.getCommittedTip()).view() > view,
+        timeoutMillis);
+  }
+
+  private void assertNoHonestTimeout() {
+    assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT)).isEmpty();
+  }
+}
