@@ -142,10 +142,11 @@ public final class RandomScenario {
   private boolean runTimedAttack() {
     simulation.runUntilCommitted(3);
     TimedAttack timed = new TimedAttack(simulation);
+    int durationMillis = random.nextInt(5_000, 13_000);
     MisbehaviorMode mode = RandomChoices.selectElement(random, List.of(MisbehaviorMode.values()));
     var command = new AdversaryCommand.Misbehave(mode, FLOOD_RATE);
-    recordAttack(mode.getName());
     if (mode == MisbehaviorMode.RECOVERY_TIMEOUTS) {
+      recordAttack(mode.getName());
       timed.attackEpochChange(command);
       return false;
     }
@@ -153,9 +154,18 @@ public final class RandomScenario {
       simulation.moveLeadTo(
           RandomChoices.selectElement(random, cluster.getHosts(malicious)).getBank());
     }
-    timed.attackOrdering(command, random.nextInt(5_000, 13_000));
-    return cluster.getHonestHosts().stream()
-        .noneMatch(host -> host.getReplica().getHead().isStale());
+    switch (random.nextInt(6)) {
+      case 0 -> timed.checkDuring(() -> runAdaptiveAttack(durationMillis));
+      case 1 -> {
+        recordAttack("selective");
+        timed.checkDuring(() -> new SelectiveAttacker(simulation).attackFor(durationMillis));
+      }
+      default -> {
+        recordAttack(mode.getName());
+        timed.attackOrdering(command, durationMillis);
+      }
+    }
+    return !timed.hasEpochEnded();
   }
 
   private void runWithinFaultBound() {

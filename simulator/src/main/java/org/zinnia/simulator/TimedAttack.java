@@ -61,20 +61,24 @@ public final class TimedAttack {
     return longestWaitMillis;
   }
 
-  /** Runs the mode for {@code durationMillis}, or until a proof freezes the epoch. */
   public void attackOrdering(AdversaryCommand.Misbehave command, long durationMillis) {
+    simulation.setMisbehavior(cluster.getOptions().malicious(), command);
+    checkDuring(() -> simulation.runFor(durationMillis));
+  }
+
+  /** Checks the bounds until {@code attack} returns, or a proof freezes the epoch. */
+  public void checkDuring(Runnable attack) {
     isRunning = true;
     simulation.getNetwork().addFilter(this::recordSubmission);
-    simulation.setMisbehavior(cluster.getOptions().malicious(), command);
-    long endMillis = simulation.getTimeMillis() + durationMillis;
-    List<Host> hosts = cluster.getHonestHosts();
-    while (simulation.getTimeMillis() < endMillis
-        && hosts.stream().noneMatch(host -> host.getReplica().getHead().isStale())) {
-      hosts.forEach(this::checkCommittedBlocks);
-      checkWaits(hosts.getFirst().getReplica().getStatus().leader());
-      simulation.runFor(CHECK_INTERVAL_MILLIS);
-    }
+    checkPeriodically();
+    attack.run();
     isRunning = false;
+  }
+
+  boolean hasEpochEnded() {
+    return cluster.getHonestHosts().stream()
+        .map(host -> host.getReplica().getHead())
+        .anyMatch(head -> head.isStale() || head.history().getEpoch() > 0);
   }
 
   /** Gives the malicious seats to clean machines, while the old ones run {@code command}. */
@@ -94,6 +98,15 @@ public final class TimedAttack {
         Invariant.PAUSE_IS_BOUNDED,
         simulation.tryRunUntil(() -> cluster.getNewestHistory().getEpoch() > 0, boundMillis),
         "the epoch change has not ended after " + boundMillis + " ms");
+  }
+
+  private void checkPeriodically() {
+    if (isRunning && !hasEpochEnded()) {
+      List<Host> hosts = cluster.getHonestHosts();
+      hosts.forEach(this::checkCommittedBlocks);
+      checkWaits(hosts.getFirst().getReplica().getStatus().leader());
+      cluster.getScheduler().scheduleAfter(CHECK_INTERVAL_MILLIS, this::checkPeriodically);
+    }
   }
 
   private MessageFilter.Verdict recordSubmission(Host sender, Host receiver, Message message) {

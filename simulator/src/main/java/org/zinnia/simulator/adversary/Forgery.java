@@ -10,7 +10,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.hash.Digest;
 
 /** Altered copies of protocol values. */
-final class Forgery {
+public final class Forgery {
   private Forgery() {}
 
   /** The timestamp is the one header field that voters do not recompute. */
@@ -57,7 +57,7 @@ final class Forgery {
   }
 
   /** The entries are of a later epoch, so each is skipped without a signature check. */
-  static Batch createJunkBatch(int epoch, int origin, int entryCount, long nonce) {
+  public static Batch createJunkBatch(int epoch, int origin, int entryCount, long nonce) {
     ByteBuffer entries = ByteBuffer.allocate(entryCount * Entry.LENGTH);
     for (int offset = 0; offset < entries.capacity(); offset += Entry.LENGTH) {
       entries.putInt(offset, epoch + 1).putLong(offset + 2 * Integer.BYTES, nonce);

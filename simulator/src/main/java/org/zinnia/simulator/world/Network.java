@@ -61,6 +61,11 @@ public final class Network {
     conditions = nextConditions;
   }
 
+  /** Replaces the random fixed delay of one direction of a link. */
+  public void setDelay(Host sender, Host receiver, long delayMillis) {
+    getLink(sender, receiver).delayMillis = delayMillis;
+  }
+
   /** The first filter with a verdict other than {@code DELIVER} decides. */
   public void addFilter(MessageFilter filter) {
     filters.add(filter);
