@@ -229,11 +229,12 @@ public final class RandomScenario {
     if (random.nextInt(8) == 0) {
       runAdaptiveAttack(random.nextInt(4_000, 16_000));
     } else {
+      int epoch = getCommittee().getEpoch();
       twins = startFork(/* allowsTwins= */ true);
-      simulation.tryRunUntil(
-          () -> simulation.getMonitor().hasForked(getCommittee().getEpoch()), STEP_TIMEOUT_MILLIS);
+      simulation.tryRunUntil(() -> simulation.getMonitor().hasForked(epoch), STEP_TIMEOUT_MILLIS);
       simulation.runFor(random.nextInt(3_000));
       if (random.nextInt(5) == 0
+          && getCommittee().getEpoch() == epoch
           && Invariant.EPOCH_HAS_ONE_SUCCESSOR.isPromised(cluster.getOptions())) {
         // Each side starts an epoch change before it knows of the fork.
         simulation.getGovernor().submitChange(getCommittee().getEpoch(), List.of());

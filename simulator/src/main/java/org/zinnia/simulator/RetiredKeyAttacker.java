@@ -278,8 +278,10 @@ public final class RetiredKeyAttacker {
   }
 
   private void sendCertificate(Statement statement) {
+    // A block vote would be evidence against the malicious keys that still have seats.
+    BankSet signers = statement.kind().isBlockVote() ? cluster.getHonestBanks() : allBanks;
     simulation.sendCertificate(
-        senderBank, allBanks, simulation.signCertificate(allBanks, statement));
+        senderBank, allBanks, simulation.signCertificate(signers, statement));
   }
 
   private int getEpoch() {

@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
@@ -32,6 +34,12 @@ import org.zinnia.simulator.world.Network;
 final class TwinAttacks {
   private static final long STEP_TIMEOUT_MILLIS = 20_000;
   private static final long PROOF_TIMEOUT_MILLIS = 60_000;
+
+  private enum Damage {
+    NONE,
+    CORRUPT_BLOCK,
+    EMPTY_DISK
+  }
 
   private record Side(List<Host> honestHosts, List<Host> maliciousHosts) {
     List<Host> listHosts() {
@@ -58,40 +66,58 @@ final class TwinAttacks {
 
   /** Returns the twins. */
   List<Host> runRandomAttack() {
-    if (random.nextInt(4) == 0) {
+    if (random.nextInt(5) == 0) {
       freezeBeforeCommits();
-    } else if (random.nextBoolean()) {
-      stopSide(first, second);
-    } else {
-      stopSide(second, first);
+      return second.maliciousHosts;
     }
+    Damage damage = RandomChoices.selectElement(random, List.of(Damage.values()));
+    // The recovery needs an honest copy of each reported block, so a damaged replica needs a
+    // neighbor.
+    boolean isFirstStopped =
+        damage == Damage.NONE
+            ? random.nextBoolean()
+            : first.honestHosts.size() > second.honestHosts.size();
+    stopSide(isFirstStopped ? first : second, isFirstStopped ? second : first, damage);
     return second.maliciousHosts;
   }
 
   /**
    * Stops one side, so that the other grows much longer. One of the stopped replicas can then
-   * return to the other side, with its disk intact or empty.
+   * return to the other side, with its disk intact, corrupt or empty.
    */
-  private void stopSide(Side stopped, Side running) {
+  private void stopSide(Side stopped, Side running, Damage damage) {
     simulation.tryRunUntil(simulation.getMonitor()::hasForked, STEP_TIMEOUT_MILLIS);
     cluster.getGateways().forEach(gateway -> gateway.setReachableHosts(stopped.honestHosts));
     simulation.runFor(random.nextInt(6_000));
     Host moved = RandomChoices.selectElement(random, stopped.honestHosts);
-    // The recovery needs an honest copy of each reported block.
-    boolean isWiped =
-        random.nextBoolean() && simulation.tryRunUntil(() -> hasCopyOfLock(moved, stopped), 2_000);
+    boolean isDamaged =
+        damage != Damage.NONE && simulation.tryRunUntil(() -> hasCopyOfLock(moved, stopped), 2_000);
     stopped.listHosts().forEach(Host::crashReplica);
-    if (isWiped) {
-      moved.replaceDisk(new MemoryDisk(moved.getDisk().getSignerState()));
+    if (isDamaged) {
+      damageDisk(moved, damage);
     }
     simulation.runFor(random.nextInt(random.nextBoolean() ? 8_000 : 50_000));
-    if (random.nextInt(4) > 0) {
-      moveReplica(moved, stopped, running);
+    if (isDamaged || random.nextBoolean()) {
+      moveReplica(moved, stopped, running, !isDamaged);
     }
     stopped.listHosts().forEach(Host::startReplica);
   }
 
-  private void moveReplica(Host moved, Side stopped, Side running) {
+  /** Removes all data, or the first block that the saved snapshot does not cover. */
+  private void damageDisk(Host host, Damage damage) {
+    MemoryDisk disk = host.getDisk();
+    CertifiedSnapshot saved = disk.loadSnapshot();
+    BlockId id = disk.getCommittedId(saved == null ? 1 : saved.snapshot().getHeight() + 1);
+    if (id == null || damage == Damage.EMPTY_DISK) {
+      host.replaceDisk(new MemoryDisk(disk.getSignerState()));
+    } else {
+      cluster.getTrace().recordEvent(host, "block at height " + id.height() + " is corrupt");
+      disk.corruptBlock(id);
+    }
+  }
+
+  /** Without headers, the replica can catch up only by a snapshot. */
+  private void moveReplica(Host moved, Side stopped, Side running, boolean areHeadersWithheld) {
     cluster.getTrace().recordEvent("script", moved + " returns to the other side");
     Network network = simulation.getNetwork();
     network.healPartitions();
@@ -100,7 +126,7 @@ final class TwinAttacks {
         running.listHosts(),
         false);
     cluster.getGateways().forEach(gateway -> gateway.setReachableHosts(running.maliciousHosts));
-    boolean areHeadersWithheld = random.nextBoolean();
+
     network.addFilter(
         (sender, _, message) ->
             sender.equals(moved)

@@ -90,6 +90,7 @@ class FormatFixtureTest {
       assertThat(store.getRecoveryReport()).isEqualTo(new RecoveryReport(0, null));
       assertThat(store.loadSnapshot()).isNotNull();
 
+      var environment = new IsolatedEnvironment();
       var replica =
           new Replica(
               new ReplicaSetup(
@@ -99,10 +100,14 @@ class FormatFixtureTest {
                   List.of(),
                   loadSignerState(),
                   store,
-                  new IsolatedEnvironment(),
+                  environment,
                   new ReplicaListener() {}));
       replica.runTasks();
 
+      assertThat(SignerState.isFirstFormat(environment.signerState)).isFalse();
+      assertThat(ByteReader.decode(environment.signerState, SignerState::read).committed())
+          .isNotNull()
+          .isEqualTo(replica.getHead().commitCertificate());
       assertThat(replica.getStatus().epoch()).isOne();
       assertThat(replica.getStatus().provenFaulty()).isEqualTo(BankSet.of(2, 3));
       assertThat(replica.readAccount(Ids.createAccountId(0, 0)).account().balance())
@@ -189,6 +194,8 @@ class FormatFixtureTest {
 
   /** Has no peers, a constant time and no background work. */
   private static final class IsolatedEnvironment implements Environment {
+    byte[] signerState;
+
     @Override
     public void saveTrustState(TrustState trust) {}
 
@@ -211,7 +218,9 @@ class FormatFixtureTest {
     public void send(List<PublicKey> peers, Message message) {}
 
     @Override
-    public void syncStorage(byte[] signerState, Runnable onDurable) {}
+    public void syncStorage(byte[] nextSignerState, Runnable onDurable) {
+      signerState = nextSignerState;
+    }
 
     @Override
     public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {}

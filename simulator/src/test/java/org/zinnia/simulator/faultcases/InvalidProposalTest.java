@@ -56,6 +56,28 @@ class InvalidProposalTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void votesForNoBlockUnderTheFirstVersionOfTheRules(Instance instance) {
+    var script = new ScriptedCluster(7, BankSet.of(LEADERS[0]));
+    Set<Digest> forgedHashes =
+        forgeProposals(
+            script,
+            header -> header.instance() == instance,
+            block ->
+                Records.replaceComponent(
+                    block,
+                    "header",
+                    Records.replaceComponent(
+                        block.header(), "flags", block.header().flags() & ~BlockHeader.RULES_V2)));
+    script.startInstance(instance);
+    script.runUntil(() -> !forgedHashes.isEmpty());
+    script.simulation.runFor(4_000);
+
+    assertThat(script.listHonestVotes(vote -> forgedHashes.contains(vote.blockHash()))).isEmpty();
+    script.assertNothingIsDisplaced();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void rejectsAJustifyRankOfThePreviousEpoch(boolean hasCertificate) {
     var script = new ScriptedCluster(7, BankSet.of(ScriptedCluster.listLeaders(7, 1)[0]));

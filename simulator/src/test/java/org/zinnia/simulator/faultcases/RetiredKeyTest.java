@@ -21,13 +21,16 @@ import org.zinnia.simulator.RetiredKeyAttacker;
 import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.simulator.world.Trace;
 
 /** Every honest seat has a new key, and one malicious seat holds all keys of closed epoch 0. */
 class RetiredKeyTest {
   private static final int SENDER = 6;
   private static final BankSet HONEST = ScriptedCluster.createRange(0, SENDER);
 
-  private final ScriptedCluster script = new ScriptedCluster(7, BankSet.of(SENDER));
+  private final ScriptedCluster script =
+      new ScriptedCluster(
+          ScriptedCluster.createOptions(7, BankSet.of(SENDER)), Trace.Level.MESSAGES);
   private final Simulation simulation = script.simulation;
   private final RetiredKeyAttacker attacker = retireKeys();
 
@@ -37,6 +40,7 @@ class RetiredKeyTest {
     FullBlock invented = attacker.proposeStoredAncestor(isChildProposed);
 
     assertThat(invented).isNotNull();
+    assertThat(script.getStatus(0).epoch()).isOne();
     BlockId id = invented.getHeader().computeId();
     assertThat(script.cluster.getHonestHosts()).noneMatch(host -> host.getDisk().hasBlock(id));
     script.assertNothingIsDisplaced();
@@ -59,6 +63,8 @@ class RetiredKeyTest {
     BlockHeader invented = attacker.proposeStoredAncestor(isChildProposed).getHeader();
 
     assertThat(storedIds).contains(invented.computeId());
+    assertThat(script.getRejections())
+        .anyMatch(line -> line.contains("differs from the recomputed"));
     assertThat(
             script.listHonestVotes(
                 vote ->
