@@ -1,5 +1,7 @@
 # How long a leader keeps its view
 
+These rules were replaced by [the present ones](leader-rules.md).
+
 ## Problem
 
 With 5 s views, 31 replicas on ten machines had a p99 of 902 ms at 60,000 transfers a second; the target is 750 ms. A temporary interceptor
