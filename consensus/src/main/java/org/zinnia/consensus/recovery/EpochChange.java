@@ -37,10 +37,7 @@ import org.zinnia.protocol.evidence.Proof;
 
 /** Closes a frozen epoch: signs this replica's report, collects the others, and decides. */
 public final class EpochChange {
-  /**
-   * Missing blocks are reported as unavailable after this time without any progress of their
-   * download.
-   */
+  /** The status names a remedy after this time without a further report or block. */
   private static final long SHORTAGE_TIMEOUT_MILLIS = 10_000;
 
   private final ReplicaContext context;
@@ -111,11 +108,13 @@ public final class EpochChange {
   }
 
   /**
-   * Omits the seats of a {@link #getShortage shortage}, so that their other machines repeat their
-   * reports.
+   * Omits the unusable reports of a {@link #getShortage shortage}, so that their other machines
+   * repeat their reports.
    */
   public BankSet getReporters() {
-    return shortage == null ? reports.getReporters() : shortage.usableSeats();
+    return reports
+        .getReporters()
+        .subtract(shortage == null ? BankSet.EMPTY : shortage.unusableSeats());
   }
 
   public @Nullable ReportShortage getShortage() {
@@ -197,11 +196,14 @@ public final class EpochChange {
 
   private void detectShortage() {
     BankSet reporters = reports.getReporters();
-    BankSet usable =
-        committer.isReconciled() && rule.isSufficient(reporters)
-            ? ReportPool.collectBanks(reports.pollUsableReports(rule.provenSeats()))
-            : null;
-    if (usable == null || rule.isSufficient(usable)) {
+    BankSet usable = rule.isSufficient(collectFrozenSeats()) ? reporters : collectFrozenSeats();
+    if (committer.isReconciled() && !reporters.isEmpty()) {
+      usable =
+          usable
+              .subtract(reporters)
+              .union(ReportPool.collectBanks(reports.pollUsableReports(rule.provenSeats())));
+    }
+    if (!committer.isReconciled() || rule.isSufficient(usable)) {
       reportProgress = List.of();
       shortage = null;
       return;
@@ -215,7 +217,10 @@ public final class EpochChange {
         context.getTimeMillis() - reportProgressMillis < SHORTAGE_TIMEOUT_MILLIS
             ? null
             : new ReportShortage(
-                rule, usable, reporters.subtract(usable).subtract(rule.provenSeats()));
+                rule,
+                usable,
+                reporters.subtract(usable).subtract(rule.provenSeats()),
+                rule.committee().getBanks().filter(bank -> !context.getPeers().isReachable(bank)));
   }
 
   private void signReport() {

@@ -1,48 +1,91 @@
 package org.zinnia.consensus.recovery;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.ClosingRule;
+import org.zinnia.protocol.epoch.SeatChange;
 
 /**
- * Enough seats have reported, but too few reports are usable, and no block has arrived for a long
- * time. No decision may omit a branch that its reports cite, because one false claim of a loss
- * would let an accomplice drop saved transfers. So only the banks can end this.
+ * An epoch change has had too few usable reports for a long time. No decision may omit a branch
+ * that its reports cite, because one false claim of a loss would let an accomplice drop saved
+ * transfers. So if the other seats or the missing blocks do not return, only the banks can end
+ * this.
  *
+ * @param usableSeats the seats with a usable report or, before anyone reports, the frozen ones
  * @param unusableSeats the seats whose report cites a block or a proof that no peer supplies
  */
-public record ReportShortage(ClosingRule rule, BankSet usableSeats, BankSet unusableSeats) {
+public record ReportShortage(
+    ClosingRule rule, BankSet usableSeats, BankSet unusableSeats, BankSet unreachableSeats) {
+  public String describeNextAction() {
+    BankSet awaited =
+        rule.committee().getBanks().subtract(getCountedSeats()).subtract(unusableSeats);
+    List<String> sentences = new ArrayList<>();
+    if (!unusableSeats.isEmpty()) {
+      sentences.add(
+          "The reports of banks %s cite blocks or proofs that no reachable replica supplies. Start a replica that has them."
+              .formatted(unusableSeats));
+    }
+    if (!awaited.isEmpty()) {
+      sentences.add(
+          "Recovery is automatic once %d seats have reported or are proven. Still awaited: banks %s."
+              .formatted(rule.committee().getSupermajority(), awaited));
+    }
+    sentences.add(describeRemedy(awaited));
+    return String.join(" ", sentences);
+  }
+
   /**
    * Names the fewest banks that need fresh seats, and a waiver if the limit on fresh seats requires
    * one.
    */
-  public String describeNextAction() {
+  private String describeRemedy(BankSet awaited) {
     Committee committee = rule.committee();
-    BankSet counted = usableSeats.union(rule.provenSeats());
-    int missingCount = committee.getSupermajority() - counted.size();
-    boolean needsWaiver = missingCount > Thresholds.getMaximumFreshSeats(committee.getSize());
-    BankSet silentSeats = committee.getBanks().subtract(counted).subtract(unusableSeats);
-    BankSet freshSeats =
-        BankSet.of(
-            IntStream.concat(
-                    Arrays.stream(unusableSeats.toArray()), Arrays.stream(silentSeats.toArray()))
-                .limit(
-                    Math.max(
-                        0, needsWaiver ? committee.getQuorum() - counted.size() : missingCount))
-                .toArray());
-    return "The reports of banks %s cite blocks or proofs that no reachable replica supplies. Start a replica that has them%s."
-            .formatted(
-                unusableSeats, silentSeats.isEmpty() ? "" : ", or those of banks " + silentSeats)
-        + " If they are lost, stop the replicas of banks %s and propose fresh seats for them%s."
-            .formatted(
-                freshSeats,
-                needsWaiver
-                    ? ", and a waiver for seats "
-                        + usableSeats.union(freshSeats).subtract(rule.provenSeats())
-                    : "")
-        + " Gateways must then send the transfers of those blocks again.";
+    BankSet counted = getCountedSeats();
+    BankSet signedSeats =
+        BankSet.of(rule.rekeyedSeats().stream().mapToInt(SeatChange::bank).toArray())
+            .intersect(committee.getBanks());
+    int spareCount =
+        Math.max(0, Thresholds.getMaximumFreshSeats(committee.getSize()) - signedSeats.size());
+    // A seat that a change already makes fresh can get another machine within the limit.
+    int[] candidates =
+        IntStream.concat(
+                Arrays.stream(signedSeats.subtract(counted).toArray()),
+                Stream.of(
+                        unusableSeats,
+                        awaited.intersect(unreachableSeats),
+                        awaited.subtract(unreachableSeats))
+                    .flatMapToInt(seats -> Arrays.stream(seats.subtract(signedSeats).toArray()))
+                    .limit(spareCount))
+            .toArray();
+    boolean needsWaiver = counted.size() + candidates.length < committee.getSupermajority();
+    int freshCount =
+        Math.max(
+            0,
+            (needsWaiver ? committee.getQuorum() : committee.getSupermajority()) - counted.size());
+    if (freshCount > candidates.length) {
+      return "Fresh seats and a waiver suffice only once %d more seats have reported."
+          .formatted(freshCount - candidates.length);
+    }
+    BankSet freshSeats = BankSet.of(Arrays.copyOf(candidates, freshCount));
+    List<String> steps = new ArrayList<>();
+    if (freshCount > 0) {
+      steps.add("stop the replicas of banks " + freshSeats + " and propose fresh seats for them");
+    }
+    if (needsWaiver) {
+      steps.add(
+          "propose a waiver for seats "
+              + usableSeats.union(freshSeats).subtract(rule.provenSeats()));
+    }
+    return "If that is not possible, " + String.join(", and ", steps) + ".";
+  }
+
+  private BankSet getCountedSeats() {
+    return usableSeats.union(rule.provenSeats());
   }
 }

@@ -2,12 +2,13 @@ package org.zinnia.simulator.faultcases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaState;
-import org.zinnia.consensus.recovery.ReportShortage;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.simulator.Governor;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
@@ -25,20 +26,10 @@ class LostBranchTest {
 
   @Test
   void namesTheFewestFreshSeatsAndRecoversWithThem() {
-    var script = new ScriptedCluster(7, MALICIOUS);
-    script.runUnderLoad(5);
-    script.simulation.startFork(
-        new AdversaryCommand.Fork(ForkMode.SAME_VIEW, MALICIOUS, INTACT, WIPED, BankSet.EMPTY));
-    script.runUntil(script.simulation.getMonitor()::hasForked);
-    script.simulation.runFor(5_000);
-    script.cluster.getHosts(MALICIOUS).forEach(Host::crashReplica);
-    for (Host host : script.cluster.getHosts(WIPED)) {
-      script.restartWithDisk(host.getBank(), new MemoryDisk(host.getDisk().getSignerState()));
-    }
-    script.healNetwork();
+    ScriptedCluster script = loseData(/* isForked= */ true);
     script.proveEquivocation(MALICIOUS, 0);
 
-    script.runUntil(() -> script.getStatus(0).nextAction().contains("fresh seats for them"));
+    script.runUntil(() -> script.getStatus(0).nextAction().contains("stop the replicas"));
 
     assertThat(script.getStatus(0).state()).isEqualTo(ReplicaState.CONFLICT);
     assertThat(script.getStatus(0).nextAction())
@@ -50,18 +41,53 @@ class LostBranchTest {
     script.runUntilWritable(INTACT.add(6), 1);
   }
 
-  @Test
-  void namesAWaiverIfTheFreshSeatsAreTooFew() {
-    var committee =
-        new ScriptedCluster(31, BankSet.EMPTY).cluster.getGenesisHistory().getCommittee();
-    var rule = ClosingRule.forReplica(committee, BankSet.EMPTY, List.of(), List.of());
-    var shortage =
-        new ReportShortage(
-            rule, ScriptedCluster.createRange(0, 10), ScriptedCluster.createRange(10, 31));
+  /** Nobody is proven, and too few seats have frozen for anyone to report. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesAWaiverOnlyIfTheFreshSeatsAreTooFew(boolean areWipedReplicasStopped) {
+    ScriptedCluster script = loseData(/* isForked= */ false);
+    if (areWipedReplicasStopped) {
+      script.cluster.getHosts(WIPED).forEach(Host::crashReplica);
+    }
+    BankSet freshSeats = areWipedReplicasStopped ? BankSet.of(1, 3, 4) : BankSet.of(1, 3);
+    script.freezeEpoch();
 
-    assertThat(shortage.describeNextAction())
-        .contains(
-            "stop the replicas of banks " + ScriptedCluster.createRange(10, 21),
-            "waiver for seats " + ScriptedCluster.createRange(0, 21));
+    script.runUntil(() -> script.getStatus(0).nextAction().contains("stop the replicas"));
+
+    assertThat(script.getStatus(0).nextAction())
+        .endsWith(
+            "banks %s and propose fresh seats for them%s."
+                .formatted(
+                    freshSeats,
+                    areWipedReplicasStopped
+                        ? ", and propose a waiver for seats [0, 1, 2, 3, 4]"
+                        : ""));
+    Governor governor = script.simulation.getGovernor();
+    governor.submitChange(
+        0,
+        Arrays.stream(freshSeats.toArray())
+            .mapToObj(bank -> governor.addCleanMachine(bank, 0))
+            .toList());
+    if (areWipedReplicasStopped) {
+      governor.submitWaiver(0, INTACT.union(freshSeats));
+    }
+    script.runUntilWritable(INTACT, 1);
+  }
+
+  private static ScriptedCluster loseData(boolean isForked) {
+    var script = new ScriptedCluster(7, MALICIOUS);
+    script.runUnderLoad(5);
+    if (isForked) {
+      script.simulation.startFork(
+          new AdversaryCommand.Fork(ForkMode.SAME_VIEW, MALICIOUS, INTACT, WIPED, BankSet.EMPTY));
+      script.runUntil(script.simulation.getMonitor()::hasForked);
+      script.simulation.runFor(5_000);
+    }
+    script.cluster.getHosts(MALICIOUS).forEach(Host::crashReplica);
+    for (Host host : script.cluster.getHosts(WIPED)) {
+      script.restartWithDisk(host.getBank(), new MemoryDisk(host.getDisk().getSignerState()));
+    }
+    script.healNetwork();
+    return script;
   }
 }
