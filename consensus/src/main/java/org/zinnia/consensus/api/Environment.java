@@ -1,5 +1,6 @@
 package org.zinnia.consensus.api;
 
+import org.zinnia.consensus.message.Priority;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,7 +26,7 @@ public interface Environment {
 
   /**
    * Sends to the peers with these transport keys. A message to a disconnected or backlogged peer is
-   * dropped. Messages of one lane ({@link Message#isBulk}) should arrive in order.
+   * dropped. Messages of {@link Priority#CONTROL} should arrive in order.
    */
   void send(List<PublicKey> peers, Message message);
 

@@ -139,12 +139,15 @@ public final class MainChain implements InstanceChain {
 
   @Override
   public void prefetchProposal(Block block, int leader) {
+    if (block.header().hasFlag(BlockHeader.REPLAY)
+        || BatchWeight.of(block.getEntryPayload()) > BatchWeight.BLOCK_LIMIT
+        || block.header().height() <= getCommittedHeight()) {
+      return;
+    }
+    BlockId id = block.header().computeId();
+    fetcher.addProposal(id, block, pool::getBatch);
     // A late proposal's block may have been fetched. Its batches must not enter the pool again.
-    if (!block.header().hasFlag(BlockHeader.REPLAY)
-        && BatchWeight.of(block.getEntryPayload()) <= BatchWeight.BLOCK_LIMIT
-        && isReady()
-        && block.header().height() > getCommittedHeight()
-        && !executor.isExecuted(block.header().computeId())) {
+    if (isReady() && !executor.isExecuted(id)) {
       dissemination.fetchBatches(block.getEntryPayload().batchDigests(), leader);
     }
   }

@@ -73,6 +73,11 @@ public final class RoundTripProbe {
     }
   }
 
+  /** Returns the recent round trip to {@code peer}, or {@link #UNKNOWN}. */
+  public int getRoundTripMillis(Peer peer) {
+    return getMeasurement(peer).recentMillis;
+  }
+
   /** Returns the round trip to a quorum when one was last reachable, or 0. */
   public int getQuorumMillis() {
     return quorumMillis;

@@ -1,5 +1,9 @@
 package org.zinnia.consensus.sync;
 
+import java.util.function.Function;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -39,7 +43,7 @@ public final class BlockFetcher implements BlockSource {
 
   private static final int MAXIMUM_HEADER_REQUESTS = 8;
 
-  /** About 2 MB. Half as much during a backfill, because live batches wait behind an answer. */
+  /** About 2 MB. Half as much during a backfill. */
   private static final int ENTRIES_PER_REQUEST = 16_384;
 
   /** About 400 MB. A replica that is further behind takes a checkpoint's state instead. */
@@ -60,6 +64,7 @@ public final class BlockFetcher implements BlockSource {
 
   private final Set<BlockId> requestedBlocks = new HashSet<>();
   private final Map<DownloadKey, BranchDownload> downloads = new LinkedHashMap<>();
+  private final HeldProposals proposals = new HeldProposals();
   private LateFetchBudget lateBudget = new LateFetchBudget();
   private long fetchedBytes;
   private long changeCount;
@@ -119,7 +124,16 @@ public final class BlockFetcher implements BlockSource {
     return getCommittedId(height);
   }
 
+  /**
+   * Keeps a proposal whose structure and justify certificate are verified, so that its block need
+   * not be requested if {@code batches} has all its batches then.
+   */
+  public void addProposal(BlockId id, Block block, Function<Digest, @Nullable Batch> batches) {
+    proposals.addProposal(id, block, batches);
+  }
+
   public void beginEpoch() {
+    proposals.clearProposals();
     lateBudget = new LateFetchBudget();
   }
 
@@ -158,7 +172,7 @@ public final class BlockFetcher implements BlockSource {
           end < ids.size() && entryCount < entryLimit && group.size() < Message.MAXIMUM_BLOCK_COUNT;
           end++) {
         BlockId id = ids.get(end);
-        if (!requestedBlocks.contains(id) && !store.hasBlock(id)) {
+        if (!requestedBlocks.contains(id) && !store.hasBlock(id) && !tryStoreProposal(id)) {
           BlockHeader header = getHeader(id);
           entryCount += header == null ? 0 : header.resultCount();
           group.add(id);
@@ -295,6 +309,16 @@ public final class BlockFetcher implements BlockSource {
 
   void addFetchedBytes(long byteCount) {
     fetchedBytes += byteCount;
+  }
+
+  private boolean tryStoreProposal(BlockId id) {
+    FullBlock block = proposals.assembleBlock(id);
+    if (block != null) {
+      store.putBlock(id, block);
+      headers.remove(id);
+      changeCount++;
+    }
+    return block != null;
   }
 
   private BranchDownload getDownload(BlockId tip, int maximumEpoch, BankSet holders) {

@@ -94,6 +94,7 @@ final class RequestTable<K, V> {
       return null;
     }
     requests.remove(key);
+    selector.recordLatency(context.getTimeMillis() - request.sentMillis);
     int divisor =
         context.getStore().getLowestHeight() > 0 ? BACKFILL_QUEUEING_DIVISOR : QUEUEING_DIVISOR;
     getWindow(peer)

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.sync;
 
+import org.zinnia.consensus.context.RoundTripProbe;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -9,11 +10,18 @@ import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.committee.BankSet;
 
-/** Spreads requests over the peers, and avoids for a while those that failed to answer. */
+/**
+ * Spreads requests over the nearest free peers, and avoids for a while those that failed to answer.
+ * After any failure it uses all peers in turn, so near ones cannot withhold what distant ones hold.
+ */
 final class SourceSelector {
+  /** Peers whose round trips differ by less are equally near. */
+  private static final long REGION_MILLIS = 25;
+
   private final ReplicaContext context;
   private final Map<Peer, Long> avoidedUntilMillis = new WeakHashMap<>();
   private int rotation;
+  private long ignoresDistanceUntilMillis = Long.MIN_VALUE;
 
   SourceSelector(ReplicaContext context) {
     this.context = context;
@@ -24,6 +32,9 @@ final class SourceSelector {
   /** Returns an available peer, one of {@code holders} if possible, or null. */
   @Nullable Peer selectPeer(BankSet holders, Predicate<Peer> hasCapacity) {
     List<Peer> available = listAvailablePeers(holders, hasCapacity);
+    if (context.getTimeMillis() >= ignoresDistanceUntilMillis) {
+      available = selectNearestPeers(available);
+    }
     return available.isEmpty() ? null : available.get(Math.floorMod(rotation++, available.size()));
   }
 
@@ -48,11 +59,30 @@ final class SourceSelector {
     avoidPeer(peer, 2 * getRequestTimeoutMillis());
   }
 
+  /** An answer that only just meets the timeout is a failure of the nearest peers too. */
+  void recordLatency(long latencyMillis) {
+    if (2 * latencyMillis > getRequestTimeoutMillis()) {
+      ignoreDistance();
+    }
+  }
+
   long getRequestTimeoutMillis() {
     return context.getTimeouts().getRequestMillis();
   }
 
+  private List<Peer> selectNearestPeers(List<Peer> peers) {
+    RoundTripProbe probe = context.getRoundTrips();
+    long limitMillis =
+        REGION_MILLIS + peers.stream().mapToInt(probe::getRoundTripMillis).min().orElse(0);
+    return peers.stream().filter(peer -> probe.getRoundTripMillis(peer) <= limitMillis).toList();
+  }
+
+  private void ignoreDistance() {
+    ignoresDistanceUntilMillis = context.getTimeMillis() + 2 * getRequestTimeoutMillis();
+  }
+
   private void avoidPeer(Peer peer, long durationMillis) {
+    ignoreDistance();
     avoidedUntilMillis.merge(peer, context.getTimeMillis() + durationMillis, Math::max);
   }
 }

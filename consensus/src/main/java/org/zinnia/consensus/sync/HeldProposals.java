@@ -1,0 +1,54 @@
+package org.zinnia.consensus.sync;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * The recent proposals of this epoch. A late replica still receives proposals and batches, so it
+ * can assemble those blocks. Fetching them would double its traffic just when it is behind.
+ */
+final class HeldProposals {
+  /** About as long as batches are held. */
+  private static final int MAXIMUM_COUNT = 512;
+
+  private record Proposal(Block block, Function<Digest, @Nullable Batch> batches) {}
+
+  private final Map<BlockId, Proposal> proposals = new BoundedMap<>(MAXIMUM_COUNT);
+
+  void addProposal(BlockId id, Block block, Function<Digest, @Nullable Batch> batches) {
+    proposals.put(id, new Proposal(block, batches));
+  }
+
+  void clearProposals() {
+    proposals.clear();
+  }
+
+  /** Returns null unless the proposal and all its batches are held, and they fit together. */
+  @Nullable FullBlock assembleBlock(BlockId id) {
+    Proposal proposal = proposals.get(id);
+    if (proposal == null) {
+      return null;
+    }
+    List<Batch> batches = new ArrayList<>();
+    int entryCount = 0;
+    for (Digest digest : proposal.block.getEntryPayload().batchDigests()) {
+      Batch batch = proposal.batches.apply(digest);
+      if (batch == null) {
+        return null;
+      }
+      batches.add(batch);
+      entryCount += batch.getEntryCount();
+    }
+    boolean isConsistent = entryCount == proposal.block.getEntryPayload().outcomes().length;
+    return isConsistent ? new FullBlock(proposal.block, batches) : null;
+  }
+}

@@ -1,0 +1,102 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.world.Host;
+
+/** A replica that is behind must not add more traffic than the data that it lacks. */
+class LateReplicaTest {
+  private final ScriptedCluster script = new ScriptedCluster(7, BankSet.EMPTY);
+  private final List<Long> requestedHeights = new ArrayList<>();
+  private int lateBank;
+
+  @Test
+  void fetchesNoBlockWhoseProposalAndBatchesItReceivedWhileCatchingUp() {
+    fallBehind();
+    long reconnectHeight = getTipHeight();
+    script.dropMessages((_, _, message) -> message instanceof SyncMessage.HeaderResponse);
+    script.runUntil(() -> getTipHeight() > reconnectHeight + 80);
+    long tipHeight = getTipHeight();
+
+    script.removeFilters();
+    script.dropMessages((sender, _, message) -> recordRequest(sender, message));
+    script.runUntil(() -> script.getHeight(lateBank) > tipHeight + 10);
+
+    assertThat(requestedHeights).isNotEmpty().allMatch(height -> height < reconnectHeight + 10);
+  }
+
+  @Test
+  void fetchesFromTheNearestPeerUntilThatStopsAnswering() {
+    script.runUnderLoad(5);
+    lateBank = (script.getStatus(0).leader() + 1) % 7;
+    int nearBank = (lateBank + 1) % 7;
+    // Without an answer to its pings, a peer counts as distant.
+    script.dropMessages(
+        (sender, receiver, message) ->
+            message instanceof OrderingMessage.Pong
+                && receiver.getBank() == lateBank
+                && sender.getBank() != nearBank);
+    script.restartBanks(BankSet.of(lateBank));
+    script.simulation.runUntilCommitted(40);
+    Set<Integer> sources = new HashSet<>();
+    boolean[] isNearBankSilent = {false};
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (sender.getBank() == lateBank && message instanceof SyncMessage.BlockRequest) {
+            sources.add(receiver.getBank());
+          }
+          return isNearBankSilent[0]
+              && sender.getBank() == nearBank
+              && (message instanceof SyncMessage.BlockResponse
+                  || message instanceof SyncMessage.HeaderResponse);
+        });
+
+    missProposals();
+    assertThat(sources).containsExactly(nearBank);
+
+    isNearBankSilent[0] = true;
+    missProposals();
+    assertThat(sources).hasSizeGreaterThan(1);
+  }
+
+  private void fallBehind() {
+    script.runUnderLoad(5);
+    lateBank = (script.getStatus(0).leader() + 1) % 7;
+    script.isolateBanks(BankSet.of(lateBank));
+    long height = getTipHeight();
+    script.runUntil(() -> getTipHeight() > height + 20);
+    script.healNetwork();
+  }
+
+  /** Withholds the proposals of a few heights, and waits until the replica has passed them. */
+  private void missProposals() {
+    long height = getTipHeight() + 5;
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == lateBank
+                && (message instanceof OrderingMessage.ProposalResponse
+                    || (message instanceof OrderingMessage.Proposal proposal
+                        && proposal.block().header().height() == height)));
+    script.runUntil(() -> script.getHeight(lateBank) > height + 10);
+  }
+
+  private long getTipHeight() {
+    return script.getHeight((lateBank + 1) % 7);
+  }
+
+  private boolean recordRequest(Host sender, Message message) {
+    if (sender.getBank() == lateBank && message instanceof SyncMessage.BlockRequest request) {
+      request.ids().forEach(id -> requestedHeights.add(id.height()));
+    }
+    return false;
+  }
+}
