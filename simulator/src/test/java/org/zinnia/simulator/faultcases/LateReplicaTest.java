@@ -1,5 +1,7 @@
 package org.zinnia.simulator.faultcases;
 
+import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.protocol.entry.Ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -66,6 +68,28 @@ class LateReplicaTest {
     isNearBankSilent[0] = true;
     missProposals();
     assertThat(sources).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void fetchesABatchThatItAcknowledgedBeforeARestart() {
+    script.simulation.runUntilCommitted(2);
+    lateBank = (script.getStatus(0).leader() + 1) % 7;
+    Host origin = script.getHost((lateBank + 1) % 7);
+    script.dropMessages((_, _, message) -> message instanceof OrderingMessage.Proposal);
+    var transfer = Entries.createTransfer(Ids.createGatewayId(0, 1), 0, 1, 10);
+    Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, transfer)));
+    script.simulation.runFor(400);
+    List<Message> answers = new ArrayList<>();
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == lateBank
+                && message instanceof DisseminationMessage.BatchMessage batchMessage
+                && (!batchMessage.isRequested() || !answers.add(message)));
+
+    script.restartBanks(BankSet.of(lateBank));
+    script.simulation.runFor(2_000);
+
+    assertThat(answers).isNotEmpty();
   }
 
   private void fallBehind() {
