@@ -1,11 +1,11 @@
 package org.zinnia.consensus.api;
 
-import org.zinnia.consensus.message.Priority;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.Priority;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.TrustState;
 

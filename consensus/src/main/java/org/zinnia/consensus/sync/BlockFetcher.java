@@ -1,9 +1,5 @@
 package org.zinnia.consensus.sync;
 
-import java.util.function.Function;
-import org.zinnia.protocol.block.Block;
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.hash.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -13,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainStore;
@@ -22,6 +19,7 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -29,8 +27,10 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * Fetches the main-chain blocks behind certified hashes: headers backward until they meet the

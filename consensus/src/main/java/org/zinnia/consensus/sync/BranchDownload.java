@@ -107,9 +107,13 @@ public final class BranchDownload {
     }
     // The blocks would repeat the batches that are waiting on the links.
     if (!context.isBacklogged() && isRequestDue()) {
+      // Every correct peer holds a long extension of this chain, and the signers may be distant.
+      boolean isCatchUp =
+          suffix.size() - storedCount > MINIMUM_HEADER_COUNT
+              && linked.contains(Objects.requireNonNull(context.getStore().getCommittedTip()));
       fetcher.requestBlocks(
           suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT)),
-          holders);
+          isCatchUp ? BankSet.EMPTY : holders);
     }
     return null;
   }

@@ -1,6 +1,5 @@
 package org.zinnia.consensus.sync;
 
-import org.zinnia.consensus.context.RoundTripProbe;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -8,6 +7,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.context.RoundTripProbe;
 import org.zinnia.protocol.committee.BankSet;
 
 /**

@@ -56,6 +56,8 @@ class AbandonedBlockTest {
         .setConditions(new Network.Conditions(jitterMillis, lossProbability, 0));
     script.getHost(LEADERS[2]).pauseReplica(8_000);
     script.runUnderLoad(40);
+    // A change of leader makes every seat sign a timeout.
+    script.simulation.moveLeadTo((script.getStatus(VOTER).leader() + 1) % 7);
     script.runUntil(
         () ->
             !script

@@ -1,7 +1,5 @@
 package org.zinnia.simulator.faultcases;
 
-import org.zinnia.consensus.message.DisseminationMessage;
-import org.zinnia.protocol.entry.Ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,10 +7,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.simulator.world.Host;
 
 /** A replica that is behind must not add more traffic than the data that it lacks. */
@@ -37,37 +37,40 @@ class LateReplicaTest {
   }
 
   @Test
-  void fetchesFromTheNearestPeerUntilThatStopsAnswering() {
+  void fetchesFromTheNearestPeersUntilTheyStopAnswering() {
     script.runUnderLoad(5);
     lateBank = (script.getStatus(0).leader() + 1) % 7;
-    int nearBank = (lateBank + 1) % 7;
+    // Every certificate has a signer among any three banks.
+    BankSet nearBanks = BankSet.of((lateBank + 1) % 7, (lateBank + 2) % 7, (lateBank + 3) % 7);
     // Without an answer to its pings, a peer counts as distant.
     script.dropMessages(
         (sender, receiver, message) ->
             message instanceof OrderingMessage.Pong
                 && receiver.getBank() == lateBank
-                && sender.getBank() != nearBank);
+                && !nearBanks.contains(sender.getBank()));
     script.restartBanks(BankSet.of(lateBank));
     script.simulation.runUntilCommitted(40);
     Set<Integer> sources = new HashSet<>();
-    boolean[] isNearBankSilent = {false};
+    boolean[] areNearBanksSilent = {false};
     script.dropMessages(
         (sender, receiver, message) -> {
           if (sender.getBank() == lateBank && message instanceof SyncMessage.BlockRequest) {
             sources.add(receiver.getBank());
           }
-          return isNearBankSilent[0]
-              && sender.getBank() == nearBank
+          return areNearBanksSilent[0]
+              && nearBanks.contains(sender.getBank())
               && (message instanceof SyncMessage.BlockResponse
                   || message instanceof SyncMessage.HeaderResponse);
         });
 
-    missProposals();
-    assertThat(sources).containsExactly(nearBank);
+    for (int count = 0; count < 6; count++) {
+      missProposals();
+    }
+    assertThat(sources).isNotEmpty().allMatch(nearBanks::contains);
 
-    isNearBankSilent[0] = true;
+    areNearBanksSilent[0] = true;
     missProposals();
-    assertThat(sources).hasSizeGreaterThan(1);
+    assertThat(sources).anyMatch(bank -> !nearBanks.contains(bank));
   }
 
   @Test
