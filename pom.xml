@@ -275,6 +275,8 @@
               --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
               -XX:+EnableDynamicAgentLoading
             </argLine>
+            <!-- Four JVMs on 32 cores, and one on fewer than 16. -->
+            <forkCount>0.125C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <configurationParameters>
