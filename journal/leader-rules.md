@@ -39,12 +39,15 @@ Figures are its p99 in ms at 60,000 transfers a second, as the median of ten see
 - **Requesters get equal shares of the fetch budget.** The model served all requests for proposed batches first. Its liars never request anything. Real ones can
   ask for proposed batches for ever, and starve the fetches that make a batch due at the leader. Proposed batches now go first within a requester's share. Argued, not measured.
 - **A backlogged replica fetches one batch at a time.** After a pause it reads the small acknowledgements before the batches, and would ask up to 20 holders for each batch that is
-  already on its links. The count of missing batches cannot show this, because liars can raise it. Late arrivals from most origins can. Argued, not measured.
+  already on its links. The count of missing batches cannot show this, because liars can raise it. Late arrivals from most origins can.
+  In `BacklogTest` a replica that reads 900 batches 500 ms late fetched 7,707 copies without this rule, and 225 with it. Our first version still fetched most blocks whole, because the committer had a second path to request them.
 - **No ancestors are fetched for the repeat rule after a snapshot.** That would make voting depend on the backfill. A voter that misses a repeat only admits skipped entries,
   and a leader avoids repeats by proposing only due batches.
 - **A replica derives no replay block ahead.** It states that it can derive 16 above its committed tip, and the execution counts as own time.
 - **Copies of a batch no longer count against their sender's signature budget.** Withheld junk would have used up the budgets of the honest holders.
 - **A replica follows a leader's decline only after it has been ready for one unit.** Otherwise the first replica to start times out the leader that starts 10 ms later, and that timeout counts for the whole term.
+- **Only an acknowledgement that follows a request cancels it.** At first any did. A restarted replica then could not fetch what it had acknowledged before, and the random simulator
+  found a committee of three that stalled until the batch expired. A scripted test had shown the fault, and we had wrongly changed the test.
 
 ## Checks
 

@@ -69,6 +69,8 @@ public final class Dissemination {
       return;
     }
     boolean isFromOrigin = batch.getOrigin() == peer.getBank();
+    // A copy or a fetched block that has overtaken the batch shows a backlog too.
+    boolean isLate = pool.isKnown(batch.getDigest());
     PooledBatch pooled =
         isFromOrigin ? addFromOrigin(batch, BatchQuotas.Reason.SENT_BY_ORIGIN) : null;
     if (pooled != null) {
@@ -76,9 +78,10 @@ public final class Dissemination {
     }
     if (pooled != null || addRequested(batch)) {
       proposers.remove(batch.getDigest());
-      if (fetcher.removeItem(batch.getDigest()) && isFromOrigin) {
-        lateArrivalMillisByOrigin.put(peer.getBank(), context.getTimeMillis());
-      }
+      isLate |= fetcher.removeItem(batch.getDigest());
+    }
+    if (isLate && isFromOrigin) {
+      lateArrivalMillisByOrigin.put(peer.getBank(), context.getTimeMillis());
     }
   }
 

@@ -319,7 +319,9 @@ public final class Committer {
       boolean needsSnapshot =
           branch.getHeight() - id.height() < SNAPSHOT_DISTANCE || listener.isHighestCheckpoint(id);
       if (!executor.isExecuted(id) && !executor.executeStoredBlock(id, needsSnapshot)) {
-        fetcher.requestBlocks(List.of(id), BankSet.EMPTY);
+        if (!context.isBacklogged()) {
+          fetcher.requestBlocks(List.of(id), BankSet.EMPTY);
+        }
         return false;
       }
       commitLowestBlock();

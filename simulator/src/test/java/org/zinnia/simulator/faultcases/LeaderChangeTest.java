@@ -13,7 +13,9 @@ import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
@@ -164,6 +166,48 @@ class LeaderChangeTest {
   }
 
   @Test
+  void doublesTheUnitAfterMoreFailuresThanTheFaultBoundAndHalvesItLater() {
+    script.hideDistances();
+    script.runUnderLoad(5);
+    script.dropMessages((_, _, message) -> message instanceof OrderingMessage.Proposal);
+    script.runUntilAll(script.getBanks(), status -> status.leader() == LEADERS[3]);
+    script.simulation.runFor(TIMEOUTS.getDeadlineMillis(0) * 3 / 2);
+    assertThat(script.getStatus(WITNESS).leader()).isEqualTo(LEADERS[3]);
+    script.removeFilters();
+    script.hideDistances();
+    script.simulation.runFor(3 * TIMEOUTS.withBackoff(2).getBackoffDecayMillis());
+    int leader = script.getStatus(WITNESS).leader();
+
+    script.dropMessages((_, _, message) -> message instanceof OrderingMessage.Proposal);
+
+    script.simulation.runUntil(
+        () -> script.getStatus(WITNESS).leader() != leader, TIMEOUTS.computeCommitBoundMillis(0));
+  }
+
+  /** Replay blocks are in no batch, so only their own wait can end this view early. */
+  @Test
+  void replacesALeaderThatProposesNoReplayBlockWithinTheDeadline() {
+    var forked =
+        new ScriptedCluster(
+            ScriptedCluster.createOptions(7, BankSet.of(4, 5, 6))
+                .withConfig(ReplicaConfig.DEFAULT));
+    TwinFork fork = TwinFork.startFork(forked);
+    Entries.saveCancellations(forked, TwinFork.DISPLACED, Ids.createGatewayId(1, 2), 10);
+    fork.healFork();
+    List<Message> droppedProposals = new ArrayList<>();
+    forked.dropMessages(
+        (_, _, message) ->
+            message instanceof OrderingMessage.Proposal proposal
+                && proposal.block().header().hasFlag(BlockHeader.REPLAY)
+                && proposal.block().header().view() == 1
+                && droppedProposals.add(message));
+    forked.runUntil(() -> !droppedProposals.isEmpty());
+
+    forked.simulation.runUntil(
+        () -> forked.getStatus(TwinFork.WINNER).isWritable(), TIMEOUTS.computeCommitBoundMillis(0));
+  }
+
+  @Test
   void namesALeaderThatStaysJustInsideTheDeadline() {
     script.runUnderLoad(5);
     assertThat(script.getStatus(WITNESS).reason()).doesNotContain("leader");
@@ -194,6 +238,27 @@ class LeaderChangeTest {
                 vote -> vote.kind() == StatementKind.PREPARE && vote.getHeight() > height))
         .hasSizeGreaterThan(10);
     assertThat(script.getStatus(WITNESS).fetchedBytes()).isZero();
+  }
+
+  @Test
+  void servesABatchToARestartedReplicaThatHadAcknowledgedIt() {
+    script.simulation.runUntilCommitted(1);
+    Host origin = script.getHost(WITNESS);
+    script.cluster.getHosts(MALICIOUS).forEach(Host::crashReplica);
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == WITNESS
+                && (message instanceof OrderingMessage.Proposal
+                    || message instanceof OrderingMessage.ProposalResponse));
+    var content = new EntryContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
+    Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, content)));
+    script.simulation.runFor(300);
+
+    script.restartBanks(BankSet.of(WITNESS));
+    script.removeFilters();
+
+    script.simulation.runUntil(
+        () -> Entries.findReceipt(origin, content) != null, TIMEOUTS.computeCommitBoundMillis(1));
   }
 
   @Test

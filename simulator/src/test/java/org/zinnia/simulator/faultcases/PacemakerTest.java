@@ -260,9 +260,7 @@ class PacemakerTest {
   @Test
   void servesTheBatchesOfABlockThatIsAlreadyCommitted() {
     var script = new ScriptedCluster(7, BankSet.of(6));
-    // A batch is not served to a replica that has acknowledged it.
-    script.dropMessages(
-        (sender, _, message) -> sender.isMalicious() && message instanceof Heartbeat);
+
     script.runUnderLoad(20);
     var disk = script.getHost(0).getDisk();
     var batch =
