@@ -81,6 +81,11 @@ public final class Replica {
     }
   }
 
+  /** Returns whether other replicas have datagram paths that this one lacks. */
+  public boolean isAloneOnFallback() {
+    return context.isAloneOnFallback();
+  }
+
   /** For a batch, the host should first call {@link GatewayKeys#checkSignatures}, on any thread. */
   public void onMessage(PublicKey key, Message message) {
     Peer peer = context.getPeers().getPeer(key);

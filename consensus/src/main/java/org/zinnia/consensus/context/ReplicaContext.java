@@ -3,12 +3,14 @@ package org.zinnia.consensus.context;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaSetup;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
@@ -176,6 +178,18 @@ public final class ReplicaContext {
   /** Returns whether this replica's seat and those that it has a datagram path to are a quorum. */
   public boolean hasDatagramQuorum() {
     return 1 + peers.findSeats(Peer::hasDatagramPath).size() >= getCommittee().getQuorum();
+  }
+
+  /** Returns whether this replica lacks datagram paths to a quorum, while a quorum has them. */
+  public boolean isAloneOnFallback() {
+    return !hasDatagramQuorum() && isReportedByQuorum(Heartbeat.State::hasDatagramQuorum);
+  }
+
+  /** Returns whether the last heartbeats of a quorum satisfy {@code condition}. */
+  public boolean isReportedByQuorum(Predicate<Heartbeat.State> condition) {
+    return getCommittee()
+        .isSufficient(
+            peers.findSeats(peer -> peer.getState() != null && condition.test(peer.getState())));
   }
 
   public EpochHistory getHistory() {

@@ -1,14 +1,12 @@
 package org.zinnia.consensus.engine;
 
 import java.util.List;
-import java.util.function.Predicate;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.Instance;
-import org.zinnia.protocol.committee.Committee;
 
 /** Whether this replica declines to lead one consensus instance, and whether its peers do. */
 final class Candidacy {
@@ -33,13 +31,13 @@ final class Candidacy {
     return context.isDeclineRequested()
         || !isReady()
         || signer.getSyncAgeMillis() > timeouts.getStalledSyncMillis()
-        || (!context.hasDatagramQuorum() && isReportedByQuorum(Heartbeat.State::hasDatagramQuorum));
+        || context.isAloneOnFallback();
   }
 
   /** Minima are compared, so that load and attacks on a leader's links do not move the lead. */
   boolean isDistant() {
     int ownMillis = context.getRoundTrips().getLeastQuorumMillis();
-    return isReportedByQuorum(state -> state.leastQuorumRoundTripMillis() < ownMillis);
+    return context.isReportedByQuorum(state -> state.leastQuorumRoundTripMillis() < ownMillis);
   }
 
   /** A seat that is being re-keyed has two machines, and declines only if both do. */
@@ -54,13 +52,5 @@ final class Candidacy {
         && (state.isDeclining()
             || state.epoch() != context.getEpoch()
             || state.instance() != instance);
-  }
-
-  private boolean isReportedByQuorum(Predicate<Heartbeat.State> condition) {
-    Committee committee = context.getCommittee();
-    return committee.isSufficient(
-        context
-            .getPeers()
-            .findSeats(peer -> peer.getState() != null && condition.test(peer.getState())));
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.io.ThrottledLog;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.transport.api.LinkLoad;
 
@@ -33,6 +34,8 @@ final class GatewayRedirector {
   private static final double MINIMUM_QUEUED_LOAD_RATIO = 1.5;
   private static final int MAXIMUM_GATEWAY_COUNT = 65_536;
 
+  private static final ThrottledLog LOG = new ThrottledLog(GatewayRedirector.class);
+
   private static final class Redirect {
     long firstMillis;
     long lastMillis;
@@ -44,6 +47,7 @@ final class GatewayRedirector {
   private int overloadedUpdateCount;
   private int admittedEntryCount;
   private boolean hasRedirected;
+  private boolean isFallbackSlow;
   private long lastTotalEntryCount = -1;
   private double ownEntriesPerSecond;
   private double totalEntriesPerSecond;
@@ -60,8 +64,9 @@ final class GatewayRedirector {
 
   /** Returns whether to take a new entry of {@code gatewayId} instead of redirecting it. */
   boolean admitEntry(int gatewayId, long nowMillis) {
-    if (admittedShare < 1
-        && new SplittableRandom(seed ^ gatewayId).nextDouble() >= admittedShare
+    double share = isFallbackSlow ? 0 : admittedShare;
+    if (share < 1
+        && new SplittableRandom(seed ^ gatewayId).nextDouble() >= share
         && recordRedirect(gatewayId, nowMillis) < MAXIMUM_REDIRECT_MILLIS) {
       hasRedirected = true;
       return false;
@@ -76,8 +81,11 @@ final class GatewayRedirector {
    *
    * @param loads those of the links to the seats
    * @param totalEntryCount the length of the log
+   * @param isAloneOnFallback whether other replicas have the UDP paths that this one lacks. If TCP
+   *     then falls behind at all, it also delays what this replica receives, so all gateways leave.
    */
-  void updateShare(List<LinkLoad> loads, int seatCount, long totalEntryCount) {
+  void updateShare(
+      List<LinkLoad> loads, int seatCount, long totalEntryCount, boolean isAloneOnFallback) {
     updateRates(totalEntryCount);
     int faultBound = Thresholds.getFaultBound(seatCount);
     boolean isBacklogged = loads.stream().filter(LinkLoad.BACKLOGGED::equals).count() > faultBound;
@@ -85,7 +93,10 @@ final class GatewayRedirector {
         loads.stream().filter(load -> load != LinkLoad.NORMAL).count() > faultBound
             && ownEntriesPerSecond > MINIMUM_QUEUED_ENTRIES_PER_SECOND
             && ownEntriesPerSecond > MINIMUM_QUEUED_LOAD_RATIO * totalEntriesPerSecond / seatCount;
-    if (!isBacklogged && !isQueued) {
+    isFallbackSlow = isAloneOnFallback && (isFallbackSlow || loads.contains(LinkLoad.BACKLOGGED));
+    if (isFallbackSlow) {
+      LOG.atWarn().log("the links are on TCP and too slow; redirecting gateways to other replicas");
+    } else if (!isBacklogged && !isQueued) {
       overloadedUpdateCount = 0;
       if (hasRedirected) {
         // Few gateways ask rarely, so each of them counts for more.
@@ -96,9 +107,12 @@ final class GatewayRedirector {
       overloadedUpdateCount = 0;
       double factor = isBacklogged ? BACKLOGGED_FACTOR : QUEUED_FACTOR;
       admittedShare = Math.max(MINIMUM_ADMITTED_SHARE, admittedShare * factor);
+      LOG.atWarn()
+          .addKeyValue("admitted_share", admittedShare)
+          .log("the links to the peers are full; redirecting gateways to other replicas");
     }
     hasRedirected = false;
-    if (admittedShare == 1) {
+    if (admittedShare == 1 && !isFallbackSlow) {
       redirects.clear();
     }
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
@@ -69,6 +70,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   /** Core thread only: the committed blocks that no head has proven yet. */
   private final List<CommittedBlock> committedBlocks = new ArrayList<>();
 
+  private volatile boolean isAloneOnFallback;
   private ReplicaState announcedState;
   private int announcedEpoch;
 
@@ -242,7 +244,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
             .filter(connection -> status.isWritable() && isSeated(committee, connection))
             .map(PeerConnection::load)
             .toList();
-    redirector.updateShare(loads, committee.getSize(), status.entryCount());
+    redirector.updateShare(loads, committee.getSize(), status.entryCount(), isAloneOnFallback);
+    host.callReplica(Replica::isAloneOnFallback).thenAccept(result -> isAloneOnFallback = result);
   }
 
   private static boolean isSeated(Committee committee, PeerConnection connection) {

@@ -14,6 +14,7 @@ class GatewayRedirectorTest {
   private final GatewayRedirector redirector = new GatewayRedirector(1);
   private final long[] returnMillis = new long[200];
   private boolean canMove = true;
+  private boolean isAloneOnFallback;
   private long nowMillis;
 
   @Test
@@ -51,6 +52,17 @@ class GatewayRedirectorTest {
     assertThat(runFor(300, 20, LinkLoad.BACKLOGGED, _ -> 0)).isEqualTo(2_000);
   }
 
+  @Test
+  void redirectsAllGatewaysFromTheFirstBacklogOnTcpUntilUdpReturns() {
+    isAloneOnFallback = true;
+    assertThat(runFor(5, 20, LinkLoad.BACKLOGGED, _ -> 0)).isEqualTo(2_000);
+    assertThat(runFor(1, 20, LinkLoad.BACKLOGGED, rate -> rate > 0 ? 1 : 0)).isZero();
+    assertThat(runFor(120, 20, LinkLoad.BACKLOGGED, _ -> 0)).isZero();
+
+    isAloneOnFallback = false;
+    assertThat(runFor(61, 20, LinkLoad.BACKLOGGED, _ -> 0)).isEqualTo(2_000);
+  }
+
   /** Returns the last rate of admitted entries, from which the count of loaded links follows. */
   private int runFor(int seconds, int gatewayCount, LinkLoad load, IntUnaryOperator linkCount) {
     int rate = 0;
@@ -70,7 +82,10 @@ class GatewayRedirectorTest {
         }
       }
       redirector.updateShare(
-          Collections.nCopies(linkCount.applyAsInt(rate), load), 31, 60 * nowMillis);
+          Collections.nCopies(linkCount.applyAsInt(rate), load),
+          31,
+          60 * nowMillis,
+          isAloneOnFallback);
     }
     return rate;
   }
