@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.entry.Ids;
 
 /** Makes calls as one gateway, or anonymously. Everything runs and completes on one loop. */
 final class Caller {
@@ -40,6 +41,11 @@ final class Caller {
 
   ClientLoop getLoop() {
     return loop;
+  }
+
+  /** Returns the bank of the gateway, or -1 without credentials. */
+  int getBank() {
+    return credentials == null ? -1 : Ids.getGatewayBank(credentials.gatewayId());
   }
 
   int getDelayMillis(int bank, boolean isOutbound) {

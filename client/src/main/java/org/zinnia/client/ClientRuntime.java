@@ -30,6 +30,7 @@ public final class ClientRuntime implements AutoCloseable {
   private final EpochFollower epochs;
   private final BlockCache blocks;
   private final StatusProbes probes = new StatusProbes();
+  private final ReplicaDistances distances = new ReplicaDistances();
   private final AtomicInteger loopCounter = new AtomicInteger();
   private final AtomicInteger clientCount = new AtomicInteger();
   private final AtomicLong lastPresentationRound = new AtomicLong(-1);
@@ -168,6 +169,10 @@ public final class ClientRuntime implements AutoCloseable {
 
   BlockCache getBlocks() {
     return blocks;
+  }
+
+  ReplicaDistances getDistances() {
+    return distances;
   }
 
   StatusProbes getProbes() {

@@ -24,6 +24,19 @@ final class EntrySender implements ReplicaSelector.Handler {
   private static final int LOOKUP_TIMEOUT_FACTOR = 5;
   private static final int LOOKUP_OMISSION_TIMEOUT_FACTOR = 15;
   private static final int MAXIMUM_INTERRUPTION_COUNT = 2;
+  private static final long LOOKUP_PAUSE_MILLIS = 500;
+
+  /** A client that lives for a shorter time has no use for the replicas' distances. */
+  private static final long SURVEY_DELAY_MILLIS = 1_000;
+
+  /** After this wait the client compares its replica with others. */
+  private static final long SLOW_WAIT_MILLIS = 1_200;
+
+  /** With more entries in flight, a long wait may be the client's own queue. */
+  private static final int LIGHT_LOAD_ENTRY_COUNT = 256;
+
+  /** For this long after an outage, a replica that delivers slowly is admitting a backlog. */
+  private static final long BACKLOG_MILLIS = 15_000;
 
   private final Caller caller;
   private final Outbox outbox;
@@ -36,6 +49,8 @@ final class EntrySender implements ReplicaSelector.Handler {
   /** Lengthens the timeout: if every replica is slow, leaving each too early gets no receipt. */
   private int consecutiveTimeoutCount;
 
+  private long surveyStartMillis;
+  private long backlogEndMillis;
   private boolean isFlushScheduled;
   private boolean isClosed;
   private Wire.ReplicaState lastState = Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED;
@@ -46,21 +61,24 @@ final class EntrySender implements ReplicaSelector.Handler {
       Outbox outbox,
       GatewayListener listener,
       List<Integer> order,
+      int preferredCount,
       long timeoutMillis) {
     this.caller = caller;
     this.outbox = outbox;
     this.listener = listener;
     this.timeoutMillis = timeoutMillis;
-    selector = new ReplicaSelector(caller, this, order);
+    selector = new ReplicaSelector(caller, this, order, preferredCount);
     history = caller.getRuntime().getHistory();
   }
 
   void start() {
+    surveyStartMillis = caller.getLoop().getNowMillis() + SURVEY_DELAY_MILLIS;
     onReplicaFound(selector.listCandidates(caller.getLoop().getNowMillis()).getFirst());
   }
 
   void close() {
     isClosed = true;
+    selector.stopSearch(caller.getLoop().getNowMillis());
     closeStream();
   }
 
@@ -86,17 +104,27 @@ final class EntrySender implements ReplicaSelector.Handler {
 
   void runTasks(long nowMillis) {
     followEpoch();
+    if (nowMillis >= surveyStartMillis) {
+      caller.getRuntime().getDistances().surveyReplicas(caller, nowMillis);
+    }
     SubmitStream current = stream;
+    if (current != null && outbox.entries.hasUnsent()) {
+      // A replica answers lookups after a backlog, so their silence counts from its end.
+      current.lookupSilenceStartMillis = nowMillis;
+    }
     if (current == null || !current.isWritable) {
-      selector.searchReplicas(getBank(), nowMillis);
+      boolean isStandby = current != null && ReplicaSelector.isChangingEpoch(current.state);
+      selector.searchReplicas(getBank(), isStandby, nowMillis);
     } else if (hasTimedOut(current, nowMillis)) {
       consecutiveTimeoutCount++;
       abandonReplica(current, "no receipt within the timeout");
     } else if (outbox.entries.hasUnsent()
-        && current.window.getThrottledMillis(nowMillis) > OMISSION_TIMEOUT_FACTOR * timeoutMillis) {
+        && outbox.window.getThrottledMillis(nowMillis) > OMISSION_TIMEOUT_FACTOR * timeoutMillis) {
       abandonReplica(current, "it keeps refusing entries while others wait");
+    } else if (getSlowWaitMillis(current) > SLOW_WAIT_MILLIS) {
+      selector.searchFaster(current.bank, () -> getSlowWaitMillis(current), nowMillis);
     } else {
-      selector.searchHome(current.bank, nowMillis);
+      selector.searchBetter(current.bank, nowMillis);
     }
   }
 
@@ -105,8 +133,18 @@ final class EntrySender implements ReplicaSelector.Handler {
     if (!isClosed) {
       closeStream();
       selector.stopSearch(caller.getLoop().getNowMillis());
+      outbox.window.restartGrowth();
       stream = new SubmitStream(caller, bank, this::handleResponse, this::handleClose);
       scheduleFlush();
+    }
+  }
+
+  @Override
+  public void onStandbyFound(int bank, Wire.ReplicaState state) {
+    onReplicaFound(bank);
+    if (stream != null) {
+      stream.isWritable = false;
+      stream.state = state;
     }
   }
 
@@ -122,7 +160,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     isFlushScheduled = false;
     followEpoch();
     SubmitStream current = stream;
-    if (current != null && current.isWritable) {
+    if (current != null && current.acceptsEntries()) {
       long nowMillis = caller.getLoop().getNowMillis();
       if (nowMillis < current.getNextRequestMillis()) {
         isFlushScheduled = true;
@@ -143,6 +181,17 @@ final class EntrySender implements ReplicaSelector.Handler {
     }
   }
 
+  /** Returns the part of the oldest entry's wait that another replica could shorten. */
+  private long getSlowWaitMillis(SubmitStream current) {
+    long nowMillis = caller.getLoop().getNowMillis();
+    long waitMillis = outbox.entries.getWaitMillis(nowMillis);
+    boolean hasBacklog =
+        nowMillis < backlogEndMillis
+            || outbox.entries.hasUnsent()
+            || outbox.entries.getInFlightCount() > LIGHT_LOAD_ENTRY_COUNT;
+    return hasBacklog ? Math.min(waitMillis, nowMillis - current.lastReceiptMillis) : waitMillis;
+  }
+
   private boolean hasTimedOut(SubmitStream current, long nowMillis) {
     long waitMillis = outbox.entries.getWaitMillis(nowMillis);
     long lookupWaitMillis = outbox.lookups.getWaitMillis(nowMillis);
@@ -152,7 +201,7 @@ final class EntrySender implements ReplicaSelector.Handler {
             current.latency.getMinimumTimeoutMillis());
     return Math.min(waitMillis, nowMillis - current.lastReceiptMillis) > silenceTimeoutMillis
         || waitMillis > OMISSION_TIMEOUT_FACTOR * timeoutMillis
-        || Math.min(lookupWaitMillis, nowMillis - current.lastLookupAnswerMillis)
+        || Math.min(lookupWaitMillis, nowMillis - current.lookupSilenceStartMillis)
             > LOOKUP_TIMEOUT_FACTOR * timeoutMillis
         || lookupWaitMillis > LOOKUP_OMISSION_TIMEOUT_FACTOR * timeoutMillis;
   }
@@ -162,7 +211,8 @@ final class EntrySender implements ReplicaSelector.Handler {
     if (newest.getEpoch() != history.getEpoch()) {
       history = newest;
       selector.clearSuspensions();
-      outbox.requeueAll();
+      backlogEndMillis = caller.getLoop().getNowMillis() + BACKLOG_MILLIS;
+      restartSending();
       if (stream != null
           && !stream.replica.equals(newest.getCommittee().getSeats().get(stream.bank))) {
         closeStream();
@@ -201,25 +251,38 @@ final class EntrySender implements ReplicaSelector.Handler {
 
   private void followState(SubmitStream current, Wire.ReplicaView view, long nowMillis) {
     lastState = view.getState();
-    boolean isWritable =
-        lastState == Wire.ReplicaState.REPLICA_STATE_ACTIVE
-            && view.getEpoch() == history.getEpoch();
+    current.state = lastState;
+    boolean isCurrent = view.getEpoch() == history.getEpoch();
+    boolean isWritable = isCurrent && lastState == Wire.ReplicaState.REPLICA_STATE_ACTIVE;
+    boolean holdsEntries = isCurrent && !isWritable && view.getHoldsEntries();
     if (!isWritable) {
       recordError(current.bank, "not writable: " + lastState + " in epoch " + view.getEpoch());
     }
-    if (isWritable == current.isWritable) {
-      return;
-    }
+    boolean wasWritable = current.isWritable;
+    boolean isInterrupted =
+        wasWritable ? !isWritable : current.holdsEntries && !isWritable && !holdsEntries;
     current.isWritable = isWritable;
-    if (isWritable) {
+    current.holdsEntries = holdsEntries;
+    if (isWritable && !wasWritable) {
+      backlogEndMillis = nowMillis + BACKLOG_MILLIS;
+      outbox.entries.restartWaits(nowMillis);
       selector.stopSearch(nowMillis);
-    } else if (++current.interruptionCount > MAXIMUM_INTERRUPTION_COUNT) {
+    } else if (isInterrupted && ++current.interruptionCount > MAXIMUM_INTERRUPTION_COUNT) {
       abandonReplica(current, "its state keeps changing without a receipt");
-    } else {
-      current.window = new SendWindow();
-      current.round++;
-      outbox.requeueAll();
-      selector.postponeSearch(nowMillis);
+    } else if (isInterrupted) {
+      restartSending();
+      if (wasWritable && lastState != Wire.ReplicaState.REPLICA_STATE_EXCLUDED) {
+        selector.postponeSearch(nowMillis);
+      }
+    }
+  }
+
+  /** The replica has dropped what was in flight. */
+  private void restartSending() {
+    outbox.window.restartGrowth();
+    outbox.requeueAll();
+    if (stream != null) {
+      stream.round++;
     }
   }
 
@@ -239,28 +302,36 @@ final class EntrySender implements ReplicaSelector.Handler {
         && refusal.getRetryAfterMillis() >= Limits.MINIMUM_REDIRECT_MILLIS) {
       recordError(current.bank, cause);
       closeStream();
-      selector.replaceBusyReplica(current.bank, refusal.getRetryAfterMillis(), nowMillis);
+      selector.recordBusy(current.bank, refusal.getRetryAfterMillis(), nowMillis);
+      selector.searchReplicas(current.bank, false, nowMillis);
       return;
     }
     // The entries of an earlier round have been sent again already.
     boolean refusesEntry =
         (refusal.getRound() == 0 || refusal.getRound() == current.round)
             && sequences.stream().anyMatch(outbox.entries::isInFlight);
-    if (!refusesEntry && sequences.stream().noneMatch(outbox.lookups::isInFlight)) {
+    ClientLoop loop = caller.getLoop();
+    if (sequences.stream().anyMatch(outbox.lookups::isInFlight)) {
+      recordError(current.bank, cause);
+      sequences.forEach(outbox.lookups::requeueRefused);
+      current.nextLookupMillis = nowMillis + LOOKUP_PAUSE_MILLIS;
+      loop.scheduleAt(current.nextLookupMillis, this::scheduleFlush);
+    }
+    if (!refusesEntry) {
       return;
     }
     recordError(current.bank, cause);
-    sequences.forEach(outbox.lookups::requeueRefused);
-    if (refusesEntry) {
-      current.round++;
-      outbox.entries.requeueInFlight();
-    }
-    if (refusesEntry && refusal.getReason() == Wire.Refusal.Reason.REASON_SEQUENCE_GAP) {
+    current.round++;
+    outbox.entries.requeueInFlight();
+    if (refusal.getReason() == Wire.Refusal.Reason.REASON_SEQUENCE_GAP) {
       outbox.handler.onSequenceGap(sequences.getFirst());
     }
-    ClientLoop loop = caller.getLoop();
+    boolean isCongestion =
+        refusal.getReason() != Wire.Refusal.Reason.REASON_NOT_WRITABLE
+            && refusal.getReason() != Wire.Refusal.Reason.REASON_WRONG_EPOCH;
     loop.scheduleAt(
-        current.window.recordRefusal(refusal.getRetryAfterMillis(), nowMillis, loop.getRandom()),
+        outbox.window.recordRefusal(
+            isCongestion, refusal.getRetryAfterMillis(), nowMillis, loop.getRandom()),
         this::scheduleFlush);
   }
 
@@ -275,7 +346,7 @@ final class EntrySender implements ReplicaSelector.Handler {
       selector.recordDisconnect(bank, nowMillis);
     }
     closeStream();
-    selector.searchReplicas(bank, nowMillis);
+    selector.searchReplicas(bank, false, nowMillis);
   }
 
   private void abandonReplica(SubmitStream current, String cause) {
@@ -284,11 +355,12 @@ final class EntrySender implements ReplicaSelector.Handler {
     recordError(current.bank, cause);
     selector.recordFault(current.bank, nowMillis);
     closeStream();
-    selector.searchReplicas(current.bank, nowMillis);
+    selector.searchReplicas(current.bank, false, nowMillis);
   }
 
   private void closeStream() {
     if (stream != null) {
+      selector.stopSearch(caller.getLoop().getNowMillis());
       stream.close();
       stream = null;
       outbox.requeueAll();

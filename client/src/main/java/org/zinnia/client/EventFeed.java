@@ -173,6 +173,10 @@ public final class EventFeed implements AutoCloseable {
   }
 
   private void failOver(String reason, long probeDelayMillis) {
+    if (stream.getReplicaBank() == ownBank && transport.getHistory().getEpoch() == epoch) {
+      // The distances were not known when the feed was opened.
+      banks = listBanks.get();
+    }
     int index = banks.indexOf(stream.getReplicaBank());
     failoverReason = index == 0 ? reason : failoverReason;
     moveStream(

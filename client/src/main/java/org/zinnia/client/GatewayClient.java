@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -98,7 +99,8 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     /**
-     * The first bank is the home, by default the gateway's own. Unlisted banks follow the listed.
+     * The first bank is the home, by default the gateway's own. Unlisted banks follow the listed,
+     * nearest first.
      */
     public Builder setFailoverOrder(List<Integer> banks) {
       failoverOrder = List.copyOf(banks);
@@ -169,6 +171,7 @@ public final class GatewayClient implements AutoCloseable {
                 options.credentials,
                 new GuardedListener(options.listener),
                 order,
+                Math.max(1, Set.copyOf(options.failoverOrder).size()),
                 options.receiptTimeout.toMillis(),
                 options.firstSequence,
                 options.retention));

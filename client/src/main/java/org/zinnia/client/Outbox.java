@@ -30,6 +30,7 @@ final class Outbox {
   }
 
   final SendQueue entries = new SendQueue();
+  final SendWindow window = new SendWindow();
 
   /** Submissions whose numbers are probably used already, so they are not signed again. */
   final SendQueue lookups = new SendQueue();
@@ -54,13 +55,16 @@ final class Outbox {
     lookups.requeueAll();
   }
 
-  /** Returns null if there is nothing to send within {@code window}. */
+  /** Returns null if there is nothing to send within the windows. */
   Wire.@Nullable SubmitRequest createRequest(SubmitStream stream, int epoch, long nowMillis) {
-    int window = stream.window.getSize(nowMillis);
-    List<Submission> submitted = entries.takeUnsent(window, GAP_BOUND, nowMillis);
+    List<Submission> submitted =
+        entries.takeUnsent(window.getSize(nowMillis), GAP_BOUND, nowMillis);
     // Large groups of lookups share their block reads at the replica.
     boolean sendsLookups =
-        window > 0 && lookups.hasUnsent() && lookups.getInFlightCount() <= LOOKUP_WINDOW / 2;
+        stream.isWritable
+            && nowMillis >= stream.nextLookupMillis
+            && lookups.hasUnsent()
+            && lookups.getInFlightCount() <= LOOKUP_WINDOW / 2;
     if (submitted.isEmpty() && !sendsLookups) {
       return null;
     }
@@ -102,12 +106,12 @@ final class Outbox {
       submission.entry = null;
       stream.lastReceiptMillis = nowMillis;
       if (queue == lookups) {
-        stream.lastLookupAnswerMillis = nowMillis;
+        stream.lookupSilenceStartMillis = nowMillis;
       } else if (submission.sentMillis != Submission.NOT_SENT) {
         stream.latency.recordSample(nowMillis - submission.sentMillis);
       }
       stream.interruptionCount = 0;
-      stream.window.recordReceipt(queue == entries && entries.hasUnsent());
+      window.recordReceipt(queue == entries && entries.hasUnsent());
       handler.onReceipt(
           submission, shareContent(receipt, submission.getContent()), block, stream.bank);
     }

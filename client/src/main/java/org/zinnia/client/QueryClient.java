@@ -325,9 +325,12 @@ public final class QueryClient {
             runtime.getHistory(),
             Ids.getGatewayBank(credentials.gatewayId()),
             new SecureRandom());
+    caller
+        .getLoop()
+        .execute(() -> runtime.getDistances().surveyReplicas(caller, runtime.getNowMillis()));
     return new EventFeed(
         new GrpcFeedTransport(runtime, caller, credentials),
-        this::listBanks,
+        this::listFeedBanks,
         tracker,
         includeSaved);
   }
@@ -431,6 +434,16 @@ public final class QueryClient {
                       return response;
                     },
                     runtime.getWorkers()));
+  }
+
+  /** A far link cannot carry a feed, so the nearest replicas follow the bank's own. */
+  private List<Integer> listFeedBanks() {
+    List<Integer> banks =
+        new ArrayList<>(runtime.getDistances().sortByDistance(caller, listBanks()));
+    if (banks.remove(Integer.valueOf(caller.getBank()))) {
+      banks.addFirst(caller.getBank());
+    }
+    return banks;
   }
 
   private List<Integer> listBanks() {

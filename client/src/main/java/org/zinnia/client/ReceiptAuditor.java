@@ -58,6 +58,7 @@ final class ReceiptAuditor {
 
   private int unaccountedCount;
   private int accountedEpoch;
+  private boolean isAskingNear;
   private boolean isQueryOutstanding;
   private boolean isClosed;
   private long nextRoundMillis;
@@ -169,8 +170,14 @@ final class ReceiptAuditor {
       cursor++;
     }
     BankSet seats = getHistory().getCommittee().getBanks();
-    for (int attempt = 0; attempt < order.size(); attempt++, cursor++) {
-      int bank = order.get(Math.floorMod(cursor, order.size()));
+    // A fork's blocks need large answers, which a far link does not carry within the timeout.
+    boolean prefersNear = countUnaccounted(getHistory().getEpoch()) > 0;
+    cursor = prefersNear && !isAskingNear ? 0 : cursor;
+    isAskingNear = prefersNear;
+    List<Integer> banks =
+        prefersNear ? caller.getRuntime().getDistances().sortByDistance(caller, order) : order;
+    for (int attempt = 0; attempt < banks.size(); attempt++, cursor++) {
+      int bank = banks.get(Math.floorMod(cursor, banks.size()));
       if (seats.contains(bank)
           && bank != order.getFirst()
           && bank != submitBank

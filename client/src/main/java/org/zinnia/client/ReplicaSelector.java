@@ -3,22 +3,23 @@ package org.zinnia.client;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 
 /**
- * Finds a replica to submit through. It probes a few at once, so a silent one costs no time, and it
- * sends no entries, so an outage causes no retry storm.
+ * Finds a replica to submit through: a preferred one, or else the nearest. It probes a few at once,
+ * so a silent one costs little time, and it sends no entries, so an outage causes no retry storm.
  */
 final class ReplicaSelector {
   private static final int PARALLEL_PROBE_COUNT = 3;
@@ -34,14 +35,28 @@ final class ReplicaSelector {
   private static final long MINIMUM_BUSY_SUSPENSION_MILLIS = 30_000;
   private static final long MAXIMUM_BUSY_SUSPENSION_MILLIS = 60_000;
 
-  /** Long enough for a near replica to answer a probe on a new connection. */
-  private static final long NEAR_SEARCH_MILLIS = 400;
+  /**
+   * After an outage the replicas become writable one after another, so the first choice may be far.
+   */
+  private static final long FIRST_RETURN_INTERVAL_MILLIS = 1_000;
 
-  private static final int NEAR_REPLICA_COUNT = 3;
+  /** How long a replica may remain in an epoch change that another has finished. */
+  private static final long STANDBY_GRACE_MILLIS = 600;
+
+  private static final int COMPARISON_PROBE_COUNT = 5;
+
+  /** No single replica's claim makes a client leave its own. */
+  private static final int FASTER_REPLICA_COUNT = 2;
+
+  private static final long COMPARISON_INTERVAL_MILLIS = 500;
+  private static final long COMPARISON_MARGIN_MILLIS = 300;
 
   /** Receives the results of probes, on the client's loop. */
   interface Handler {
     void onReplicaFound(int bank);
+
+    /** No probed replica is writable, and that of {@code bank} is changing the epoch. */
+    void onStandbyFound(int bank, Wire.ReplicaState state);
 
     void onProbeRefused(int bank, Wire.ReplicaState state, String cause);
   }
@@ -51,17 +66,28 @@ final class ReplicaSelector {
   private final List<Integer> order;
   private final long[] suspendedUntilMillis;
   private final byte[] faultCounts;
+  private final int preferredCount;
+  private @Nullable ProbeRound round;
+  private @Nullable ProbeRound previousRound;
   private int cursor;
-  private long searchNumber;
   private long nextSearchMillis;
   private long nextReturnMillis;
+  private long nextComparisonMillis;
   private long backoffMillis = MINIMUM_BACKOFF_MILLIS;
+  private long returnIntervalMillis = RETURN_INTERVAL_MILLIS;
 
-  /** {@code order} has each bank once; the first is the home. */
-  ReplicaSelector(Caller caller, Handler handler, List<Integer> order) {
+  /** When the client stops waiting for its standby, or -1 while no other replica is writable. */
+  private long standbyDeadlineMillis = -1;
+
+  /**
+   * {@code order} has each bank once; the first is the home. The first {@code preferredCount} keep
+   * their order, and the others are ranked by distance.
+   */
+  ReplicaSelector(Caller caller, Handler handler, List<Integer> order, int preferredCount) {
     this.caller = caller;
     this.handler = handler;
     this.order = order;
+    this.preferredCount = preferredCount;
     suspendedUntilMillis = new long[order.size()];
     faultCounts = new byte[order.size()];
   }
@@ -79,83 +105,94 @@ final class ReplicaSelector {
     return Stream.concat(preferred.stream(), banks.stream()).distinct().toList();
   }
 
-  /**
-   * Returns the banks with a seat that are not suspended, or all with a seat if all are suspended.
-   */
-  List<Integer> listCandidates(long nowMillis) {
-    BankSet seats = caller.getRuntime().getHistory().getCommittee().getBanks();
-    List<Integer> seated = order.stream().filter(seats::contains).toList();
-    List<Integer> available =
-        seated.stream().filter(bank -> suspendedUntilMillis[bank] <= nowMillis).toList();
-    return available.isEmpty() ? seated : available;
+  /** Returns whether a correct replica in {@code state} will be writable when the others are. */
+  static boolean isChangingEpoch(Wire.ReplicaState state) {
+    return state == Wire.ReplicaState.REPLICA_STATE_CONFLICT
+        || state == Wire.ReplicaState.REPLICA_STATE_RECOVERING
+        || state == Wire.ReplicaState.REPLICA_STATE_RECONFIGURING;
   }
 
-  /** Probes replicas other than {@code currentBank}, unless the last search is too recent. */
-  void searchReplicas(int currentBank, long nowMillis) {
+  /**
+   * Returns the banks with a seat that are not suspended, or all with a seat if all are suspended,
+   * best first.
+   */
+  List<Integer> listCandidates(long nowMillis) {
+    return groupCandidates(-1, nowMillis).stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Probes replicas other than {@code currentBank}, unless the last search is too recent.
+   *
+   * @param isStandby whether the current replica is changing the epoch
+   */
+  void searchReplicas(int currentBank, boolean isStandby, long nowMillis) {
     if (nowMillis < nextSearchMillis) {
       return;
     }
     nextSearchMillis = nowMillis + addJitter(backoffMillis);
     backoffMillis = Math.min(2 * backoffMillis, MAXIMUM_BACKOFF_MILLIS);
-    List<Integer> candidates =
-        listCandidates(nowMillis).stream().filter(bank -> bank != currentBank).toList();
-    if (!candidates.isEmpty()) {
-      probeReplica(candidates.getFirst());
-    }
-    for (int count = 1; count < Math.min(PARALLEL_PROBE_COUNT, candidates.size()); count++) {
-      probeReplica(candidates.get(1 + Math.floorMod(cursor++, candidates.size() - 1)));
-    }
+    ProbeRound search =
+        startRound(listOthers(currentBank, nowMillis), probes -> selectReplica(probes, isStandby));
+    search.probeBest(PARALLEL_PROBE_COUNT);
+    search.probeOther(cursor++);
   }
 
-  /** Avoids a replica that has asked for that, and selects one of the nearest others at random. */
-  void replaceBusyReplica(int busyBank, long requestedMillis, long nowMillis) {
-    suspendedUntilMillis[busyBank] =
+  /** From time to time, probes the replicas that are preferred to the current one, or nearer. */
+  void searchBetter(int currentBank, long nowMillis) {
+    if (currentBank == order.getFirst() || nowMillis < nextReturnMillis) {
+      return;
+    }
+    returnIntervalMillis = Math.min(2 * returnIntervalMillis, RETURN_INTERVAL_MILLIS);
+    nextReturnMillis = nowMillis + addJitter(returnIntervalMillis);
+    List<Integer> better =
+        groupCandidates(currentBank, nowMillis).stream()
+            .takeWhile(group -> !group.contains(currentBank))
+            .flatMap(List::stream)
+            .toList();
+    Consumer<ProbeRound> selectBetter =
+        probes ->
+            probes.listAnswers(this::isUsable).stream()
+                .findFirst()
+                .ifPresent(answer -> handler.onReplicaFound(answer.bank()));
+    startRound(better, selectBetter).probeBest(PARALLEL_PROBE_COUNT);
+  }
+
+  /**
+   * Leaves {@code currentBank} if other replicas deliver receipts in much less than {@code
+   * waitMillis}. While the whole cluster is slow or stalled, no correct replica claims that.
+   */
+  void searchFaster(int currentBank, LongSupplier waitMillis, long nowMillis) {
+    if (nowMillis < nextComparisonMillis) {
+      return;
+    }
+    nextComparisonMillis = nowMillis + COMPARISON_INTERVAL_MILLIS;
+    Consumer<ProbeRound> selectFaster =
+        probes -> {
+          List<ProbeRound.Answer> faster =
+              probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
+          if (faster.size() >= FASTER_REPLICA_COUNT) {
+            recordFault(currentBank, caller.getLoop().getNowMillis());
+            handler.onReplicaFound(faster.getFirst().bank());
+          }
+        };
+    startRound(listOthers(currentBank, nowMillis), selectFaster).probeBest(COMPARISON_PROBE_COUNT);
+  }
+
+  /** Avoids a replica that has asked for that. */
+  void recordBusy(int bank, long requestedMillis, long nowMillis) {
+    suspendedUntilMillis[bank] =
         nowMillis
             + Math.clamp(
                 requestedMillis, MINIMUM_BUSY_SUSPENSION_MILLIS, MAXIMUM_BUSY_SUSPENSION_MILLIS);
-    nextSearchMillis = nowMillis + NEAR_SEARCH_MILLIS + 1;
-    long number = ++searchNumber;
-    StatusProbes probes = caller.getRuntime().getProbes();
-    Map<Integer, CompletableFuture<Wire.GetStatusResponse>> answers = new LinkedHashMap<>();
-    listCandidates(nowMillis).stream()
-        .filter(bank -> bank != busyBank)
-        .forEach(bank -> answers.put(bank, probes.probeReplica(caller, bank)));
-    Runnable selectReplica =
-        () -> {
-          answers
-              .entrySet()
-              .removeIf(
-                  answer ->
-                      answer.getValue().state() != Future.State.SUCCESS
-                          || !isUsable(answer.getKey(), answer.getValue().resultNow()));
-          List<Integer> nearest =
-              answers.keySet().stream()
-                  .sorted(Comparator.comparingLong(probes::getRoundTripMillis))
-                  .limit(NEAR_REPLICA_COUNT)
-                  .toList();
-          if (number == searchNumber && !nearest.isEmpty()) {
-            handler.onReplicaFound(
-                nearest.get(caller.getLoop().getRandom().nextInt(nearest.size())));
-          }
-        };
-    caller.getLoop().scheduleAt(nowMillis + NEAR_SEARCH_MILLIS, selectReplica);
-  }
-
-  /** Probes the home replica from time to time while another one is in use. */
-  void searchHome(int currentBank, long nowMillis) {
-    int home = order.getFirst();
-    if (currentBank != home && nowMillis >= nextReturnMillis) {
-      nextReturnMillis = nowMillis + addJitter(RETURN_INTERVAL_MILLIS);
-      if (listCandidates(nowMillis).contains(home)) {
-        probeReplica(home);
-      }
-    }
   }
 
   /** Ignores the probes that are outstanding. */
   void stopSearch(long nowMillis) {
-    searchNumber++;
-    nextReturnMillis = nowMillis + addJitter(RETURN_INTERVAL_MILLIS);
+    Stream.of(round, previousRound).filter(Objects::nonNull).forEach(ProbeRound::stop);
+    round = null;
+    previousRound = null;
+    standbyDeadlineMillis = -1;
+    nextReturnMillis = nowMillis + addJitter(returnIntervalMillis);
   }
 
   /** An honest refusal usually holds at every replica, so the next search need not hurry. */
@@ -191,41 +228,97 @@ final class ReplicaSelector {
     Arrays.fill(faultCounts, (byte) 0);
     nextSearchMillis = 0;
     backoffMillis = MINIMUM_BACKOFF_MILLIS;
+    returnIntervalMillis = FIRST_RETURN_INTERVAL_MILLIS;
   }
 
-  private void probeReplica(int bank) {
-    long number = searchNumber;
-    caller
-        .getRuntime()
-        .getProbes()
-        .probeReplica(caller, bank)
-        .whenCompleteAsync(
-            (response, failure) -> {
-              if (number != searchNumber) {
-                return;
-              }
-              if (failure != null) {
+  /** {@code currentBank} is included even if it is suspended. */
+  private List<List<Integer>> groupCandidates(int currentBank, long nowMillis) {
+    BankSet seats = caller.getRuntime().getHistory().getCommittee().getBanks();
+    List<Integer> seated = order.stream().filter(seats::contains).toList();
+    List<Integer> available =
+        seated.stream()
+            .filter(bank -> bank == currentBank || suspendedUntilMillis[bank] <= nowMillis)
+            .toList();
+    Map<Boolean, List<Integer>> byPreference =
+        (available.isEmpty() ? seated : available)
+            .stream()
+                .collect(Collectors.partitioningBy(order.subList(0, preferredCount)::contains));
+    return Stream.concat(
+            byPreference.getOrDefault(true, List.of()).stream().map(List::of),
+            caller
+                .getRuntime()
+                .getDistances()
+                .groupByDistance(caller, byPreference.getOrDefault(false, List.of()))
+                .stream())
+        .toList();
+  }
+
+  private List<Integer> listOthers(int currentBank, long nowMillis) {
+    return listCandidates(nowMillis).stream().filter(bank -> bank != currentBank).toList();
+  }
+
+  /** The last round continues, because a far replica's answer can take longer than the backoff. */
+  private ProbeRound startRound(List<Integer> banks, Consumer<ProbeRound> onProgress) {
+    if (previousRound != null) {
+      previousRound.stop();
+    }
+    previousRound = round;
+    round =
+        new ProbeRound(
+            caller,
+            banks,
+            onProgress,
+            (bank, failure) ->
                 handler.onProbeRefused(
                     bank,
                     Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED,
-                    Caller.describeFailure(failure));
-              } else if (isUsable(bank, response)) {
-                handler.onReplicaFound(bank);
-              } else {
-                handler.onProbeRefused(
-                    bank,
-                    response.getView().getState(),
-                    "not writable: " + response.getView().getState());
-              }
-            },
-            caller.getLoop());
+                    Caller.describeFailure(failure)));
+    return round;
   }
 
-  private boolean isUsable(int bank, Wire.GetStatusResponse response) {
+  private void selectReplica(ProbeRound probes, boolean isStandby) {
+    long nowMillis = caller.getLoop().getNowMillis();
+    List<ProbeRound.Answer> usable = probes.listAnswers(this::isUsable);
+    if (usable.isEmpty()) {
+      if (!isStandby && !probes.isAwaitingAnswers()) {
+        selectStandby(probes);
+      }
+    } else if (isStandby && standbyDeadlineMillis < 0) {
+      standbyDeadlineMillis = nowMillis + STANDBY_GRACE_MILLIS;
+      nextSearchMillis = standbyDeadlineMillis;
+    } else if (!isStandby || nowMillis >= standbyDeadlineMillis) {
+      handler.onReplicaFound(usable.getFirst().bank());
+    }
+  }
+
+  private void selectStandby(ProbeRound probes) {
+    for (ProbeRound.Answer answer : probes.listAnswers(this::isCurrent)) {
+      Wire.ReplicaState state = answer.response().getView().getState();
+      handler.onProbeRefused(answer.bank(), state, "not writable: " + state);
+      if (isChangingEpoch(state)) {
+        handler.onStandbyFound(answer.bank(), state);
+        return;
+      }
+    }
+  }
+
+  private boolean isFaster(ProbeRound.Answer answer, long waitMillis) {
+    long latencyMillis = Integer.toUnsignedLong(answer.response().getReceiptLatencyMillis());
+    long roundTripMillis =
+        caller.getRuntime().getDistances().getRoundTripMillis(caller, answer.bank());
+    return isUsable(answer)
+        && latencyMillis > 0
+        && waitMillis - latencyMillis * 3 / 2 - COMPARISON_MARGIN_MILLIS > roundTripMillis;
+  }
+
+  private boolean isUsable(ProbeRound.Answer answer) {
+    return answer.response().getWritable() && isCurrent(answer);
+  }
+
+  private boolean isCurrent(ProbeRound.Answer answer) {
     Committee committee = caller.getRuntime().getHistory().getCommittee();
-    return response.getWritable()
-        && response.getView().getEpoch() == committee.getEpoch()
-        && committee.getBanks().contains(bank);
+    return answer.response().getView().getEpoch() == committee.getEpoch()
+        && committee.getBanks().contains(answer.bank());
   }
 
   private long addJitter(long millis) {

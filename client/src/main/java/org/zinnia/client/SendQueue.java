@@ -99,6 +99,16 @@ final class SendQueue {
     }
   }
 
+  /** Counts the wait of everything in flight from {@code nowMillis}. */
+  void restartWaits(long nowMillis) {
+    for (int index = start; index < end; index++) {
+      Submission submission = submissions[index];
+      if (submission != null && submission.sentMillis != Submission.NOT_SENT) {
+        submission.sentMillis = nowMillis;
+      }
+    }
+  }
+
   /**
    * Marks the lowest unsent submissions as in flight and returns them.
    *

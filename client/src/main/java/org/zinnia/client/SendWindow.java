@@ -3,9 +3,7 @@ package org.zinnia.client;
 import java.util.random.RandomGenerator;
 import org.zinnia.client.grpc.Limits;
 
-/**
- * Limits the entries in flight on one stream. It doubles with each round trip until an overload.
- */
+/** Limits the entries in flight. It doubles with each round trip until an overload. */
 final class SendWindow {
   private static final int INITIAL_SIZE = 64;
   private static final int MINIMUM_SIZE = 8;
@@ -20,6 +18,14 @@ final class SendWindow {
   private int receiptCount;
   private long resumeMillis;
   private long throttledSinceMillis = -1;
+
+  /** Keeps the size through an outage or a failover, and forgets the refusals. */
+  void restartGrowth() {
+    size = Math.max(size, INITIAL_SIZE);
+    threshold = Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
+    resumeMillis = 0;
+    throttledSinceMillis = -1;
+  }
 
   /** Returns for how long one pause has followed another. */
   long getThrottledMillis(long nowMillis) {
@@ -40,11 +46,14 @@ final class SendWindow {
     }
   }
 
-  /** Halves the window once for each pause, and returns the end of the pause. */
-  long recordRefusal(long retryAfterMillis, long nowMillis, RandomGenerator random) {
+  /** Returns the end of the pause. If {@code isCongestion}, each pause halves the window. */
+  long recordRefusal(
+      boolean isCongestion, long retryAfterMillis, long nowMillis, RandomGenerator random) {
     if (nowMillis >= resumeMillis) {
-      size = Math.max(size / 2, MINIMUM_SIZE);
-      threshold = size;
+      if (isCongestion) {
+        size = Math.max(size / 2, MINIMUM_SIZE);
+        threshold = size;
+      }
       long pauseMillis = Math.clamp(retryAfterMillis, MINIMUM_PAUSE_MILLIS, MAXIMUM_PAUSE_MILLIS);
       if (nowMillis - resumeMillis > THROTTLING_GAP_MILLIS || throttledSinceMillis < 0) {
         throttledSinceMillis = nowMillis;

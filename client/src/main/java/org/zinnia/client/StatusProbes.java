@@ -3,7 +3,6 @@ package org.zinnia.client;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 
@@ -15,11 +14,22 @@ final class StatusProbes {
   private record Probe(long startMillis, CompletableFuture<Wire.GetStatusResponse> response) {}
 
   private final Map<Integer, Probe> probes = new HashMap<>();
-  private final Map<Integer, Long> roundTripMillis = new ConcurrentHashMap<>();
 
-  /** Returns the shortest time in which {@code bank} has answered a probe. */
-  long getRoundTripMillis(int bank) {
-    return roundTripMillis.getOrDefault(bank, Long.MAX_VALUE);
+  /** Asks without sharing the answer, and records the round trip. Runs on the caller's loop. */
+  static CompletableFuture<Wire.GetStatusResponse> requestStatus(Caller caller, int bank) {
+    ClientRuntime runtime = caller.getRuntime();
+    long startMillis = caller.getLoop().getNowMillis();
+    Wire.GetStatusRequest request =
+        Wire.GetStatusRequest.newBuilder().setKnownEpoch(runtime.getHistory().getEpoch()).build();
+    return caller
+        .callReplica(bank, GatewayServiceGrpc.getGetStatusMethod(), request, false, TIMEOUT_MILLIS)
+        .thenApply(
+            response -> {
+              long roundTripMillis = caller.getLoop().getNowMillis() - startMillis;
+              runtime.getDistances().recordRoundTrip(caller, bank, roundTripMillis);
+              caller.acceptView(bank, response.getView());
+              return response;
+            });
   }
 
   /** Runs on the caller's loop. The future completes on any thread. */
@@ -38,17 +48,8 @@ final class StatusProbes {
       }
       probes.put(bank, probe);
     }
-    ClientRuntime runtime = caller.getRuntime();
-    Wire.GetStatusRequest request =
-        Wire.GetStatusRequest.newBuilder().setKnownEpoch(runtime.getHistory().getEpoch()).build();
-    caller
-        .callReplica(bank, GatewayServiceGrpc.getGetStatusMethod(), request, false, TIMEOUT_MILLIS)
-        .thenAccept(
-            response -> {
-              caller.acceptView(bank, response.getView());
-              roundTripMillis.merge(bank, runtime.getNowMillis() - nowMillis, Math::min);
-              probe.response.complete(response);
-            })
+    requestStatus(caller, bank)
+        .thenAccept(probe.response::complete)
         .exceptionally(
             failure -> {
               probe.response.completeExceptionally(failure);

@@ -26,11 +26,15 @@ final class SubmissionTracker
   private static final Logger LOGGER = LoggerFactory.getLogger(SubmissionTracker.class);
   private static final long TICK_MILLIS = 250;
 
-  /** {@code order} has each bank once; the first is the home. */
+  /**
+   * {@code order} has each bank once; the first is the home, and the first {@code preferredCount}
+   * are tried in that order.
+   */
   record Options(
       Credentials credentials,
       GatewayListener listener,
       List<Integer> order,
+      int preferredCount,
       long timeoutMillis,
       long firstSequence,
       Retention retention) {}
@@ -84,7 +88,9 @@ final class SubmissionTracker
         check == null ? null : new IdleCheck(caller, gatewayId, check, this::queueIfPermitted);
     homeBank = options.order.getFirst();
     outbox = new Outbox(caller.getRuntime(), options.credentials, this);
-    sender = new EntrySender(caller, outbox, listener, options.order, options.timeoutMillis);
+    sender =
+        new EntrySender(
+            caller, outbox, listener, options.order, options.preferredCount, options.timeoutMillis);
     auditor = new ReceiptAuditor(caller, this, options.order);
     finalAuditor = new FinalReceiptAuditor(caller, options.order, this::reopenSubmission);
     gapFiller = new GapFiller(caller, registry, gatewayId);

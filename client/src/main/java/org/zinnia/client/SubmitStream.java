@@ -16,13 +16,20 @@ final class SubmitStream {
 
   private final ShapedCall<Wire.SubmitRequest, Wire.SubmitResponse> call;
 
-  SendWindow window = new SendWindow();
-
   /** Assumed until the first response, so that a new connection costs no extra round trip. */
   boolean isWritable = true;
 
+  /** The replica's last claim, which is ACTIVE until its first response. */
+  Wire.ReplicaState state = Wire.ReplicaState.REPLICA_STATE_ACTIVE;
+
+  /** Whether the replica is not writable, but takes entries for the end of its replay. */
+  boolean holdsEntries;
+
+  /** A refusal of a lookup pauses only the lookups. */
+  long nextLookupMillis;
+
   long lastReceiptMillis;
-  long lastLookupAnswerMillis;
+  long lookupSilenceStartMillis;
 
   private long lastRequestMillis;
 
@@ -51,6 +58,10 @@ final class SubmitStream {
             .setKnownEpoch(runtime.getHistory().getEpoch())
             .setWithWinnerPaths(true)
             .build());
+  }
+
+  boolean acceptsEntries() {
+    return isWritable || holdsEntries;
   }
 
   long getNextRequestMillis() {

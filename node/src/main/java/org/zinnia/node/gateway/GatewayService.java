@@ -9,6 +9,7 @@ import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.branch.LateCertificateRecorder;
+import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.CallFailures;
 import org.zinnia.node.gateway.common.Caller;
 import org.zinnia.node.gateway.common.ChainAccess;
@@ -45,10 +46,11 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     ReplicaViews views = new ReplicaViews(host);
     ChainAccess chain = new ChainAccess(host);
     BranchRegistry branches = new BranchRegistry(chain);
-    intake = new Intake(host, views, chain);
+    BacklogPhase backlog = new BacklogPhase();
+    intake = new Intake(host, views, chain, backlog);
     queries = new StateQueries(host, views, chain, branches);
     accounting = new ReceiptAccounting(host, views, chain, branches);
-    events = new EventStreams(host, views, chain, branches);
+    events = new EventStreams(host, views, chain, branches, backlog);
     host.addListener(intake);
     host.addListener(new LateCertificateRecorder(host.getHead(), branches, queryThreads));
     // A change between the construction of the intake and its registration would be missed.
@@ -139,7 +141,12 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   @Override
   public void getStatus(
       Wire.GetStatusRequest request, StreamObserver<Wire.GetStatusResponse> responses) {
-    answerQuery(responses, () -> queries.getStatus(request));
+    answerQuery(
+        responses,
+        () ->
+            queries.getStatus(request).toBuilder()
+                .setReceiptLatencyMillis(intake.getLatencyMillis())
+                .build());
   }
 
   @Override

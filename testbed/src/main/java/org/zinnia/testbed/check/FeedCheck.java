@@ -24,7 +24,9 @@ final class FeedCheck {
   private int highestEpoch;
   private long lastBatchMicros;
   private final Set<EventKey> events = new HashSet<>();
+  private final Map<BlockId, Long> deliveryMicrosByBlock = new HashMap<>();
   private long deliveredHeight;
+  private long lastReversalMicros;
 
   private record EventKey(int gateway, long sequence, BlockId block) {}
 
@@ -38,10 +40,24 @@ final class FeedCheck {
     if (event.isReversal()) {
       events.remove(key);
       reversals.put(key, event);
+      lastReversalMicros = event.timeMicros();
     } else {
       events.add(key);
+      deliveryMicrosByBlock.put(key.block, event.timeMicros());
       highestEpoch = Math.max(highestEpoch, event.block().epoch());
     }
+  }
+
+  boolean isFinalFeed() {
+    return isFinalFeed;
+  }
+
+  long getLastReversalMicros() {
+    return lastReversalMicros;
+  }
+
+  Map<BlockId, Long> getDeliveryMicrosByBlock() {
+    return deliveryMicrosByBlock;
   }
 
   void setCursor(GatewayRecord.FeedCursor cursor) {

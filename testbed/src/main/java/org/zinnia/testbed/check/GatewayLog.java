@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
@@ -59,6 +60,10 @@ final class GatewayLog {
 
   TransferTable getTransfers() {
     return transfers;
+  }
+
+  List<FeedCheck> listFeeds() {
+    return Stream.concat(feeds.values().stream(), finalFeeds.values().stream()).toList();
   }
 
   FeedCheck getFeed(int bank, boolean isFinalFeed) {

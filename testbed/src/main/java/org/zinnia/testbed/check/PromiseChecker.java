@@ -29,6 +29,7 @@ public final class PromiseChecker {
               .thenComparingLong(block -> block.id().height()));
   private final SameViewDetector sameViews = new SameViewDetector();
   private final DivergenceCounter divergence = new DivergenceCounter();
+  private final AccountingTimes accounting = new AccountingTimes();
   private final GatewayLog log;
   private final RunWindow window;
   private long evidenceBytes;
@@ -91,7 +92,14 @@ public final class PromiseChecker {
         window,
         verdicts,
         traffic,
-        RecoveryFigures.compute(input, window, honestTimelines, traffic, resumeMicrosByEpoch),
+        RecoveryFigures.compute(
+            input,
+            window,
+            honestTimelines,
+            traffic,
+            resumeMicrosByEpoch,
+            accounting,
+            log.listFeeds()),
         CatchUpFigures.compute(input, window, timelines, divergence),
         seatChanges.listPauseSeconds(resumeMicrosByEpoch),
         computeCost(honestTimelines),
@@ -120,6 +128,7 @@ public final class PromiseChecker {
   private void noteReceiptTime(GatewayRecord.Saved saved) {
     firstReceiptMicros.merge(saved.block(), saved.timeMicros(), Math::min);
     TransferTable.Row transfer = log.getTransfers().findTransfer(saved.gateway(), saved.sequence());
+    accounting.addReceipt(saved, transfer != null && transfer.getSavedMicros() != 0);
     if (transfer != null
         && (transfer.getSavedMicros() == 0 || saved.timeMicros() < transfer.getSavedMicros())) {
       transfer.setSavedMicros(saved.timeMicros());

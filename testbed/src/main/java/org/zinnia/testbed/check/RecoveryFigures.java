@@ -23,6 +23,8 @@ public record RecoveryFigures(
     @Nullable Double detectionSeconds,
     @Nullable Double recoverySeconds,
     @Nullable Double backlogClearedSeconds,
+    @Nullable Double receiptsReplacedSeconds,
+    @Nullable Double feedsCurrentSeconds,
     boolean isDetectedEarly,
     long resyncBytes) {
 
@@ -32,7 +34,9 @@ public record RecoveryFigures(
       RunWindow window,
       List<StatusTimeline> honestTimelines,
       TrafficFigures traffic,
-      NavigableMap<Integer, Long> resumeMicrosByEpoch) {
+      NavigableMap<Integer, Long> resumeMicrosByEpoch,
+      AccountingTimes accounting,
+      List<FeedCheck> feeds) {
     Scenario.TimedEvent exposure =
         input.scenario() == null ? null : findExposure(input.scenario().events());
     long originMicros = exposure == null ? window.startMicros() : window.toMicros(exposure);
@@ -44,7 +48,7 @@ public record RecoveryFigures(
             .max()
             .orElse(0);
     if (exposure == null) {
-      return new RecoveryFigures(null, null, null, false, resyncBytes);
+      return new RecoveryFigures(null, null, null, null, null, false, resyncBytes);
     }
     Long detectionMicros =
         honestTimelines.stream()
@@ -63,6 +67,8 @@ public record RecoveryFigures(
         toSeconds(detectionMicros, originMicros),
         toSeconds(resumeMicros, originMicros),
         toSeconds(backlogEndMicros, originMicros),
+        toSeconds(accounting.getLastReplacementMicros(), originMicros),
+        toSeconds(accounting.findFeedsCurrentMicros(feeds), originMicros),
         honestTimelines.stream()
             .flatMap(timeline -> timeline.getSamples().stream())
             .anyMatch(sample -> sample.isFrozen() && sample.timeMicros() < originMicros),

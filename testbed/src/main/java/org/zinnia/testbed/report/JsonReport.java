@@ -100,6 +100,8 @@ public final class JsonReport {
         .put("detection_s", roundFigure(recovery.detectionSeconds()))
         .put("recovery_s", roundFigure(recovery.recoverySeconds()))
         .put("backlog_cleared_s", roundFigure(recovery.backlogClearedSeconds()))
+        .put("receipts_replaced_s", roundFigure(recovery.receiptsReplacedSeconds()))
+        .put("feeds_current_s", roundFigure(recovery.feedsCurrentSeconds()))
         .put("resync_bytes", recovery.resyncBytes())
         .put("divergent_bytes", result.catchUp().divergentBytes())
         .put("displaced_block_count", result.catchUp().displacedBlockCount())

@@ -61,6 +61,17 @@ public final class ReplicaViews {
     return host.isWritable(status);
   }
 
+  /** Returns whether the replica has a seat in a decided epoch, and is applying the decision. */
+  public boolean canHoldEntries(ReplicaStatus status) {
+    ReplicaStatus.Recovery recovery = status.recovery();
+    return (status.state() == ReplicaState.RECOVERING
+            || status.state() == ReplicaState.RECONFIGURING)
+        && recovery != null
+        && (recovery.phase() == ReplicaStatus.Phase.RECONCILING
+            || recovery.phase() == ReplicaStatus.Phase.REPLAYING)
+        && host.findLocalSeat(status) != null;
+  }
+
   /** Throws while the replica is catching up, when its answers could be outdated without a mark. */
   public ChainHead getReadableHead() {
     ReplicaStatus status = host.getStatus();

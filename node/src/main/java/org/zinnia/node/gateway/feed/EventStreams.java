@@ -17,6 +17,7 @@ import org.zinnia.history.feed.FeedCursor;
 import org.zinnia.history.feed.FeedFilter;
 import org.zinnia.history.feed.FeedReader;
 import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.CallFailures;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.FairQueue;
@@ -32,6 +33,10 @@ public final class EventStreams implements AutoCloseable {
   private static final int THREAD_COUNT = 2;
   private static final int MAXIMUM_STREAMS_PER_BANK = 16;
   private static final long POLL_INTERVAL_MILLIS = 50;
+
+  /** While a backlog is admitted, a stream only advances enough to keep its caller. */
+  private static final long DEFERRED_INTERVAL_MILLIS = 500;
+
   private static final long HEARTBEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A stream waits this long for missing data, such as the blocks of a presented certificate. */
@@ -43,6 +48,7 @@ public final class EventStreams implements AutoCloseable {
   private final ReplicaViews views;
   private final ChainAccess chain;
   private final BranchRegistry branches;
+  private final BacklogPhase backlog;
   private final ScheduledThreadPoolExecutor threads =
       GatewayThreads.createScheduler("zinnia-gateway-events", THREAD_COUNT);
   private final FairQueue turns = new FairQueue(threads, THREAD_COUNT);
@@ -50,7 +56,12 @@ public final class EventStreams implements AutoCloseable {
   private final AtomicLongArray bankUnreadBytes = new AtomicLongArray(Ids.MAXIMUM_BANK_COUNT);
 
   public EventStreams(
-      ReplicaHost host, ReplicaViews views, ChainAccess chain, BranchRegistry branches) {
+      ReplicaHost host,
+      ReplicaViews views,
+      ChainAccess chain,
+      BranchRegistry branches,
+      BacklogPhase backlog) {
+    this.backlog = backlog;
     this.host = host;
     this.views = views;
     this.chain = chain;
@@ -125,8 +136,11 @@ public final class EventStreams implements AutoCloseable {
         if (!responses.isCancelled()) {
           if (responses.isReady()) {
             setUnreadBytes(0);
+            long delayMillis = sendBatch() ? 0 : POLL_INTERVAL_MILLIS;
             threads.schedule(
-                this::queueTurn, sendBatch() ? 0 : POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                this::queueTurn,
+                backlog.isDeferringReads() ? DEFERRED_INTERVAL_MILLIS : delayMillis,
+                TimeUnit.MILLISECONDS);
           } else {
             suspendSending();
           }

@@ -25,6 +25,7 @@ import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.io.NettyTransport;
+import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.ReplicaViews;
@@ -66,6 +67,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final SessionTable sessions;
   private final Responder responder;
   private final Batcher batcher;
+  private final ReceiptLookup lookup;
+  private final BacklogPhase backlog;
 
   /** Core thread only: the committed blocks that no head has proven yet. */
   private final List<CommittedBlock> committedBlocks = new ArrayList<>();
@@ -73,8 +76,10 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private volatile boolean isAloneOnFallback;
   private ReplicaState announcedState;
   private int announcedEpoch;
+  private boolean holdsEntries;
 
-  public Intake(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
+  public Intake(ReplicaHost host, ReplicaViews views, ChainAccess chain, BacklogPhase backlog) {
+    this.backlog = backlog;
     this.host = host;
     this.views = views;
     thread =
@@ -86,15 +91,20 @@ public final class Intake implements ReplicaListener, AutoCloseable {
             .next();
     sessions = new SessionTable(views);
     responder = new Responder(host, pending, sessions);
-    ReceiptLookup lookup =
-        new ReceiptLookup(host, chain, responder, lookupThread, this::executeTask);
+    lookup = new ReceiptLookup(host, chain, responder, backlog, lookupThread, this::executeTask);
     batcher =
         new Batcher(host, pending, sessions, responder, lookup, redirector, this::executeTask);
-    announcedState = host.getStatus().state();
-    announcedEpoch = host.getStatus().epoch();
+    ReplicaStatus status = host.getStatus();
+    announcedState = status.state();
+    announcedEpoch = status.epoch();
     thread.scheduleWithFixedDelay(() -> runTask(this::enforceLimits), 1, 1, TimeUnit.SECONDS);
     thread.scheduleWithFixedDelay(
         () -> runTask(() -> batcher.retryUncommittedEntries(announcedEpoch)),
+        RETRY_INTERVAL_MILLIS,
+        RETRY_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+    thread.scheduleWithFixedDelay(
+        () -> runTask(this::updateBacklog),
         RETRY_INTERVAL_MILLIS,
         RETRY_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
@@ -107,6 +117,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   public EventLoop getLoop() {
     return thread;
+  }
+
+  /** Returns the recent time from an entry's arrival to its receipt, or 0. Any thread. */
+  public int getLatencyMillis() {
+    return responder.getLatency().getLatencyMillis(getTimeMillis());
   }
 
   void openSession(SubmitSession session) {
@@ -173,7 +188,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private void runTask(Runnable task) {
     try {
       task.run();
-      sessions.sendResponses(host.getHead(), announcedState);
+      sessions.sendResponses(host.getHead(), announcedState, holdsEntries);
     } catch (RuntimeException exception) {
       LOGGER.error("a gateway task failed; its entries will expire", exception);
     }
@@ -194,16 +209,33 @@ public final class Intake implements ReplicaListener, AutoCloseable {
         host.getConfig().batchIntervalMillis(),
         TimeUnit.MILLISECONDS);
     ReplicaStatus status = host.getStatus();
-    boolean isWritable = views.isWritable(status);
+    // Held entries wait for announceStatus, which sees every change of the status in order.
+    int epoch = holdsEntries ? announcedEpoch : status.epoch();
+    Batcher.Mode mode =
+        holdsEntries
+            ? Batcher.Mode.HOLDING
+            : views.isWritable(status) ? Batcher.Mode.WRITING : Batcher.Mode.REFUSING;
     long nowMillis = getTimeMillis();
-    batcher.addQueuedEntries(status.epoch(), nowMillis);
+    startInterval(epoch, nowMillis);
     for (; count > 0; count--) {
-      handleRequest(requests.remove(), isWritable, status.epoch(), nowMillis);
+      handleRequest(requests.remove(), mode, epoch, nowMillis);
     }
-    batcher.flushRequests(status.epoch());
+    batcher.flushRequests(epoch);
+    updateBacklog();
   }
 
-  private void handleRequest(QueuedRequest queued, boolean isWritable, int epoch, long nowMillis) {
+  private void startInterval(int epoch, long nowMillis) {
+    pending.startInterval(holdsEntries ? 0 : backlog.takeBatchLimit(), backlog.isActive());
+    batcher.addQueuedEntries(epoch, nowMillis);
+  }
+
+  private void updateBacklog() {
+    if (backlog.recordQueue(pending.hasQueuedEntries(), getTimeMillis())) {
+      lookup.resumeSweeps();
+    }
+  }
+
+  private void handleRequest(QueuedRequest queued, Batcher.Mode mode, int epoch, long nowMillis) {
     SubmitSession session = queued.session;
     if (queued.request == null) {
       sessions.beginResponse(session).recordEndOfInput();
@@ -213,7 +245,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
       }
       session.recordRequest(queued.request);
       try {
-        batcher.addRequest(session, queued.request, isWritable, epoch, nowMillis);
+        batcher.addRequest(session, queued.request, mode, epoch, nowMillis);
       } catch (InvalidDataException exception) {
         sessions.closeSession(
             session, Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
@@ -222,7 +254,16 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   private void announceStatus(ReplicaStatus status) {
-    if (status.state() == announcedState && status.epoch() == announcedEpoch) {
+    long nowMillis = getTimeMillis();
+    boolean canHold = views.canHoldEntries(status);
+    if (status.isWritable()) {
+      backlog.recordWritable(status.epoch(), nowMillis);
+    } else {
+      backlog.recordUnwritable(canHold, nowMillis);
+    }
+    if (status.state() == announcedState
+        && status.epoch() == announcedEpoch
+        && canHold == holdsEntries) {
       return;
     }
     // An epoch change drops the unordered batches.
@@ -233,15 +274,22 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     }
     announcedState = status.state();
     announcedEpoch = status.epoch();
+    holdsEntries = canHold;
     sessions.beginAllResponses();
+    if (pending.hasQueuedEntries()) {
+      startInterval(announcedEpoch, nowMillis);
+      batcher.flushRequests(announcedEpoch);
+    }
   }
 
   private void updateRedirector() {
     ReplicaStatus status = host.getStatus();
     Committee committee = status.committee();
+    // Every replica's links are full while the backlog of an outage is admitted.
+    boolean isSteady = status.isWritable() && !backlog.isActive();
     List<LinkLoad> loads =
         host.getTransport().listConnections().stream()
-            .filter(connection -> status.isWritable() && isSeated(committee, connection))
+            .filter(connection -> isSteady && isSeated(committee, connection))
             .map(PeerConnection::load)
             .toList();
     redirector.updateShare(loads, committee.getSize(), status.entryCount(), isAloneOnFallback);
@@ -255,19 +303,22 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   private void enforceLimits() {
     long nowMillis = getTimeMillis();
-    for (PendingEntry entry : pending.listEntries(entry -> entry.hasExpired(nowMillis))) {
+    for (PendingEntry entry : pending.listEntries(entry -> entry.hasExpired(backlog, nowMillis))) {
       responder.refuseEntry(
           entry,
           entry.stage == PendingEntry.Stage.QUEUED
               ? Wire.Refusal.Reason.REASON_OVERLOADED
               : Wire.Refusal.Reason.REASON_EXPIRED);
     }
-    pending.decayLimit();
+    if (!backlog.isInOutage()) {
+      pending.decayLimit();
+    }
+    pending.removeAnsweredEntries();
     sessions.closeFinishedSessions();
     sessions.closeSlowSessions();
   }
 
-  private static long getTimeMillis() {
+  static long getTimeMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

@@ -1,6 +1,7 @@
 package org.zinnia.node.gateway.submit;
 
 import com.google.protobuf.ByteString;
+import org.zinnia.node.gateway.common.BacklogPhase;
 
 /**
  * A sequence number for which a stream awaits a receipt. Only the intake thread uses the mutable
@@ -23,10 +24,14 @@ final class PendingEntry {
     }
   }
 
+  /** Below the 9 s after which the client library leaves a replica that omits an entry. */
+  private static final long BACKLOG_QUEUE_TIMEOUT_MILLIS = 6_000;
+
   private static final byte[] NO_ENTRY = {};
 
   final int gatewayId;
   final long sequence;
+  final long arrivalMillis;
 
   Stage stage;
   long stageStartMillis;
@@ -46,6 +51,7 @@ final class PendingEntry {
   PendingEntry(SubmitSession session, long sequence, Stage stage, long nowMillis) {
     this.gatewayId = session.getPrincipal().gatewayId();
     this.sequence = sequence;
+    this.arrivalMillis = nowMillis;
     this.stage = stage;
     this.stageStartMillis = nowMillis;
     this.session = session;
@@ -55,7 +61,11 @@ final class PendingEntry {
     return stage == Stage.LOOKUP;
   }
 
-  boolean hasExpired(long nowMillis) {
+  boolean hasExpired(BacklogPhase backlog, long nowMillis) {
+    if (stage == Stage.QUEUED && backlog.isActive()) {
+      long startMillis = Math.max(stageStartMillis, backlog.getResumeMillis());
+      return !backlog.isInOutage() && nowMillis - startMillis > BACKLOG_QUEUE_TIMEOUT_MILLIS;
+    }
     return nowMillis - stageStartMillis > stage.timeoutMillis;
   }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,9 @@ import org.zinnia.node.gateway.submit.PendingEntry.Stage;
 
 /**
  * The entries and lookups without an answer, and the limits on their number. The limit on batched
- * entries follows the recent commit rate. As many again may wait in a queue, which absorbs a burst
- * and keeps the batches full. A longer overload causes refusals instead of a queue that outlasts
- * the clients' timeouts. Intake thread only.
+ * entries follows the recent commit rate. As many again may wait in the gateways' queues, which
+ * absorb a burst, keep the batches full, and take turns. A longer overload causes refusals instead
+ * of a queue that outlasts the clients' timeouts. Intake thread only.
  */
 final class PendingTable {
   /** Every replica verifies what all replicas admit, so the floors count once for each member. */
@@ -24,19 +25,37 @@ final class PendingTable {
   private static final int MINIMUM_QUEUE_LIMIT = 2_048;
 
   private static final int MAXIMUM_ENTRY_COUNT = 131_072;
+
+  /** The rest of the table stays free for the gateways that are below their share. */
+  private static final int BACKLOG_QUEUE_LIMIT = MAXIMUM_ENTRY_COUNT / 2;
+
   private static final int MAXIMUM_LOOKUP_COUNT = 262_144;
   private static final int MINIMUM_GATEWAY_SHARE = 1;
 
-  private final Int2ObjectOpenHashMap<Long2ObjectOpenHashMap<PendingEntry>> byGateway =
-      new Int2ObjectOpenHashMap<>();
+  private static final class GatewayEntries {
+    final Long2ObjectOpenHashMap<PendingEntry> bySequence = new Long2ObjectOpenHashMap<>();
 
-  /** In order of arrival. It can still hold entries that have been answered. */
-  private final Queue<PendingEntry> queue = new ArrayDeque<>();
+    /** In order of arrival. It can still hold entries that have been answered. */
+    final Queue<PendingEntry> queue = new ArrayDeque<>();
+
+    final int[] countsByStage = new int[Stage.values().length];
+
+    int getCount(Stage stage) {
+      return countsByStage[stage.ordinal()];
+    }
+  }
+
+  private final Int2ObjectOpenHashMap<GatewayEntries> byGateway = new Int2ObjectOpenHashMap<>();
+
+  /** Each gateway whose queue is not empty, once. */
+  private final Queue<GatewayEntries> turns = new ArrayDeque<>();
 
   private final int[] countsByStage = new int[Stage.values().length];
   private int entryLimit = MINIMUM_ENTRY_LIMIT;
   private int receiptCount;
   private int previousReceiptCount;
+  private int batchBudget = Integer.MAX_VALUE;
+  private boolean acceptsBacklog;
 
   /** Any thread may read it. */
   private volatile boolean hasEntries;
@@ -46,8 +65,8 @@ final class PendingTable {
   }
 
   @Nullable PendingEntry findEntry(int gatewayId, long sequence) {
-    Long2ObjectOpenHashMap<PendingEntry> entries = byGateway.get(gatewayId);
-    return entries == null ? null : entries.get(sequence);
+    GatewayEntries entries = byGateway.get(gatewayId);
+    return entries == null ? null : entries.bySequence.get(sequence);
   }
 
   boolean isPending(PendingEntry entry) {
@@ -55,64 +74,93 @@ final class PendingTable {
   }
 
   boolean hasQueuedEntries() {
-    return !queue.isEmpty();
+    return getCount(Stage.QUEUED) > 0;
   }
 
   boolean hasLookupCapacity(int gatewayId) {
-    return countEntries(gatewayId) < Limits.MAXIMUM_GATEWAY_PENDING_COUNT
-        && getCount(Stage.LOOKUP) < MAXIMUM_LOOKUP_COUNT;
+    return !isFull(byGateway.get(gatewayId)) && getCount(Stage.LOOKUP) < MAXIMUM_LOOKUP_COUNT;
   }
 
   /**
-   * Returns the stage of a new entry, or null to refuse it. A gateway below its equal share skips
-   * the queue, so that none is starved.
+   * Begins a batch interval.
+   *
+   * @param batchBudget the most entries that become batched in it
+   * @param acceptsBacklog whether the queues may grow to hold the backlog of an outage
+   */
+  void startInterval(int batchBudget, boolean acceptsBacklog) {
+    this.batchBudget = batchBudget;
+    this.acceptsBacklog = acceptsBacklog;
+  }
+
+  /**
+   * Returns the stage of a new entry, or null to refuse it. A gateway below its equal share is
+   * exempt from the limits, so that none is starved, but never overtakes its own queue.
    */
   @Nullable Stage selectStage(int gatewayId, int sessionCount) {
-    int gatewayCount = countEntries(gatewayId);
-    if (gatewayCount >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT
+    GatewayEntries entries = byGateway.get(gatewayId);
+    if (isFull(entries)
         || getCount(Stage.BATCHED) + getCount(Stage.QUEUED) >= MAXIMUM_ENTRY_COUNT) {
       return null;
     }
+    int queuedCount = entries == null ? 0 : entries.getCount(Stage.QUEUED);
+    int batchedCount = entries == null ? 0 : entries.getCount(Stage.BATCHED);
     int share = Math.max(MINIMUM_GATEWAY_SHARE, entryLimit / Math.max(1, sessionCount));
-    if (gatewayCount < share || (queue.isEmpty() && getCount(Stage.BATCHED) < entryLimit)) {
+    boolean isBelowShare = queuedCount + batchedCount < share;
+    if (batchBudget > 0
+        && queuedCount == 0
+        && (isBelowShare || (!hasQueuedEntries() && getCount(Stage.BATCHED) < entryLimit))) {
       return Stage.BATCHED;
     }
-    return queue.size() < Math.max(entryLimit, MINIMUM_QUEUE_LIMIT) ? Stage.QUEUED : null;
+    int queueLimit =
+        acceptsBacklog ? BACKLOG_QUEUE_LIMIT : Math.max(entryLimit, MINIMUM_QUEUE_LIMIT);
+    return isBelowShare || getCount(Stage.QUEUED) < queueLimit ? Stage.QUEUED : null;
   }
 
   /**
-   * Returns the oldest queued entry, now counted as batched, or null if there is none or no
-   * capacity.
+   * Returns the oldest queued entry of the next gateway, now counted as batched, or null if there
+   * is none or no capacity.
    */
   @Nullable PendingEntry promoteQueuedEntry(long nowMillis) {
-    while (!queue.isEmpty() && !isPending(queue.element())) {
-      queue.remove();
+    while (batchBudget > 0 && getCount(Stage.BATCHED) < entryLimit && !turns.isEmpty()) {
+      GatewayEntries entries = turns.remove();
+      PendingEntry entry = entries.queue.poll();
+      while (entry != null && !isPending(entry)) {
+        entry = entries.queue.poll();
+      }
+      if (!entries.queue.isEmpty()) {
+        turns.add(entries);
+      }
+      if (entry != null) {
+        updateCounts(entry, -1);
+        entry.stage = Stage.BATCHED;
+        entry.stageStartMillis = nowMillis;
+        updateCounts(entry, 1);
+        batchBudget--;
+        return entry;
+      }
     }
-    PendingEntry entry = getCount(Stage.BATCHED) < entryLimit ? queue.poll() : null;
-    if (entry != null) {
-      updateCounts(entry, -1);
-      entry.stage = Stage.BATCHED;
-      entry.stageStartMillis = nowMillis;
-      updateCounts(entry, 1);
-    }
-    return entry;
+    return null;
   }
 
   /** The sequence number must not be pending. */
   void addEntry(PendingEntry entry) {
-    byGateway
-        .computeIfAbsent(entry.gatewayId, _ -> new Long2ObjectOpenHashMap<>())
-        .put(entry.sequence, entry);
+    GatewayEntries entries = byGateway.computeIfAbsent(entry.gatewayId, _ -> new GatewayEntries());
+    entries.bySequence.put(entry.sequence, entry);
     updateCounts(entry, 1);
-    if (entry.stage == Stage.QUEUED) {
-      queue.add(entry);
+    if (entry.stage == Stage.BATCHED) {
+      batchBudget--;
+    } else if (entry.stage == Stage.QUEUED) {
+      if (entries.queue.isEmpty()) {
+        turns.add(entries);
+      }
+      entries.queue.add(entry);
     }
   }
 
   /** Returns false if {@code entry} has been answered or replaced. */
   boolean removeEntry(PendingEntry entry) {
-    Long2ObjectOpenHashMap<PendingEntry> entries = byGateway.get(entry.gatewayId);
-    boolean isRemoved = entries != null && entries.remove(entry.sequence, entry);
+    GatewayEntries entries = byGateway.get(entry.gatewayId);
+    boolean isRemoved = entries != null && entries.bySequence.remove(entry.sequence, entry);
     if (isRemoved) {
       updateCounts(entry, -1);
     }
@@ -121,7 +169,7 @@ final class PendingTable {
 
   List<PendingEntry> listEntries(Predicate<PendingEntry> filter) {
     return byGateway.values().stream()
-        .flatMap(entries -> entries.values().stream())
+        .flatMap(entries -> entries.bySequence.values().stream())
         .filter(filter)
         .toList();
   }
@@ -134,17 +182,30 @@ final class PendingTable {
     entryLimit = Math.max(entryLimit, ++receiptCount + previousReceiptCount);
   }
 
-  /** Call once a second. */
+  /**
+   * Call once a second, except during an outage. A second in which entries were batched and none
+   * was answered is a stall, which says nothing about the capacity either.
+   */
   void decayLimit() {
-    previousReceiptCount = receiptCount;
-    receiptCount = 0;
-    entryLimit = Math.max(MINIMUM_ENTRY_LIMIT, entryLimit - entryLimit / 8);
-    byGateway.values().removeIf(Long2ObjectOpenHashMap::isEmpty);
+    if (receiptCount > 0 || !hasEntries) {
+      previousReceiptCount = receiptCount;
+      receiptCount = 0;
+      entryLimit = Math.max(MINIMUM_ENTRY_LIMIT, entryLimit - entryLimit / 8);
+    }
+  }
+
+  /** Frees the memory of answered entries and idle gateways. */
+  void removeAnsweredEntries() {
+    turns.forEach(entries -> entries.queue.removeIf(entry -> !isPending(entry)));
+    turns.removeIf(entries -> entries.queue.isEmpty());
+    byGateway.values().removeIf(entries -> entries.bySequence.isEmpty());
   }
 
   private void updateCounts(PendingEntry entry, int difference) {
     entry.session.addPendingCount(difference);
-    countsByStage[entry.stage.ordinal()] += difference;
+    int stageIndex = entry.stage.ordinal();
+    Objects.requireNonNull(byGateway.get(entry.gatewayId)).countsByStage[stageIndex] += difference;
+    countsByStage[stageIndex] += difference;
     boolean hasAny = getCount(Stage.BATCHED) > 0;
     if (hasAny != hasEntries) {
       hasEntries = hasAny;
@@ -155,8 +216,7 @@ final class PendingTable {
     return countsByStage[stage.ordinal()];
   }
 
-  private int countEntries(int gatewayId) {
-    Long2ObjectOpenHashMap<PendingEntry> entries = byGateway.get(gatewayId);
-    return entries == null ? 0 : entries.size();
+  private static boolean isFull(@Nullable GatewayEntries entries) {
+    return entries != null && entries.bySequence.size() >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
   }
 }

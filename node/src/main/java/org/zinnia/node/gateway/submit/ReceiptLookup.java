@@ -15,6 +15,7 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.history.receipt.BlockResults;
+import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockProof;
@@ -22,7 +23,9 @@ import org.zinnia.protocol.entry.Ids;
 
 /**
  * Finds the receipts of used sequence numbers on its own thread. It sweeps the heights upward, and
- * new lookups join the sweep, so the cost per receipt falls as the load rises.
+ * new lookups join the sweep, so the cost per receipt falls as the load rises. Resubmitted entries
+ * have a sweep of their own, which takes turns with that of the lookups, and runs alone while a
+ * recovery's backlog is admitted. The lookups of displaced receipts accumulate meanwhile.
  */
 public final class ReceiptLookup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReceiptLookup.class);
@@ -35,15 +38,23 @@ public final class ReceiptLookup {
 
   private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private static final class Lane {
+    final Queue<List<PendingEntry>> queue = new ConcurrentLinkedQueue<>();
+
+    /** Lookup thread only. */
+    final LookupSweep<PendingEntry> sweep = new LookupSweep<>();
+  }
+
   private final ReplicaHost host;
   private final ChainAccess chain;
   private final Responder responder;
   private final Executor lookupThread;
   private final Executor intakeThread;
-  private final Queue<List<PendingEntry>> queue = new ConcurrentLinkedQueue<>();
+  private final BacklogPhase backlog;
+  private final Lane resubmissions = new Lane();
+  private final Lane lookups = new Lane();
 
   // Lookup thread only.
-  private final LookupSweep<PendingEntry> sweep = new LookupSweep<>();
   private final List<Runnable> answers = new ArrayList<>();
 
   private long lastFlushNanos = System.nanoTime();
@@ -52,11 +63,13 @@ public final class ReceiptLookup {
       ReplicaHost host,
       ChainAccess chain,
       Responder responder,
+      BacklogPhase backlog,
       Executor lookupThread,
       Executor intakeThread) {
     this.host = host;
     this.chain = chain;
     this.responder = responder;
+    this.backlog = backlog;
     this.lookupThread = lookupThread;
     this.intakeThread = intakeThread;
   }
@@ -69,24 +82,33 @@ public final class ReceiptLookup {
         block.getPath(leafIndex));
   }
 
-  /** An entry for which a read fails is refused as expired. */
-  void queueEntries(List<PendingEntry> entries) {
-    queue.add(entries);
-    lookupThread.execute(this::answerNextBlock);
+  /** Takes submitted entries whose numbers are used. One whose read fails is refused as expired. */
+  void queueResubmissions(List<PendingEntry> entries) {
+    resubmissions.queue.add(entries);
+    resumeSweeps();
   }
 
-  /** Each block is a task of its own, so that a shutdown does not wait for the sweep. */
-  private void answerNextBlock() {
-    for (int count = queue.size(); count > 0; count--) {
-      readEntries(queue.remove(), this::groupByHeight);
-    }
-    LookupSweep.Step<PendingEntry> step = sweep.pollStep();
-    if (step != null) {
-      readEntries(step.lookups(), entries -> answerEntries(step.height(), entries));
-      lookupThread.execute(this::answerNextBlock);
+  /** A lookup whose read fails is refused as expired. */
+  void queueLookups(List<PendingEntry> entries) {
+    lookups.queue.add(entries);
+    resumeSweeps();
+  }
+
+  /** Call this when reads are no longer deferred. */
+  void resumeSweeps() {
+    lookupThread.execute(this::answerNextBlocks);
+  }
+
+  /** Each step is a task of its own, so that a shutdown does not wait for the sweep. */
+  private void answerNextBlocks() {
+    boolean hasResubmissions = advanceLane(resubmissions);
+    boolean hasLookups = !backlog.isDeferringReads() && advanceLane(lookups);
+    if (hasResubmissions || hasLookups) {
+      resumeSweeps();
     }
     if (!answers.isEmpty()
-        && (sweep.getBlockCount() == 0
+        && ((hasResubmissions ? resubmissions : lookups).sweep.getBlockCount() == 0
+            || !(hasResubmissions || hasLookups)
             || answers.size() >= FLUSH_ANSWER_COUNT
             || System.nanoTime() - lastFlushNanos >= FLUSH_INTERVAL_NANOS)) {
       List<Runnable> flushed = List.copyOf(answers);
@@ -94,6 +116,19 @@ public final class ReceiptLookup {
       lastFlushNanos = System.nanoTime();
       intakeThread.execute(() -> flushed.forEach(Runnable::run));
     }
+  }
+
+  /** Answers the next block of {@code lane}, and returns whether there was one. */
+  private boolean advanceLane(Lane lane) {
+    for (int count = lane.queue.size(); count > 0; count--) {
+      readEntries(lane.queue.remove(), entries -> groupByHeight(entries, lane.sweep));
+    }
+    LookupSweep.Step<PendingEntry> step = lane.sweep.pollStep();
+    if (step != null) {
+      boolean isLongSweep = lane.sweep.getBlockCount() >= LONG_SWEEP_BLOCK_COUNT;
+      readEntries(step.lookups(), entries -> answerEntries(step.height(), entries, isLongSweep));
+    }
+    return step != null;
   }
 
   private void readEntries(List<PendingEntry> entries, Consumer<List<PendingEntry>> reader) {
@@ -107,7 +142,7 @@ public final class ReceiptLookup {
     }
   }
 
-  private void groupByHeight(List<PendingEntry> entries) {
+  private void groupByHeight(List<PendingEntry> entries, LookupSweep<PendingEntry> sweep) {
     ChainStore store = host.getStore();
     for (PendingEntry entry : entries) {
       long height =
@@ -123,11 +158,11 @@ public final class ReceiptLookup {
     }
   }
 
-  private void answerEntries(long height, List<PendingEntry> entries) {
+  private void answerEntries(long height, List<PendingEntry> entries, boolean isLongSweep) {
     BlockResults block =
-        sweep.getBlockCount() < LONG_SWEEP_BLOCK_COUNT
-            ? chain.getResults().readCommittedBlock(height)
-            : chain.getResults().scanCommittedBlock(height);
+        isLongSweep
+            ? chain.getResults().scanCommittedBlock(height)
+            : chain.getResults().readCommittedBlock(height);
     BlockProof proof =
         block == null
             ? null

@@ -22,6 +22,7 @@ final class Responder {
   private final ReplicaHost host;
   private final PendingTable pending;
   private final SessionTable sessions;
+  private final LatencyMeter latency = new LatencyMeter();
   private final List<PendingEntry> uncommittedEntries = new ArrayList<>();
 
   Responder(ReplicaHost host, PendingTable pending, SessionTable sessions) {
@@ -30,7 +31,15 @@ final class Responder {
     this.sessions = sessions;
   }
 
-  void refuseSequence(SubmitSession session, long sequence, Wire.Refusal.Reason reason) {
+  LatencyMeter getLatency() {
+    return latency;
+  }
+
+  void refuseSequence(
+      SubmitSession session, long sequence, boolean isLookup, Wire.Refusal.Reason reason) {
+    if (!isLookup) {
+      session.recordEntryRefusal(reason);
+    }
     sessions
         .beginResponse(session)
         .addRefusal(sequence, reason, ReplicaViews.encodeState(host.getStatus().state()));
@@ -38,7 +47,7 @@ final class Responder {
 
   void refuseEntry(PendingEntry entry, Wire.Refusal.Reason reason) {
     if (pending.removeEntry(entry)) {
-      refuseSequence(entry.session, entry.sequence, reason);
+      refuseSequence(entry.session, entry.sequence, entry.isLookup(), reason);
     }
   }
 
@@ -70,6 +79,8 @@ final class Responder {
     if (pending.removeEntry(entry)) {
       if (!entry.isLookup()) {
         pending.recordReceipt();
+        long nowMillis = Intake.getTimeMillis();
+        latency.recordSample(nowMillis - entry.arrivalMillis, nowMillis);
         result.setConflict(!entry.content.equals(result.getContent()));
       }
       sessions.beginResponse(entry.session).addResult(blockProof, result);

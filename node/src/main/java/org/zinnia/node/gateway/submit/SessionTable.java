@@ -84,14 +84,17 @@ final class SessionTable {
     sessions.forEach(this::beginResponse);
   }
 
-  void sendResponses(ChainHead head, ReplicaState state) {
+  void sendResponses(ChainHead head, ReplicaState state, boolean holdsEntries) {
     if (answeredSessions.isEmpty()) {
       return;
     }
     Wire.ReplicaView view = views.createView(head, state);
+    view = holdsEntries ? view.toBuilder().setHoldsEntries(true).build() : view;
     List<SubmitSession> answered = List.copyOf(answeredSessions);
     answeredSessions.clear();
-    answered.forEach(session -> sendResponse(session, view, head));
+    for (SubmitSession session : answered) {
+      sendResponse(session, view, head);
+    }
     if (uncheckedBytes > MAXIMUM_SESSION_UNREAD_BYTES) {
       closeSlowSessions();
     }

@@ -162,10 +162,14 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     block.addResults(result);
   }
 
-  void addRefusal(long sequence, Wire.Refusal.Reason reason, Wire.ReplicaState state) {
+  /** Refuses the rest of the round, which would overtake a refused entry. */
+  void recordEntryRefusal(Wire.Refusal.Reason reason) {
     if (round > 0 && roundRefusal == null) {
       roundRefusal = reason;
     }
+  }
+
+  void addRefusal(long sequence, Wire.Refusal.Reason reason, Wire.ReplicaState state) {
     for (Wire.Refusal.Builder refusal : getResponse().getRefusalsBuilderList()) {
       if (refusal.getReason() == reason && refusal.getRound() == round) {
         refusal.addSequences(sequence);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.node.TestCluster;
+import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
@@ -35,7 +36,9 @@ class EventStreamsTest {
     cluster.startAllNodes();
     var host = cluster.getHost(0);
     var chain = new ChainAccess(host);
-    streams = new EventStreams(host, new ReplicaViews(host), chain, new BranchRegistry(chain));
+    streams =
+        new EventStreams(
+            host, new ReplicaViews(host), chain, new BranchRegistry(chain), new BacklogPhase());
     principal =
         new Principal(
             Ids.createGatewayId(0, 1), cluster.network.banks().get(0).gatewayKey().getPublicKey());

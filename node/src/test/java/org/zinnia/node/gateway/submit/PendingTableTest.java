@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.submit.PendingEntry.Stage;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
@@ -31,8 +34,8 @@ class PendingTableTest {
 
     assertThat(promoted).isSameAs(entries.get(ENTRY_LIMIT + 1));
     assertThat(table.promoteQueuedEntry(1_000)).isNull();
-    assertThat(promoted.hasExpired(9_000)).isFalse();
-    assertThat(entries.getLast().hasExpired(2_001)).isTrue();
+    assertThat(promoted.hasExpired(new BacklogPhase(), 9_000)).isFalse();
+    assertThat(entries.getLast().hasExpired(new BacklogPhase(), 2_001)).isTrue();
   }
 
   @Test
@@ -42,15 +45,60 @@ class PendingTableTest {
     assertThat(table.selectStage(BUSY_GATEWAY + 1, SESSION_COUNT)).isEqualTo(Stage.BATCHED);
   }
 
-  /** Adds entries of one gateway until the table refuses one. */
+  @Test
+  void promotesTheQueuesOfGatewaysInTurn() {
+    table.startInterval(0, true);
+    List<PendingEntry> first = fillTable(1);
+    List<PendingEntry> second = fillTable(2);
+    table.startInterval(3, true);
+
+    assertThat(Stream.generate(() -> table.promoteQueuedEntry(0)).limit(4))
+        .containsExactly(first.get(0), second.get(0), first.get(1), null);
+  }
+
+  @Test
+  void neverLetsAGatewayOvertakeItsOwnQueue() {
+    table.startInterval(0, true);
+    List<PendingEntry> entries = fillTable();
+    entries.subList(1, entries.size()).forEach(table::removeEntry);
+    table.startInterval(Integer.MAX_VALUE, false);
+
+    assertThat(table.selectStage(BUSY_GATEWAY, SESSION_COUNT)).isEqualTo(Stage.QUEUED);
+  }
+
+  @Test
+  void keepsRoomForOtherGatewaysWhenOneBankFillsTheBacklog() {
+    table.startInterval(0, true);
+    int count = IntStream.rangeClosed(1, 64).map(gateway -> fillTable(gateway).size()).sum();
+
+    assertThat(count).isGreaterThan(65_536);
+    assertThat(table.selectStage(65, SESSION_COUNT)).isEqualTo(Stage.QUEUED);
+  }
+
+  @Test
+  void keepsItsLimitWhileNoBatchedEntryIsAnswered() {
+    IntStream.range(0, 1_000).forEach(_ -> table.recordReceipt());
+    table.decayLimit();
+    List<PendingEntry> entries = fillTable();
+    IntStream.range(0, 30).forEach(_ -> table.decayLimit());
+    entries.forEach(table::removeEntry);
+
+    assertThat(fillTable()).filteredOn(entry -> entry.stage == Stage.BATCHED).hasSize(875);
+  }
+
   private List<PendingEntry> fillTable() {
+    return fillTable(BUSY_GATEWAY);
+  }
+
+  /** Adds entries of one gateway until the table refuses one. */
+  private List<PendingEntry> fillTable(int gatewayId) {
     var session =
         new SubmitSession(
-            new Principal(BUSY_GATEWAY, SoftwareSigningKey.generate().getPublicKey()), null, null);
+            new Principal(gatewayId, SoftwareSigningKey.generate().getPublicKey()), null, null);
     List<PendingEntry> entries = new ArrayList<>();
-    for (Stage stage = table.selectStage(BUSY_GATEWAY, SESSION_COUNT);
+    for (Stage stage = table.selectStage(gatewayId, SESSION_COUNT);
         stage != null;
-        stage = table.selectStage(BUSY_GATEWAY, SESSION_COUNT)) {
+        stage = table.selectStage(gatewayId, SESSION_COUNT)) {
       entries.add(new PendingEntry(session, entries.size(), stage, 0));
       table.addEntry(entries.getLast());
     }

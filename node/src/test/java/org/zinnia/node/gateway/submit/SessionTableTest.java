@@ -44,7 +44,7 @@ class SessionTableTest {
     openSession(failing);
     openSession(other);
 
-    table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE);
+    table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE, false);
 
     assertThat(failing.status.getCode()).isEqualTo(Status.Code.UNAVAILABLE);
     assertThat(other.responseCount).isEqualTo(1);
@@ -56,7 +56,7 @@ class SessionTableTest {
     var stream = new TestStream();
     stream.isReady = false;
     openSession(stream).recordEndOfInput();
-    table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE);
+    table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE, false);
     table.closeFinishedSessions();
     assertThat(table.getSessionCount()).isEqualTo(1);
 

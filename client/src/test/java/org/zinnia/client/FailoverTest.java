@@ -1,0 +1,201 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.client.MockChain.createTransfer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.entry.Ids;
+
+/** Which replica a client moves to, and when. All times are simulated. Bank 0 is the home. */
+class FailoverTest {
+  private static final int FAR_MILLIS = 100;
+
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+  private final int[] delayMillis = new int[MockChain.SIZE];
+  private SimulatedProcess process;
+
+  @AfterEach
+  void closeProcess() {
+    process.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void connectsToTheNearestReplicaBeforeItIsWritable(int nearBank) {
+    IntStream.range(1, 4).forEach(bank -> delayMillis[bank] = bank == nearBank ? 0 : FAR_MILLIS);
+    var client = openClient();
+
+    IntStream.range(1, 4).forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_CONFLICT));
+    setState(0, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
+    process.runFor(1_500);
+
+    assertThat(client.getStatus().bank()).isEqualTo(nearBank);
+  }
+
+  @Test
+  void spreadsGatewaysOverTheNearReplicas() {
+    delayMillis[2] = 8;
+    delayMillis[3] = FAR_MILLIS;
+    var clients = new ArrayList<>(List.of(openClient()));
+    for (int index = 2; index <= 40; index++) {
+      var credentials = new Credentials(Ids.createGatewayId(0, index), MockChain.createKey("any"));
+      clients.add(GatewayClient.builder(process.runtime, credentials).open());
+    }
+    process.runFor(500);
+
+    setState(0, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
+    process.runFor(1_500);
+
+    var banks = clients.stream().map(client -> client.getStatus().bank()).toList();
+    assertThat(banks).containsOnly(1, 2);
+    assertThat(banks.stream().filter(bank -> bank == 1).count()).isBetween(12L, 28L);
+    clients.forEach(GatewayClient::close);
+  }
+
+  @Test
+  void movesNearerOnceANearReplicaIsWritable() {
+    delayMillis[1] = FAR_MILLIS;
+    delayMillis[3] = FAR_MILLIS;
+    var client = openClient();
+    setState(2, Wire.ReplicaState.REPLICA_STATE_SYNCING);
+    setState(0, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
+    process.runFor(2_000);
+    assertThat(client.getStatus().bank()).isIn(1, 3);
+
+    setState(2, Wire.ReplicaState.REPLICA_STATE_ACTIVE);
+
+    process.runUntil(() -> client.getStatus().bank() == 2);
+  }
+
+  @Test
+  void sendsItsBacklogToAReplicaThatHoldsEntriesAndDoesNotRepeatIt() {
+    var client = openClient();
+    IntStream.range(0, 4).forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_CONFLICT));
+    process.runFor(500);
+    var submissions = submitTransfers(client, 50);
+    process.runFor(2_000);
+    MockReplica home = cluster.replicas.getFirst();
+    assertThat(home.entryCount).hasValue(0);
+
+    home.holdsEntries = true;
+    setState(0, Wire.ReplicaState.REPLICA_STATE_RECOVERING);
+    process.runFor(20_000);
+    assertThat(home.entryCount).hasValue(50);
+
+    home.holdsEntries = false;
+    setState(0, Wire.ReplicaState.REPLICA_STATE_ACTIVE);
+    process.runFor(1_000);
+    assertThat(client.getStatus().bank()).isZero();
+    assertThat(home.entryCount).hasValue(50);
+    assertThat(submissions).noneMatch(submission -> submission.getSaved().isDone());
+  }
+
+  @Test
+  void leavesAReplicaThatOnlyClaimsToHoldEntries() {
+    var client = openClient();
+    cluster.replicas.getFirst().holdsEntries = true;
+    setState(0, Wire.ReplicaState.REPLICA_STATE_RECOVERING);
+
+    var submission = client.submit(createTransfer(1));
+    process.runFor(2_500);
+
+    assertThat(submission.getSaved()).isDone();
+    assertThat(cluster.replicas.getFirst().entryCount).hasPositiveValue();
+  }
+
+  @Test
+  void keepsItsWindowThroughAnOutage() {
+    var client = openClient();
+    process.awaitSaved(submitTransfers(client, 500).getLast());
+    MockReplica home = cluster.replicas.getFirst();
+    IntStream.range(0, 4).forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_CONFLICT));
+    submitTransfers(client, 200);
+    process.runFor(5_000);
+
+    home.entryCount.set(0);
+    home.behavior = MockReplica.Behavior.SILENT;
+    setState(0, Wire.ReplicaState.REPLICA_STATE_ACTIVE);
+    process.runFor(500);
+
+    assertThat(home.entryCount).hasValue(200);
+  }
+
+  @Test
+  void leavesASilentReplicaEarlyIfOthersDeliverReceipts() {
+    var client = openClient();
+    cluster.replicas.forEach(replica -> replica.latencyMillis = 400);
+    cluster.setBehavior(MockReplica.Behavior.SILENT, 0);
+
+    var submission = client.submit(createTransfer(1));
+    process.runFor(1_800);
+
+    assertThat(submission.getSaved()).isDone();
+  }
+
+  @Test
+  void leavesAReplicaThatAnswersJustWithinTheTimeout() {
+    var client = openClient();
+    cluster.replicas.forEach(replica -> replica.latencyMillis = 400);
+    delayMillis[0] = 1_200;
+
+    client.submit(createTransfer(1));
+    process.runFor(3_000);
+
+    assertThat(client.getStatus().bank()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void staysWhileTheClusterIsSlowAlthoughOneReplicaClaimsToBeFast(int latencyMillis) {
+    var client = openClient();
+    cluster.replicas.forEach(replica -> replica.latencyMillis = latencyMillis);
+    cluster.replicas.get(2).latencyMillis = 1;
+    cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+
+    client.submit(createTransfer(1));
+    process.runFor(2_900);
+
+    assertThat(client.getStatus().bank()).isZero();
+  }
+
+  @Test
+  void keepsSendingEntriesWhileItsLookupsAreRefused() {
+    var client = openClient();
+    var displaced = client.submit(createTransfer(1));
+    process.awaitSaved(displaced);
+    cluster.replicas.forEach(replica -> replica.refusesLookups = true);
+    cluster.replicas.forEach(replica -> replica.retryAfterMillis = 1_000);
+    cluster.chain.recoverFromFork(0);
+    process.runUntil(
+        () -> cluster.replicas.stream().anyMatch(replica -> replica.lookupCount.get() > 0));
+    process.runFor(50);
+
+    var submissions = submitTransfers(client, 64);
+    process.runFor(100);
+
+    assertThat(submissions).allMatch(submission -> submission.getSaved().isDone());
+  }
+
+  private GatewayClient openClient() {
+    cluster.shaper = (_, bank, _) -> delayMillis[bank];
+    process = new SimulatedProcess(cluster);
+    return process.openClient(builder -> builder);
+  }
+
+  private void setState(int bank, Wire.ReplicaState state) {
+    cluster.replicas.get(bank).state = state;
+    cluster.replicas.get(bank).sendState(state);
+  }
+
+  private static List<Submission> submitTransfers(GatewayClient client, int count) {
+    return IntStream.range(0, count).mapToObj(_ -> client.submit(createTransfer(1))).toList();
+  }
+}

@@ -1,0 +1,91 @@
+package org.zinnia.node.gateway.common;
+
+/**
+ * The time from the start of a write outage until the entries that gateways accumulated in it have
+ * been admitted. If the outage closed an epoch, lookups and feeds yield to those entries. Only
+ * {@link #isDeferringReads} is thread-safe; the intake thread calls the other methods.
+ */
+public final class BacklogPhase {
+  /** Gateways send in round trips, so a queue that is empty for a shorter time may fill again. */
+  static final long QUIET_MILLIS = 1_000;
+
+  /** Below the 45 s after which the client library gives up a lookup. */
+  static final long MAXIMUM_DRAIN_MILLIS = 30_000;
+
+  /** A small first block commits sooner, so the oldest entries get their receipts sooner. */
+  static final int FIRST_BATCH_LIMIT = 128;
+
+  private enum State {
+    NONE,
+    OUTAGE,
+    DRAINING
+  }
+
+  private State state = State.NONE;
+  private int writableEpoch = -1;
+  private long outageStartMillis;
+  private long resumeMillis;
+  private long deadlineMillis;
+  private long lastQueuedMillis;
+  private long batchLimit = Integer.MAX_VALUE;
+  private volatile boolean isDeferringReads;
+
+  /** Returns whether lookups must wait, and feeds must slow down. */
+  public boolean isDeferringReads() {
+    return isDeferringReads;
+  }
+
+  public boolean isActive() {
+    return state != State.NONE;
+  }
+
+  public boolean isInOutage() {
+    return state == State.OUTAGE;
+  }
+
+  /** Returns when the last outage ended. */
+  public long getResumeMillis() {
+    return resumeMillis;
+  }
+
+  /** A replica that has just started has no outage, unless it starts within a recovery. */
+  public void recordUnwritable(boolean holdsEntries, long nowMillis) {
+    if (state != State.OUTAGE && (writableEpoch >= 0 || holdsEntries)) {
+      state = State.OUTAGE;
+      outageStartMillis = nowMillis;
+      isDeferringReads = false;
+    }
+  }
+
+  public void recordWritable(int epoch, long nowMillis) {
+    if (state == State.OUTAGE) {
+      state = State.DRAINING;
+      resumeMillis = nowMillis;
+      lastQueuedMillis = nowMillis;
+      deadlineMillis =
+          nowMillis + Math.min(2 * (nowMillis - outageStartMillis), MAXIMUM_DRAIN_MILLIS);
+      batchLimit = FIRST_BATCH_LIMIT;
+      isDeferringReads = epoch != writableEpoch;
+    }
+    writableEpoch = epoch;
+  }
+
+  /** Returns true if this ends the phase. No gateway can postpone that beyond the deadline. */
+  public boolean recordQueue(boolean hasQueuedEntries, long nowMillis) {
+    lastQueuedMillis = hasQueuedEntries ? nowMillis : lastQueuedMillis;
+    if (state != State.DRAINING
+        || nowMillis < Math.min(deadlineMillis, lastQueuedMillis + QUIET_MILLIS)) {
+      return false;
+    }
+    state = State.NONE;
+    isDeferringReads = false;
+    return true;
+  }
+
+  /** Returns how many entries the next batch interval may admit. It doubles with each call. */
+  public int takeBatchLimit() {
+    int limit = (int) batchLimit;
+    batchLimit = Math.min(2 * batchLimit, Integer.MAX_VALUE);
+    return limit;
+  }
+}

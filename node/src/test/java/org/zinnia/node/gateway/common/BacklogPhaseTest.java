@@ -1,0 +1,58 @@
+package org.zinnia.node.gateway.common;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BacklogPhaseTest {
+  private final BacklogPhase phase = new BacklogPhase();
+
+  @Test
+  void defersReadsUntilTheQueueHasBeenEmptyForASecond() {
+    resumeAfter(4_000, 1);
+
+    assertThat(phase.recordQueue(true, 6_000)).isFalse();
+    assertThat(phase.recordQueue(false, 6_999)).isFalse();
+    assertThat(phase.isDeferringReads()).isTrue();
+    assertThat(phase.recordQueue(false, 7_000)).isTrue();
+    assertThat(phase.isDeferringReads()).isFalse();
+  }
+
+  @Test
+  void endsAfterTwiceTheOutageAlthoughAGatewayKeepsTheQueueFull() {
+    resumeAfter(4_000, 1);
+
+    assertThat(phase.recordQueue(true, 11_999)).isFalse();
+    assertThat(phase.recordQueue(true, 12_000)).isTrue();
+  }
+
+  @Test
+  void boundsThePhaseAfterALongOutage() {
+    resumeAfter(3_600_000, 1);
+
+    assertThat(phase.recordQueue(true, 3_600_000 + BacklogPhase.MAXIMUM_DRAIN_MILLIS)).isTrue();
+  }
+
+  @Test
+  void defersNothingAfterAnOutageWithinOneEpoch() {
+    resumeAfter(4_000, 0);
+
+    assertThat(phase.isActive()).isTrue();
+    assertThat(phase.isDeferringReads()).isFalse();
+  }
+
+  @Test
+  void hasNoBacklogAfterAStart() {
+    phase.recordUnwritable(false, 0);
+    phase.recordWritable(3, 4_000);
+
+    assertThat(phase.isActive()).isFalse();
+    assertThat(phase.takeBatchLimit()).isEqualTo(Integer.MAX_VALUE);
+  }
+
+  private void resumeAfter(long outageMillis, int epoch) {
+    phase.recordWritable(0, 0);
+    phase.recordUnwritable(false, 0);
+    phase.recordWritable(epoch, outageMillis);
+  }
+}

@@ -1,0 +1,266 @@
+package org.zinnia.node.gateway.submit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.node.TestNetwork.waitUntil;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.gateway.common.BacklogPhase;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.MerkleTree;
+
+/** The intake of a running replica, which the test shows the statuses of a recovery. */
+@Timeout(90)
+class BacklogTest {
+  private static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
+
+  private final BacklogPhase backlog = new BacklogPhase();
+  private final RecordingStream stream = new RecordingStream();
+  private TestCluster cluster;
+  private ReplicaHost host;
+  private Intake intake;
+  private SubmitSession session;
+  private volatile ReplicaStatus status;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 4);
+    cluster.startAllNodes();
+    host = cluster.getHost(0);
+    cluster.submitEntry(0, createContent(0));
+    waitUntil("the first entry", () -> host.getStatus().entryCount() == 1);
+    status = createStatus(ReplicaState.CONFLICT, ReplicaStatus.Phase.REPORTING);
+    var shownHost =
+        (ReplicaHost)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ReplicaHost.class},
+                (_, method, arguments) ->
+                    method.getName().equals("getStatus") ? status : method.invoke(host, arguments));
+    intake = new Intake(shownHost, new ReplicaViews(shownHost), new ChainAccess(host), backlog);
+    host.addListener(
+        new ReplicaListener() {
+          @Override
+          public void onBlockCommitted(FullBlock block, MerkleTree results) {
+            intake.onBlockCommitted(block, results);
+          }
+
+          @Override
+          public void onHeadChanged(ChainHead head) {
+            intake.onHeadChanged(head);
+          }
+        });
+    var key = cluster.network.banks().getFirst().gatewayKey().getPublicKey();
+    session = new SubmitSession(new Principal(GATEWAY_ID, key), stream, intake);
+    session.start();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    intake.close();
+    cluster.close();
+  }
+
+  @Test
+  void holdsEntriesDuringAReplayAndExecutesThemInOrderAfterIt() throws InterruptedException {
+    showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.REPLAYING);
+    // More than the queue holds in normal operation. The refused lookup must not end the round.
+    session.onNext(createRequest(0, 1).addLookupSequences(9_000).build());
+    session.onNext(createRequest(1, 3_000).build());
+    waitUntil("the refusal of the lookup", () -> !stream.listRefused().isEmpty());
+    Thread.sleep(PendingEntry.Stage.QUEUED.timeoutMillis + 1_200);
+
+    assertThat(stream.responses).allMatch(response -> response.getView().getHoldsEntries());
+    assertThat(stream.listReceipts()).isEmpty();
+    assertThat(host.getStatus().entryCount()).isEqualTo(1);
+
+    showStatus(ReplicaState.ACTIVE, null);
+    waitUntil("all receipts", () -> stream.listReceipts().size() == 3_000);
+
+    assertThat(stream.listRefused()).containsExactly(9_000L);
+    assertThat(stream.responses).allMatch(response -> response.getUnusedSequencesCount() == 0);
+    assertThat(stream.listReceipts().stream().filter(sequence -> sequence > 0).toList()).isSorted();
+    var store = host.getStore();
+    var firstBlock = store.getBlock(store.getCommittedId(store.findEntryHeight(GATEWAY_ID, 1)));
+    assertThat(firstBlock.batches().getFirst().getEntryCount()).isLessThanOrEqualTo(128);
+  }
+
+  @Test
+  void refusesEntriesUntilTheEpochIsDecidedAndIfItFreezesAgain() {
+    showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.DECIDING);
+    session.onNext(createRequest(1, 2).build());
+    waitUntil("the first refusal", () -> stream.listRefused().equals(List.of(1L)));
+
+    showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.RECONCILING);
+    session.onNext(createRequest(1, 2).setRound(2).addLookupSequences(9).build());
+    waitUntil("the refusal of the lookup", () -> stream.listRefused().equals(List.of(1L, 9L)));
+
+    showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.DECIDING);
+    waitUntil("the held entry's refusal", () -> stream.listRefused().equals(List.of(1L, 9L, 1L)));
+    assertThat(stream.responses.getLast().getView().getHoldsEntries()).isFalse();
+  }
+
+  @Test
+  void answersResubmissionsAtOnceAndLookupsAfterTheBacklog() {
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    var pending = new PendingTable();
+    var phase = new BacklogPhase();
+    var responder = new Responder(host, pending, new SessionTable(new ReplicaViews(host)));
+    var lookup =
+        new ReceiptLookup(host, new ChainAccess(host), responder, phase, tasks::add, tasks::add);
+    var resubmitted = new PendingEntry(session, 0, PendingEntry.Stage.BATCHED, 0);
+    var displaced = new PendingEntry(session, 1, PendingEntry.Stage.LOOKUP, 0);
+    List.of(resubmitted, displaced).forEach(pending::addEntry);
+    phase.recordUnwritable(true, 0);
+    phase.recordWritable(1, 5_000);
+
+    lookup.queueLookups(List.of(displaced));
+    lookup.queueResubmissions(List.of(resubmitted));
+    runTasks(tasks);
+    assertThat(pending.listEntries(_ -> true)).containsExactly(displaced);
+
+    assertThat(phase.recordQueue(false, 6_000)).isTrue();
+    lookup.resumeSweeps();
+    runTasks(tasks);
+    assertThat(pending.listEntries(_ -> true)).isEmpty();
+  }
+
+  @Test
+  void resumesLookupsWithoutAFurtherRequest() {
+    showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.REPLAYING);
+    session.onNext(createRequest(0, 0).build());
+    waitUntil("the view", () -> !stream.responses.isEmpty());
+    // The deferral lasts at most twice the outage.
+    long endMillis = Intake.getTimeMillis() + 500;
+    waitUntil("the end of the outage", () -> Intake.getTimeMillis() > endMillis);
+    showStatus(ReplicaState.ACTIVE, null);
+    waitUntil("the deferral", backlog::isDeferringReads);
+
+    session.onNext(createRequest(0, 0).addLookupSequences(0).build());
+
+    waitUntil("the receipt", () -> stream.listReceipts().equals(List.of(0L)));
+    assertThat(backlog.isDeferringReads()).isFalse();
+  }
+
+  private static void runTasks(Queue<Runnable> tasks) {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  private static EntryContent createContent(long sequence) {
+    return new EntryContent(GATEWAY_ID, sequence, new Operation.Cancel());
+  }
+
+  private Wire.SubmitRequest.Builder createRequest(long startSequence, long endSequence) {
+    var chainId = cluster.network.genesis().computeChainId();
+    var key = cluster.network.banks().getFirst().gatewayKey();
+    var request = Wire.SubmitRequest.newBuilder().setRound(1);
+    List<Entry> entries =
+        LongStream.range(startSequence, endSequence)
+            .mapToObj(sequence -> Entry.sign(chainId, 0, createContent(sequence), key))
+            .toList();
+    return entries.isEmpty()
+        ? request
+        : request.setEntries(ByteString.copyFrom(Batch.of(0, 0, entries).getEntryBytes()));
+  }
+
+  /** Returns once the intake has seen the status. */
+  private void showStatus(ReplicaState state, ReplicaStatus.Phase phase) {
+    status = createStatus(state, phase);
+    intake.onStatusChanged(status);
+    intake.getLoop().submit(() -> {}).syncUninterruptibly();
+  }
+
+  private ReplicaStatus createStatus(ReplicaState state, ReplicaStatus.Phase phase) {
+    ReplicaStatus real = host.getStatus();
+    return new ReplicaStatus(
+        state,
+        0,
+        "",
+        "",
+        phase != null,
+        true,
+        true,
+        0,
+        real.view(),
+        real.leader(),
+        real.committedTip(),
+        real.entryCount(),
+        0,
+        0,
+        real.committee(),
+        BankSet.EMPTY,
+        BankSet.EMPTY,
+        phase == null
+            ? null
+            : new ReplicaStatus.Recovery(phase, BankSet.EMPTY, 0, BankSet.EMPTY, 0),
+        0,
+        0);
+  }
+
+  private static final class RecordingStream implements ResponseStream {
+    final List<Wire.SubmitResponse> responses = new CopyOnWriteArrayList<>();
+
+    List<Long> listRefused() {
+      return responses.stream()
+          .flatMap(response -> response.getRefusalsList().stream())
+          .flatMap(refusal -> refusal.getSequencesList().stream())
+          .toList();
+    }
+
+    List<Long> listReceipts() {
+      return responses.stream()
+          .flatMap(response -> response.getBlocksList().stream())
+          .flatMap(block -> block.getResultsList().stream())
+          .map(result -> WireCodec.decodeValue(result.getContent(), EntryContent::read).sequence())
+          .toList();
+    }
+
+    @Override
+    public void requestMessages(int count) {}
+
+    @Override
+    public boolean isReady() {
+      return true;
+    }
+
+    @Override
+    public void sendResponse(Wire.SubmitResponse response) {
+      responses.add(response);
+    }
+
+    @Override
+    public void closeStream(Status status) {}
+  }
+}
