@@ -1,8 +1,10 @@
 package org.zinnia.testbed.load;
 
+import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -13,6 +15,11 @@ import org.zinnia.testbed.scenario.ClusterShape;
 /** Reads busy accounts and gateways from random replicas, so that the checker can test reads. */
 record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder) {
   private static final int BUSY_ACCOUNT_COUNT = 16;
+  private static final Set<Wire.ReplicaState> EPOCH_CHANGE_STATES =
+      Set.of(
+          Wire.ReplicaState.REPLICA_STATE_CONFLICT,
+          Wire.ReplicaState.REPLICA_STATE_RECOVERING,
+          Wire.ReplicaState.REPLICA_STATE_RECONFIGURING);
 
   /** Runs until it is interrupted. */
   void runReads(long intervalMillis) throws InterruptedException {
@@ -27,8 +34,11 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
     int gateway = pool.getGateways()[random.nextInt(pool.getGateways().length)];
     int replica = random.nextInt(shape.replicaCount());
     try {
-      recorder.writeRecord(
-          random.nextInt(4) == 0 ? readGateway(gateway, replica) : readBalance(gateway, replica));
+      GatewayRecord read =
+          random.nextInt(4) == 0 ? readGateway(gateway, replica) : readBalance(gateway, replica);
+      if (read != null) {
+        recorder.writeRecord(read);
+      }
     } catch (UnavailableException | InvalidDataException | RejectedExecutionException exception) {
       // The replica is down, cut off, syncing or malicious, or the load has ended. No promise
       // covers that.
@@ -57,7 +67,7 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
         view.getStale());
   }
 
-  private GatewayRecord readGateway(int gateway, int replica) {
+  private @Nullable GatewayRecord readGateway(int gateway, int replica) {
     long requestMicros = WallClock.getMicros();
     Wire.GetGatewayResponse response =
         pool.createQueryClient(gateway).atBank(replica).getGateway(shape.toGatewayId(gateway));
@@ -67,6 +77,10 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
             .mapToLong(interval -> interval.getEnd() - interval.getStart())
             .sum();
     Wire.ReplicaView view = response.getView();
+    // Outside an epoch change, a stale answer is the replica's newest state, not a checkpoint.
+    if (view.getStale() && !EPOCH_CHANGE_STATES.contains(view.getState())) {
+      return null;
+    }
     return new GatewayRecord.GatewayRead(
         WallClock.getMicros(),
         requestMicros,
