@@ -48,12 +48,19 @@ groups:
 
   - name: zinnia-health
     rules:
+      - alert: ZinniaFinalityDelayed
+        expr: zinnia_finality_delayed == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "Saved transfers do not become final. Replicas are down, or the log has forked."
+          runbook: active
       - alert: ZinniaCheckpointOld
         expr: zinnia_checkpoint_age_seconds > 60
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Receipts have not become final for {{ $value | humanizeDuration }}."
+          summary: "No checkpoint has been certified for {{ $value | humanizeDuration }}."
           runbook: active
       - alert: ZinniaPeersUnreachable
         expr: zinnia_unreachable_replicas > (zinnia_committee_size - zinnia_committee_quorum) / 2

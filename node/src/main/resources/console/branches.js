@@ -142,7 +142,7 @@ function createUndecidedDiagram(proof, status) {
     tip: describeTip(statement.rank.height, statement.block_hash),
   }));
   return createDiagram(
-    `final up to height ${formatInteger(status.checkpoint.height)}`,
+    `final up to height ${formatInteger(status.finality.height)}`,
     branches,
     createLabel(
       TIP_X + 60,

@@ -48,7 +48,8 @@ function renderBanner(severity, state, duration, reason, nextAction) {
 
 function renderStatus(status, members, nowMillis) {
   const hasSeat = status.bank !== null;
-  const isDegraded = status.state === "ACTIVE" && hasSeat && !(status.writable && status.signing);
+  const isImpaired = hasSeat && !(status.writable && status.signing);
+  const isDegraded = status.state === "ACTIVE" && (isImpaired || status.finality.delayed);
   const duration = formatDuration(nowMillis - Date.parse(status.since));
   renderBanner(
     isDegraded ? "warning" : SEVERITY_BY_STATE[status.state],
@@ -81,6 +82,7 @@ function listFacts(status) {
     ["Signing", status.signing ? "Yes" : "No", !status.signing],
     ["Epoch / view", `${status.epoch} / ${formatInteger(status.view)}`],
     ["Height", formatInteger(status.height)],
+    ["Final height", formatInteger(status.finality.height), status.finality.delayed],
     ["Checkpoint", formatInteger(status.checkpoint.height)],
     ["Entries", formatInteger(status.entry_count)],
     ["Quorum", `${status.committee.quorum} of ${status.committee.size} seats`],

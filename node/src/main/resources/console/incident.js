@@ -272,7 +272,7 @@ export function renderIncident(incident, incidentCount, status, members) {
   const progressInputs = isRecovering && [
     status.recovery,
     status.committee,
-    status.checkpoint.height,
+    status.finality.height,
   ];
   renderContent("incident", [incident, incidentCount, status.bank, progressInputs], () => [
     createHeading(incident, incidentCount),

@@ -9,6 +9,8 @@ import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 
@@ -34,7 +36,7 @@ final class BlockCache {
   /** Throws {@link InvalidDataException} if the block is not cached and its proof is invalid. */
   TrackedBlock verifyBlock(Wire.BlockReceipts receipts, EpochHistory history) {
     ByteString bytes = receipts.getBlockProof();
-    ByteString header = bytes.substring(0, Math.min(HEADER_LENGTH, bytes.size()));
+    ByteString header = getHeaderBytes(bytes);
     boolean isFinal = receipts.getFinality() == Wire.Finality.FINALITY_FINAL;
     // The proof of a closed epoch may have a winner path, which only decoding shows.
     TrackedBlock block =
@@ -55,9 +57,30 @@ final class BlockCache {
     return addVerifiedBlock(proof);
   }
 
+  /**
+   * Makes a saved block of the newest epoch final. The proof is decoded and verified only if a
+   * receipt still waits for it. Throws {@link InvalidDataException} if it is invalid.
+   */
+  void acceptFinalProof(ByteString bytes, EpochHistory history) {
+    TrackedBlock block =
+        blocks.get(new Key(getHeaderBytes(bytes), history.getEpoch(), false, false));
+    if (block != null && !block.hasFinalProof()) {
+      BlockProof proof = WireCodec.decodeValue(bytes, BlockProof::read);
+      InvalidDataException.require(
+          history.verifyBlockProof(proof) == BlockVerdict.FINAL,
+          "the proof of height %d is not final",
+          proof.header().height());
+      block.setFinalProof(proof);
+    }
+  }
+
   TrackedBlock addVerifiedBlock(BlockProof proof) {
     return blocks.computeIfAbsent(
         createKey(proof), _ -> new TrackedBlock(proof, clock.getAsLong()));
+  }
+
+  private static ByteString getHeaderBytes(ByteString proof) {
+    return proof.substring(0, Math.min(HEADER_LENGTH, proof.size()));
   }
 
   private static Key createKey(BlockProof proof) {

@@ -10,6 +10,8 @@ import org.zinnia.client.grpc.Wire;
  * @param pendingCount submissions without a receipt
  * @param nonFinalCount submissions with a saved receipt
  * @param unaccountedCount saved receipts of a closed epoch that are neither final nor replaced yet
+ * @param isFinalityDelayed whether saved receipts do not become final, as during an undetected
+ *     fork: a receipt has waited 1.5 s, or the replica says so
  * @param lastError the last refusal or connection failure; empty if a receipt has arrived since
  */
 public record ClientStatus(
@@ -19,4 +21,5 @@ public record ClientStatus(
     int pendingCount,
     int nonFinalCount,
     int unaccountedCount,
+    boolean isFinalityDelayed,
     String lastError) {}

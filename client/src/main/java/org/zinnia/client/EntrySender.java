@@ -102,6 +102,10 @@ final class EntrySender implements ReplicaSelector.Handler {
     }
   }
 
+  boolean isFinalityDelayReported() {
+    return stream != null && stream.isFinalityDelayed;
+  }
+
   void runTasks(long nowMillis) {
     followEpoch();
     if (nowMillis >= surveyStartMillis) {
@@ -231,6 +235,7 @@ final class EntrySender implements ReplicaSelector.Handler {
       response
           .getBlocksList()
           .forEach(receipts -> outbox.acceptReceipts(receipts, current, nowMillis));
+      outbox.acceptFinalProofs(response.getFinalProofsList());
     } catch (InvalidDataException exception) {
       abandonReplica(current, "invalid response: " + exception.getMessage());
       return;
@@ -255,6 +260,8 @@ final class EntrySender implements ReplicaSelector.Handler {
     boolean isCurrent = view.getEpoch() == history.getEpoch();
     boolean isWritable = isCurrent && lastState == Wire.ReplicaState.REPLICA_STATE_ACTIVE;
     boolean holdsEntries = isCurrent && !isWritable && view.getHoldsEntries();
+    current.isFinalityDelayed = view.getFinalityDelayed();
+
     if (!isWritable) {
       recordError(current.bank, "not writable: " + lastState + " in epoch " + view.getEpoch());
     }

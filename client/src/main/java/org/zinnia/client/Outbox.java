@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ final class Outbox {
 
     /** A replica claims that a number that was looked up is unused. */
     void onUnused(Submission submission);
+
+    /** Blocks of saved receipts may have become final. */
+    void onFinalProofs();
 
     void onSequenceGap(long sequence);
 
@@ -114,6 +118,13 @@ final class Outbox {
       window.recordReceipt(queue == entries && entries.hasUnsent());
       handler.onReceipt(
           submission, shareContent(receipt, submission.getContent()), block, stream.bank);
+    }
+  }
+
+  void acceptFinalProofs(List<ByteString> proofs) {
+    if (!proofs.isEmpty()) {
+      proofs.forEach(proof -> runtime.getBlocks().acceptFinalProof(proof, runtime.getHistory()));
+      handler.onFinalProofs();
     }
   }
 

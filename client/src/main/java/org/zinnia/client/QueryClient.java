@@ -1,7 +1,9 @@
 package org.zinnia.client;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.MethodDescriptor;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,6 +41,9 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * reason.
  */
 public final class QueryClient {
+  private static final Duration CHECKPOINT_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final int CHECKPOINT_POLL_COUNT = 50;
+
   /** An account as of the checkpoint that {@code checkpoint} certifies. */
   public record ProvenAccount(AccountProof proof, Certificate checkpoint, boolean isStale) {}
 
@@ -82,6 +87,25 @@ public final class QueryClient {
         createFanOut(
                 GatewayServiceGrpc.getGetStatusMethod(), request, Wire.GetStatusResponse::getView)
             .findAnswer(response -> response));
+  }
+
+  /**
+   * Waits until a checkpoint covers the blocks that are final now, so that a later proven read
+   * shows them. That takes up to 5 s. Returns after 10 s at the latest, and at once if checkpoints
+   * cannot be expected.
+   */
+  public void awaitCheckpoint() {
+    Wire.GetStatusResponse status = getStatus();
+    long finalHeight = status.getFinalHeight();
+    for (int pollCount = 0;
+        pollCount < CHECKPOINT_POLL_COUNT
+            && status.getCheckpointHeight() < finalHeight
+            && status.getView().getState() == Wire.ReplicaState.REPLICA_STATE_ACTIVE
+            && !status.getView().getFinalityDelayed();
+        pollCount++) {
+      Uninterruptibles.sleepUninterruptibly(CHECKPOINT_POLL_INTERVAL);
+      status = getStatus();
+    }
   }
 
   /** Fetches and verifies the newest epoch records that any of a quorum of replicas has. */

@@ -33,6 +33,9 @@ final class ReceiptAuditor {
    */
   private static final long OVERDUE_MILLIS = 8_000;
 
+  /** A receipt is normally final a few hundred milliseconds after it is saved. */
+  private static final long FINALITY_DELAY_MILLIS = 1_500;
+
   interface Handler {
     void onFinal(Submission submission, TrackedBlock block, BlockProof finalProof);
 
@@ -96,6 +99,12 @@ final class ReceiptAuditor {
     return submissions.size();
   }
 
+  /** Returns whether the oldest saved receipt has waited too long, whatever a replica reports. */
+  boolean isFinalityDelayed(long nowMillis) {
+    return !blocks.isEmpty()
+        && nowMillis - blocks.getFirst().getVerifiedMillis() > FINALITY_DELAY_MILLIS;
+  }
+
   /** Returns how many tracked receipts were certified in an epoch before {@code epoch}. */
   int countUnaccounted(int epoch) {
     if (epoch != accountedEpoch) {
@@ -123,7 +132,8 @@ final class ReceiptAuditor {
     }
   }
 
-  private void applyResolutions() {
+  /** Reports the receipts whose blocks have become final or displaced. */
+  void applyResolutions() {
     List<Submission> resolved = new ArrayList<>();
     List<TrackedBlock> resolvedBlocks = new ArrayList<>();
     int keptCount = 0;

@@ -61,6 +61,7 @@ final class SubmissionTracker
   private int displacedCount;
 
   private int alarmedEpoch;
+  private boolean isResolutionScheduled;
   private boolean isClosed;
 
   SubmissionTracker(Caller caller, @Nullable ClientJournal journal, Options options) {
@@ -96,7 +97,14 @@ final class SubmissionTracker
     gapFiller = new GapFiller(caller, registry, gatewayId);
     status =
         new ClientStatus(
-            caller.getRuntime().getHistory().getEpoch(), -1, sender.getLastState(), 0, 0, 0, "");
+            caller.getRuntime().getHistory().getEpoch(),
+            -1,
+            sender.getLastState(),
+            0,
+            0,
+            0,
+            false,
+            "");
   }
 
   SubmissionRegistry getRegistry() {
@@ -195,6 +203,13 @@ final class SubmissionTracker
       check.acceptUnused(submission);
     }
     queueIfPermitted(submission);
+  }
+
+  @Override
+  public void onFinalProofs() {
+    if (!isClosed && (check == null || check.hasSurveyed())) {
+      auditor.applyResolutions();
+    }
   }
 
   @Override
@@ -364,6 +379,8 @@ final class SubmissionTracker
             registry.getSubmissionCount() - nonFinalCount,
             nonFinalCount,
             auditor.countUnaccounted(epoch) + displacedCount,
+            sender.isFinalityDelayReported()
+                || auditor.isFinalityDelayed(caller.getLoop().getNowMillis()),
             lastError);
   }
 
@@ -412,6 +429,17 @@ final class SubmissionTracker
     } else {
       auditor.trackReceipt(submission, block);
       publishSaved(submission);
+      if (block.findFinalProof(caller.getRuntime()) != null && !isResolutionScheduled) {
+        // The final proof has overtaken the journal's sync.
+        isResolutionScheduled = true;
+        caller
+            .getLoop()
+            .execute(
+                () -> {
+                  isResolutionScheduled = false;
+                  onFinalProofs();
+                });
+      }
     }
   }
 

@@ -28,6 +28,9 @@ final class SubmitStream {
   /** A refusal of a lookup pauses only the lookups. */
   long nextLookupMillis;
 
+  /** What the replica reported last; unverified. */
+  boolean isFinalityDelayed;
+
   long lastReceiptMillis;
   long lookupSilenceStartMillis;
 
@@ -57,6 +60,7 @@ final class SubmitStream {
         Wire.SubmitRequest.newBuilder()
             .setKnownEpoch(runtime.getHistory().getEpoch())
             .setWithWinnerPaths(true)
+            .setWithFinalProofs(true)
             .build());
   }
 

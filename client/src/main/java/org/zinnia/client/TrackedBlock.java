@@ -66,6 +66,15 @@ final class TrackedBlock {
     return candidate != null && runtime.isInHistory(candidate) ? candidate : null;
   }
 
+  boolean hasFinalProof() {
+    return finalProof != null;
+  }
+
+  /** Takes a verified final proof of this block. */
+  void setFinalProof(BlockProof verified) {
+    finalProof = verified;
+  }
+
   @Nullable Displacement getDisplacement() {
     return displacement;
   }

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.client.MockReplica.Behavior;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Outcome;
 
@@ -72,6 +73,37 @@ class GatewayClientTest {
     assertThat(cluster.receiptBanks).containsExactly(3);
     assertThat(cluster.chain.listOperations()).containsExactly(createTransfer(1));
     assertThat(cluster.runtime.getHistory().getEpoch()).isZero();
+  }
+
+  @Test
+  void takesAPushedFinalProofWhileNoReplicaResolvesItsBlock() throws Exception {
+    cluster.replicas.forEach(replica -> replica.answersResolutions = false);
+    var client = cluster.openClient();
+    var submission = client.submit(createTransfer(1));
+    BlockProof saved = submission.getSaved().get().receipt().blockProof();
+    waitUntil(() -> client.getStatus().isFinalityDelayed());
+    cluster.chain.certifyCheckpoint();
+    BlockProof confirmed = cluster.chain.findReceipt(0).blockProof();
+
+    cluster.replicas.get(client.getStatus().bank()).sendFinalProof(confirmed);
+
+    assertThat(submission.getFinal().get().receipt().blockProof())
+        .isEqualTo(confirmed)
+        .isNotEqualTo(saved);
+    waitUntil(() -> !client.getStatus().isFinalityDelayed());
+  }
+
+  @Test
+  void leavesAReplicaThatPushesASavedProofAsFinal() throws Exception {
+    var client = cluster.openClient();
+    var submission = client.submit(createTransfer(1));
+    BlockProof saved = submission.getSaved().get().receipt().blockProof();
+    waitUntil(() -> client.getStatus().bank() >= 0);
+
+    cluster.replicas.get(client.getStatus().bank()).sendFinalProof(saved);
+
+    waitUntil(() -> client.getStatus().lastError().contains("is not final"));
+    assertThat(submission.getFinal()).isNotDone();
   }
 
   @ParameterizedTest

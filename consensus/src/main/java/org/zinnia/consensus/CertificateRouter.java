@@ -2,6 +2,7 @@ package org.zinnia.consensus;
 
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.consensus.finality.Finalizer;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
@@ -67,7 +68,11 @@ final class CertificateRouter {
       return;
     }
     if (statement.kind().isCheckpoint()) {
-      parts.checkpointer.onCertificate(certificate, senderBank);
+      if (Finalizer.isWithoutStateRoot(statement)) {
+        parts.finalizer.onCertificate(certificate);
+      } else {
+        parts.checkpointer.onCertificate(certificate, senderBank);
+      }
       return;
     }
     ConsensusInstance consensus = epochs.findConsensus(statement.epoch(), statement.instance());

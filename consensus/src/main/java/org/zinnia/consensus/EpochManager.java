@@ -170,6 +170,7 @@ final class EpochManager {
     parts.fetcher.beginEpoch();
     parts.committer.beginEpoch();
     parts.checkpointer.beginEpoch();
+    parts.finalizer.beginEpoch();
     parts.frozenSeats.beginEpoch();
     parts.rejoin.beginEpoch();
     parts.lastCommitMillis = context.getTimeMillis();

@@ -154,6 +154,8 @@ final class Gossip {
     List<@Nullable Certificate> certificates = new ArrayList<>();
     certificates.add(parts.checkpointer.getHighestCertificate());
     certificates.add(parts.checkpointer.getUnconfirmedCertificate());
+    certificates.add(parts.finalizer.getCertificate());
+    certificates.add(parts.finalizer.getOverdueCertificate());
     certificates.add(parts.committer.getCertificate());
     certificates.add(epochs.getConflict());
     certificates.add(parts.displacedCommits.selectCertificate());

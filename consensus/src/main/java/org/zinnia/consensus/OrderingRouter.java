@@ -3,6 +3,7 @@ package org.zinnia.consensus;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
+import org.zinnia.consensus.finality.Finalizer;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockId;
@@ -57,7 +58,11 @@ final class OrderingRouter {
       return;
     }
     if (statement.kind().isCheckpoint()) {
-      parts.checkpointer.onVote(vote);
+      if (Finalizer.isWithoutStateRoot(statement)) {
+        parts.finalizer.onVote(vote);
+      } else {
+        parts.checkpointer.onVote(vote);
+      }
       return;
     }
     ConsensusInstance consensus = epochs.findConsensus(statement.epoch(), statement.instance());

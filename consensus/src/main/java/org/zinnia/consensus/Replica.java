@@ -136,6 +136,7 @@ public final class Replica {
     long proposalMillis = runConsensus();
     // A commit certificate can have been waiting for the proposal that was just validated.
     hasMoreWork = hasMoreWork || runCommitter();
+    parts.finalizer.runTasks();
     parts.backfill.runTasks();
     epochs.applyPendingChanges();
     ConsensusInstance main = epochs.getMain();
@@ -258,6 +259,7 @@ public final class Replica {
     parts.fetcher.runTimers();
     parts.syncServer.runTimers();
     parts.checkpointer.runTimers();
+    parts.finalizer.runTimers();
     parts.retainedCommits.runTimers();
     parts.detector.runTimers();
     parts.displacedCommits.runTimers();
@@ -316,6 +318,7 @@ public final class Replica {
     return new ChainHead(
         context.getHistory(),
         parts.committer.getCertificate(),
+        parts.finalizer.getCertificate(),
         parts.checkpointer.getCheckpoint(),
         parts.proofs.getProofs(),
         parts.governance.getChanges(),

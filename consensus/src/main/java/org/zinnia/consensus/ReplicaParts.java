@@ -16,6 +16,7 @@ import org.zinnia.consensus.evidence.ForkDetector;
 import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.evidence.RetainedCommits;
 import org.zinnia.consensus.finality.Checkpointer;
+import org.zinnia.consensus.finality.Finalizer;
 import org.zinnia.consensus.recovery.DisplacedCommits;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.recovery.Governance;
@@ -50,6 +51,7 @@ final class ReplicaParts {
   final BatchPool batchPool;
   final Dissemination dissemination;
   final Checkpointer checkpointer;
+  final Finalizer finalizer;
   final ForkDetector detector;
   final DisplacedCommits displacedCommits;
   final RetainedCommits retainedCommits;
@@ -89,6 +91,15 @@ final class ReplicaParts {
             committer,
             Ancestry.ofCommittedChain(fetcher),
             () -> isHeadChanged = true);
+    finalizer =
+        new Finalizer(
+            context,
+            signer,
+            executor,
+            committer,
+            checkpointer,
+            Ancestry.ofCommittedChain(fetcher),
+            () -> isHeadChanged = true);
     snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);
     governance = new Governance(context, () -> areRulesChanged = true);
     proofs = new ProofPool(context, this::isMemberKey, () -> areRulesChanged = true);
@@ -105,6 +116,7 @@ final class ReplicaParts {
     Certificate storedCommit =
         context.loadDocument(Committer.CERTIFICATE_DOCUMENT, Certificate::read);
     restoreChain();
+    finalizer.restoreCertificate();
     retainAttestedCommit();
     if (state != null && SignerState.isFirstFormat(state)) {
       signer.convertState(storedCommit == null ? null : context.verifyCertificate(storedCommit));
@@ -156,6 +168,7 @@ final class ReplicaParts {
     retainAttestedCommit();
     batchPool.clear();
     checkpointer.publishCheckpoint(result.state());
+    finalizer.onChainCut();
   }
 
   private boolean isMemberKey(PublicKey key) {
@@ -167,6 +180,7 @@ final class ReplicaParts {
     public void onBlockCommitted(ExecutedBlock block) {
       lastCommitMillis = context.getTimeMillis();
       checkpointer.onBlockCommitted(block);
+      finalizer.onBlockCommitted(block);
       context.getListener().onBlockCommitted(block.block(), block.results());
     }
 
@@ -183,6 +197,7 @@ final class ReplicaParts {
     @Override
     public void onRolledBack(long height) {
       checkpointer.onRolledBack(height);
+      finalizer.onChainCut();
       context.getListener().onRolledBack(height);
     }
 

@@ -67,6 +67,7 @@ final class StatusTracker {
         status.epoch(),
         status.isSigning(),
         status.isStale(),
+        status.finality().isDelayed(),
         recovery == null ? "" : recovery.phase());
   }
 
@@ -105,6 +106,7 @@ final class StatusTracker {
         consensus.getLeader(),
         parts.executor.getCommittedId(),
         parts.executor.getCommittedHeader().entryCount(),
+        describeFinality(),
         checkpoint == null ? 0 : checkpoint.snapshot().getHeight(),
         parts.checkpointer.getCheckpointMillis(),
         committee,
@@ -113,6 +115,14 @@ final class StatusTracker {
         recovery,
         context.getStore().getLowestHeight(),
         parts.fetcher.getFetchedBytes());
+  }
+
+  private ReplicaStatus.Finality describeFinality() {
+    long lagMillis = parts.finalizer.getLagMillis();
+    return new ReplicaStatus.Finality(
+        parts.finalizer.getFinalHeight(),
+        lagMillis,
+        lagMillis > context.getTimeouts().getFinalityDelayMillis());
   }
 
   private BankSet findProvenBanks() {
@@ -338,6 +348,16 @@ final class StatusTracker {
               + committee.getSupermajority()
               + " that make transfers final. Nobody is accused.",
           "Restore the replicas of banks " + unreachable + " or the links to them.");
+    }
+    if (describeFinality().isDelayed()) {
+      return new Diagnosis(
+          ReplicaState.ACTIVE,
+          "Committing blocks, but none above height "
+              + parts.finalizer.getFinalHeight()
+              + " is final: fewer than "
+              + committee.getSupermajority()
+              + " replicas confirm them. Nobody is accused.",
+          "Release no funds on receipts that are not final: an undetected fork looks like this. Run `zinnia status --all` to compare the replicas.");
     }
     if (epochs.getMain().isLeaderSlow()) {
       return new Diagnosis(

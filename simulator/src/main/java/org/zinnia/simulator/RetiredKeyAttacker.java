@@ -85,9 +85,12 @@ public final class RetiredKeyAttacker {
     }
   }
 
-  /** Certifies a checkpoint far above the tip. */
+  /** Certifies a checkpoint and a final block far above the tip. */
   public void sendDistantCheckpoint() {
-    sendConfirmation(new BlockId(1_000_000, Digest.ZERO));
+    BlockId distant = new BlockId(1_000_000, Digest.ZERO);
+    sendConfirmation(distant);
+    sendCertificate(
+        Statement.forAttestation(0, distant, Digest.ZERO).withKind(StatementKind.CONFIRM));
   }
 
   /** Certifies an invented state root for the next checkpoint. Returns whether there was one. */

@@ -358,7 +358,7 @@ public final class Simulation {
         && !tryRunUntil(() -> audit.listHostsNotFinalAt(height).isEmpty(), FINALITY_MILLIS)) {
       throw new InvariantViolation(
           Invariant.FINALITY_RESUMES,
-          "%d ms after writes resumed, %s have no checkpoint at or above height %d"
+          "%d ms after writes resumed, %s lack a checkpoint or a final block at height %d"
               .formatted(FINALITY_MILLIS, audit.listHostsNotFinalAt(height), height),
           null);
     }

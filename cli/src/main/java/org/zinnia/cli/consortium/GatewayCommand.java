@@ -8,6 +8,7 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -70,7 +71,9 @@ public final class GatewayCommand extends BaseCommand {
     @Override
     public Integer call() throws IOException {
       try (ClientRuntime runtime = caller.createRuntime()) {
-        Wire.GetGatewayResponse response = caller.createQueryClient(runtime).listGateways();
+        QueryClient queries = caller.createQueryClient(runtime);
+        queries.awaitCheckpoint();
+        Wire.GetGatewayResponse response = queries.listGateways();
         Wire.ReplicaView view = response.getView();
         ObjectNode json =
             createObject()

@@ -40,7 +40,7 @@ import tools.jackson.databind.node.ObjectNode;
     })
 public final class StatusCommand extends BaseCommand {
   private static final long WATCH_INTERVAL_MILLIS = 1_000;
-  private static final String ROW_FORMAT = "%-5s %-14s %5s %10s %10s %-8s %-20s %s";
+  private static final String ROW_FORMAT = "%-5s %-14s %5s %10s %10s %10s %-8s %-20s %s";
 
   @Mixin private OperatorOptions operator;
 
@@ -108,7 +108,15 @@ public final class StatusCommand extends BaseCommand {
     List<String> lines = new ArrayList<>();
     lines.add(
         ROW_FORMAT.formatted(
-            "BANK", "STATE", "EPOCH", "HEIGHT", "CHECKPOINT", "SIGNING", "NAME", "REASON"));
+            "BANK",
+            "STATE",
+            "EPOCH",
+            "HEIGHT",
+            "FINAL",
+            "CHECKPOINT",
+            "SIGNING",
+            "NAME",
+            "REASON"));
     for (JsonNode member : members) {
       lines.add(
           ROW_FORMAT
@@ -118,6 +126,7 @@ public final class StatusCommand extends BaseCommand {
                           "state",
                           "epoch",
                           "height",
+                          "final_height",
                           "checkpoint_height",
                           "signing",
                           "name",
@@ -148,6 +157,8 @@ public final class StatusCommand extends BaseCommand {
           .put("signing", status.getSigning())
           .put("epoch", status.getView().getEpoch())
           .put("height", status.getView().getHeight())
+          .put("final_height", status.getFinalHeight())
+          .put("finality_delayed", status.getView().getFinalityDelayed())
           .put("checkpoint_height", status.getCheckpointHeight());
     } catch (UnavailableException | InvalidDataException exception) {
       return json.put("state", "UNREACHABLE").put("reason", exception.getMessage());

@@ -64,6 +64,11 @@ public final class DebitAccountCheck {
   private static int fetchCurrency(QueryClient queries, long account, String label) {
     QueryClient.ProvenAccount proven = queries.getProvenAccount(account);
     if (proven == null) {
+      // The account's opening can be final and newer than the checkpoint.
+      queries.awaitCheckpoint();
+      proven = queries.getProvenAccount(account);
+    }
+    if (proven == null) {
       throw new InvalidDataException(label + ", which is not in the last checkpoint");
     }
     return proven.proof().getCurrency();

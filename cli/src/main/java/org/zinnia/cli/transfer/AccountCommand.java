@@ -32,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
     footer = "  zinnia account get 0:7 --genesis genesis.json --gateway 0:1 --key gateway.key")
 public final class AccountCommand extends BaseCommand {
   static QueryClient.ProvenAccount fetchProvenAccount(QueryClient client, long accountId) {
+    client.awaitCheckpoint();
     QueryClient.ProvenAccount proven = client.getProvenAccount(accountId);
     if (proven == null) {
       throw new CommandException(

@@ -27,7 +27,7 @@ public interface ReplicaListener {
   /** The epochs, certificates, proofs or state that reads are served from have changed. */
   default void onHeadChanged(ChainHead head) {}
 
-  /** The state, epoch, recovery phase or signing flag has changed. */
+  /** The state, epoch, recovery phase, signing flag or delay of finality has changed. */
   default void onStatusChanged(ReplicaStatus status) {}
 
   /** A peer's message failed verification or exceeded a budget. This is never evidence. */

@@ -12,6 +12,7 @@ import org.zinnia.protocol.committee.Committee;
  * @param isReadable false while the replica is catching up, or is stale and may lack the last
  *     certified checkpoint
  * @param leader the bank that leads the view, or -1
+ * @param finality how far the final blocks are behind the committed ones
  * @param checkpointMillis the time of the checkpoint's block, or 0
  * @param provenFaulty the banks with a proven key in any epoch and no seat under a newer key
  * @param lowestHeight the lowest stored height; above 0 during a backfill
@@ -30,6 +31,7 @@ public record ReplicaStatus(
     int leader,
     BlockId committedTip,
     long entryCount,
+    Finality finality,
     long checkpointHeight,
     long checkpointMillis,
     Committee committee,
@@ -52,6 +54,12 @@ public record ReplicaStatus(
    */
   public record Recovery(
       Phase phase, BankSet signers, int required, BankSet waitingFor, long blocksRemaining) {}
+
+  /**
+   * {@code lagMillis} is the time since the lowest block above {@code height} was committed.
+   * Finality is delayed both by crashed replicas and by a fork that is not detected yet.
+   */
+  public record Finality(long height, long lagMillis, boolean isDelayed) {}
 
   public boolean isWritable() {
     return state == ReplicaState.ACTIVE;

@@ -84,6 +84,18 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
     return 3 * unitMillis;
   }
 
+  /**
+   * Finality takes two message delays after a commit. Beyond this, its certificates are gossiped.
+   */
+  public long getAttestationGossipMillis() {
+    return unitMillis;
+  }
+
+  /** The status calls finality delayed after this long: gossip has had time to repair it. */
+  public long getFinalityDelayMillis() {
+    return 4 * unitMillis;
+  }
+
   /** A timeout vote or an own batch that has had no effect for this long is sent again. */
   public long getResendMillis() {
     return 2 * unitMillis;

@@ -105,11 +105,19 @@ public final class BundleExporter {
 
   private BundleManifest createManifest(
       IncidentSummary summary, @Nullable CertifiedSnapshot checkpoint) {
+    boolean isEndInCheckpoint =
+        checkpoint != null && checkpoint.snapshot().getHeight() >= scope.end().height();
     ChainReader reader =
         new ChainReader(
             store,
             new ChainHead(
-                history, chain.findCommitCertificate(), checkpoint, List.of(), List.of(), false));
+                history,
+                chain.findCommitCertificate(),
+                isEndInCheckpoint ? null : chain.findFinalCertificate(),
+                checkpoint,
+                List.of(),
+                List.of(),
+                false));
     BlockProof endProof = reader.findBlockProof(scope.end());
     if (endProof == null) {
       throw new IllegalStateException("no stored certificate covers the end of the replay yet");

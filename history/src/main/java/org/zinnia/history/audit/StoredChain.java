@@ -13,6 +13,7 @@ import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.finality.Checkpointer;
+import org.zinnia.consensus.finality.Finalizer;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
@@ -103,13 +104,17 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
 
   /** Returns the stored certificates of the committed chain, without verifying them. */
   List<Certificate> listCertificates() {
-    return Stream.of(findCommitCertificate(), findCheckpointCertificate())
+    return Stream.of(findCommitCertificate(), findFinalCertificate(), findCheckpointCertificate())
         .filter(Objects::nonNull)
         .toList();
   }
 
   @Nullable Certificate findCommitCertificate() {
     return findCertificate(Committer.CERTIFICATE_DOCUMENT);
+  }
+
+  @Nullable Certificate findFinalCertificate() {
+    return findCertificate(Finalizer.CERTIFICATE_DOCUMENT);
   }
 
   @Nullable Certificate findCheckpointCertificate() {

@@ -49,9 +49,9 @@ public final class ChainReader {
   }
 
   /**
-   * Returns a final proof if the checkpoint covers the block, or null if it is not provably
-   * committed. A certificate of a closed epoch comes with the path to that epoch's winner, once the
-   * store has it.
+   * Returns a final proof if the block is final, or null if it is not provably committed. A
+   * certificate of a closed epoch comes with the path to that epoch's winner, once the store has
+   * it.
    */
   public @Nullable BlockProof findBlockProof(BlockHeader header) {
     BlockProof proof = findCertifiedProof(header);
@@ -80,10 +80,11 @@ public final class ChainReader {
   }
 
   private @Nullable BlockProof findCertifiedProof(BlockHeader header) {
-    CertifiedSnapshot checkpoint = head.checkpoint();
-    boolean isFinal = checkpoint != null && header.height() <= getFinalHeight();
+    Certificate confirmed = head.findFinalCertificate();
     Certificate certificate =
-        checkpoint != null && isFinal ? checkpoint.checkpoint() : head.commitCertificate();
+        confirmed != null && header.height() <= getFinalHeight()
+            ? confirmed
+            : head.commitCertificate();
     if (certificate == null || header.height() > getReadableHeight()) {
       return null;
     }
@@ -188,8 +189,8 @@ public final class ChainReader {
 
   /** Returns the highest height that has a final block proof. */
   public long getFinalHeight() {
-    CertifiedSnapshot checkpoint = head.checkpoint();
-    return checkpoint == null ? 0 : checkpoint.checkpoint().getRank().height();
+    Certificate confirmed = head.findFinalCertificate();
+    return confirmed == null ? 0 : confirmed.getRank().height();
   }
 
   /**

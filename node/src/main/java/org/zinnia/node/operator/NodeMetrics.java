@@ -118,6 +118,18 @@ public final class NodeMetrics implements ReplicaListener {
         "The lowest stored height; above 0 during a backfill.",
         ReplicaStatus::lowestHeight);
     addGauge(
+        "final_height",
+        "The height of the highest final block.",
+        status -> status.finality().height());
+    addGauge(
+        "finality_lag_seconds",
+        "The time since the lowest block that is not final was committed.",
+        status -> (double) status.finality().lagMillis() / 1000);
+    addGauge(
+        "finality_delayed",
+        "1 while saved transfers do not become final.",
+        status -> status.finality().isDelayed() ? 1 : 0);
+    addGauge(
         "checkpoint_height",
         "The height of the last certified checkpoint.",
         ReplicaStatus::checkpointHeight);

@@ -44,6 +44,10 @@ final class StatusJson {
             .put("leader", status.leader() < 0 ? null : Integer.valueOf(status.leader()))
             .put("height", status.committedTip().height())
             .put("block_hash", status.committedTip().hash().toHex());
+    json.putObject("finality")
+        .put("height", status.finality().height())
+        .put("lag", (double) status.finality().lagMillis() / 1000)
+        .put("delayed", status.finality().isDelayed());
     json.putObject("checkpoint")
         .put("height", status.checkpointHeight())
         .put("age", getCheckpointAgeSeconds(status));

@@ -74,6 +74,7 @@ final class ReplicaEvents implements ReplicaListener {
         -1,
         last.committedTip(),
         last.entryCount(),
+        last.finality(),
         last.checkpointHeight(),
         last.checkpointMillis(),
         last.committee(),

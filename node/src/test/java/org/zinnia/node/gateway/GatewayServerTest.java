@@ -48,6 +48,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.storage.FileChainStore;
 
@@ -98,6 +99,36 @@ class GatewayServerTest {
   }
 
   @Test
+  void sendsTheFinalProofOnlyToAStreamThatAsks() throws Exception {
+    try (var asking = new RawStream(cluster.network, 0, gateways.getGateway(0));
+        var released = new RawStream(cluster.network, 0, gateways.getGateway(1))) {
+      asking.call.write(Wire.SubmitRequest.newBuilder().setWithFinalProofs(true).build());
+      released.submitEntry(signTransfer(1, 0));
+      BlockProof saved =
+          WireCodec.decodeValue(
+              asking.submitEntry(signTransfer(0, 0)).getBlocks(0).getBlockProof(),
+              BlockProof::read);
+      Wire.SubmitResponse response;
+      do {
+        response = asking.call.read();
+      } while (response.getFinalProofsCount() == 0);
+
+      BlockProof proof = WireCodec.decodeValue(response.getFinalProofs(0), BlockProof::read);
+      assertThat(proof.header()).isEqualTo(saved.header());
+      assertThat(runtime.getHistory().verifyBlockProof(proof)).isEqualTo(BlockVerdict.FINAL);
+      // The other stream's block is final too, so its proof would precede this answer.
+      released.sendEntries(List.of(signTransfer(1, 1)));
+      assertThat(released.call.read().getFinalProofsList()).isEmpty();
+    }
+  }
+
+  private Entry signTransfer(int bank, long sequence) {
+    Credentials credentials = gateways.getGateway(bank);
+    var content = new EntryContent(credentials.gatewayId(), sequence, createTransfer(bank, 2, 1));
+    return Entry.sign(runtime.getHistory().getChainId(), 0, content, credentials.key());
+  }
+
+  @Test
   void settlesTransfersAndServesVerifiedReadsToTheirBankOnly() throws Exception {
     try (var client = openClient(gateways.getGateway(0))) {
       var submissions =
@@ -118,6 +149,7 @@ class GatewayServerTest {
     var queries = new QueryClient(runtime, gateways.getAdmin(0));
     long accountId = Ids.createAccountId(0, 0);
     long expectedBalance = OPENING_BALANCE - 500 * 501 / 2;
+    queries.awaitCheckpoint();
     waitUntil(
         "the proven balance",
         () -> queries.getProvenAccount(accountId).proof().getBalance() == expectedBalance);
@@ -188,6 +220,7 @@ class GatewayServerTest {
           var reading = queries.getTransfer(gatewayId, 0);
           return reading != null && reading.receipt().blockProof().isFinal();
         });
+    queries.awaitCheckpoint();
     var checkpoint = cluster.getHost(0).getHead().checkpoint();
     cluster.stopNode(0);
     Path dataDirectory = cluster.readConfig(0).dataDirectory();

@@ -18,6 +18,7 @@ import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
@@ -108,7 +109,10 @@ public final class FinalAudit {
 
   public List<Host> listHostsNotFinalAt(long height) {
     return hosts.stream()
-        .filter(host -> host.getReplica().getStatus().checkpointHeight() < height)
+        .filter(
+            host ->
+                host.getReplica().getStatus().checkpointHeight() < height
+                    || getConfirmedHeight(host) < height)
         .toList();
   }
 
@@ -347,6 +351,11 @@ public final class FinalAudit {
         .filter(height -> host.getDisk().getCommittedBlock(height) == null)
         .boxed()
         .toList();
+  }
+
+  private static long getConfirmedHeight(Host host) {
+    Certificate confirmed = host.getReplica().getHead().blockConfirmation();
+    return confirmed == null ? 0 : confirmed.getRank().height();
   }
 
   private static long getHeight(Host host) {

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.AccountReading;
 import org.zinnia.consensus.api.ChainHead;
@@ -175,6 +176,9 @@ public final class SafetyMonitor implements ClusterObserver {
     }
     if (head.checkpoint() != null) {
       checkCheckpoint(host, head.checkpoint().checkpoint().getBlockId());
+    }
+    if (head.blockConfirmation() != null) {
+      checkCheckpoint(host, head.blockConfirmation().getBlockId());
     }
   }
 
@@ -347,7 +351,15 @@ public final class SafetyMonitor implements ClusterObserver {
       return;
     }
     blocks.addChain(checkpoint, host.getDisk());
-    for (BlockId other : checkpoints.values()) {
+    // The known ones are on one chain, so the nearest on each side stand for all.
+    List<BlockId> neighbors =
+        Stream.of(
+                checkpoints.floorEntry(checkpoint.height()),
+                checkpoints.higherEntry(checkpoint.height()))
+            .filter(Objects::nonNull)
+            .map(Map.Entry::getValue)
+            .toList();
+    for (BlockId other : neighbors) {
       Invariant.CHECKPOINT_IS_NEVER_REVERTED.check(
           options,
           !blocks.isConflicting(checkpoint, other),

@@ -23,6 +23,7 @@ final class GatewayLog {
   private final Map<Integer, FeedCheck> feeds = new HashMap<>();
   private final Map<Integer, FeedCheck> finalFeeds = new HashMap<>();
   private final TransferTable transfers;
+  private final BankLatencies finalLatencies;
   private final List<GatewayRecord.Read> reads = new ArrayList<>();
   private final List<GatewayRecord.Reversed> reversals = new ArrayList<>();
   private final Map<ReplicaState, Long> refusalCounts = new EnumMap<>(ReplicaState.class);
@@ -41,6 +42,7 @@ final class GatewayLog {
     InvalidDataException.require(
         !files.isEmpty(), "%s has no gateway records", input.records().directory());
     transfers = new TransferTable(input.shape());
+    finalLatencies = new BankLatencies(input.shape());
     for (Path file : files) {
       GatewayRecordReader.readRecords(file, this::addRecord);
     }
@@ -56,6 +58,10 @@ final class GatewayLog {
             }
           });
     }
+  }
+
+  BankLatencies getFinalLatencies() {
+    return finalLatencies;
   }
 
   TransferTable getTransfers() {
@@ -114,6 +120,8 @@ final class GatewayLog {
         }
       }
       case GatewayRecord.Saved _ -> {}
+      case GatewayRecord.Finalized finalized ->
+          finalLatencies.addLatency(finalized.gateway(), finalized.latencyMicros());
       case GatewayRecord.Refused refused -> {
         refusalCounts.merge(refused.state(), (long) refused.transferCount(), Long::sum);
         if (honestReplicas.contains(refused.replica())) {

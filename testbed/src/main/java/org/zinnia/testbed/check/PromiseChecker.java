@@ -86,7 +86,12 @@ public final class PromiseChecker {
     List<StatusTimeline> honestTimelines =
         Arrays.stream(input.getHonestReplicas().toArray()).mapToObj(timelines::get).toList();
     TrafficFigures traffic =
-        new TrafficFigures(window, input.shape(), log.getTransfers(), listProgressMicros());
+        new TrafficFigures(
+            window,
+            input.shape(),
+            log.getTransfers(),
+            log.getFinalLatencies(),
+            listProgressMicros());
     return new CheckResult(
         input,
         window,

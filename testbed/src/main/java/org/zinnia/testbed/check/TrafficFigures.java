@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.scenario.ClusterShape;
 
 /** Throughput and latency. Latency counts from the scheduled send time to the first receipt. */
@@ -18,14 +17,15 @@ public final class TrafficFigures {
   private static final int MAXIMUM_POINT_COUNT = 1000;
 
   private final RunWindow window;
-  private final ClusterShape shape;
+
   private final int[] sentCountByMillis;
   private final int[] savedCountByMillis;
   private final int[] latestSaveBySentMillis;
   private final BitSet progressMillis = new BitSet();
   private final int pointMillis;
 
-  private final List<Histogram> latenciesByBank;
+  private final BankLatencies savedLatencies;
+  private final BankLatencies finalLatencies;
   private final List<Histogram> latenciesByPoint;
   private long submittedCount;
   private long savedCount;
@@ -41,15 +41,19 @@ public final class TrafficFigures {
 
   /** {@code progressMicros} are the times of the receipts that named a new highest block. */
   TrafficFigures(
-      RunWindow window, ClusterShape shape, TransferTable transfers, List<Long> progressMicros) {
+      RunWindow window,
+      ClusterShape shape,
+      TransferTable transfers,
+      BankLatencies finalLatencies,
+      List<Long> progressMicros) {
     this.window = window;
-    this.shape = shape;
+    this.finalLatencies = finalLatencies;
     int lengthMillis = Math.toIntExact((window.finishMicros() - window.startMicros()) / 1000 + 1);
     sentCountByMillis = new int[lengthMillis];
     savedCountByMillis = new int[lengthMillis];
     latestSaveBySentMillis = new int[lengthMillis];
     pointMillis = 1000 * Math.ceilDiv(lengthMillis, 1000 * MAXIMUM_POINT_COUNT);
-    latenciesByBank = Stream.generate(() -> new Histogram(3)).limit(shape.replicaCount()).toList();
+    savedLatencies = new BankLatencies(shape);
     latenciesByPoint =
         Stream.generate(() -> new Histogram(2))
             .limit(Math.ceilDiv(lengthMillis, pointMillis))
@@ -72,17 +76,13 @@ public final class TrafficFigures {
   }
 
   /** Returns the latency of the gateways of {@code banks}. */
-  public double getLatencyMillis(BankSet banks, double percentile) {
-    Histogram latencies = new Histogram(3);
-    streamLatencies(banks).forEach(latencies::add);
-    return getMillis(latencies, percentile);
+  public BankLatencies getSavedLatencies() {
+    return savedLatencies;
   }
 
-  public double getWorstBankLatencyMillis(BankSet banks, double percentile) {
-    return streamLatencies(banks)
-        .mapToDouble(histogram -> getMillis(histogram, percentile))
-        .max()
-        .orElse(0);
+  /** Returns the times to a verified final receipt, of the transfers that got one. */
+  public BankLatencies getFinalLatencies() {
+    return finalLatencies;
   }
 
   /**
@@ -125,13 +125,9 @@ public final class TrafficFigures {
                         window.startMicros() + 1000L * pointMillis * index + 500L * pointMillis),
                     computeRate(sentCountByMillis, index),
                     computeRate(savedCountByMillis, index),
-                    getMillis(latenciesByPoint.get(index), 50),
-                    getMillis(latenciesByPoint.get(index), 99)))
+                    BankLatencies.getMillis(latenciesByPoint.get(index), 50),
+                    BankLatencies.getMillis(latenciesByPoint.get(index), 99)))
         .toList();
-  }
-
-  private Stream<Histogram> streamLatencies(BankSet banks) {
-    return Arrays.stream(banks.toArray()).mapToObj(latenciesByBank::get);
   }
 
   private void addTransfer(TransferTable.Row transfer) {
@@ -150,7 +146,7 @@ public final class TrafficFigures {
     measuredSavedCount += window.isMeasured(transfer.getSavedMicros()) ? 1 : 0;
     latenciesByPoint.get(sentMillis / pointMillis).recordValue(latencyMicros);
     if (window.isMeasured(transfer.getSentMicros())) {
-      latenciesByBank.get(shape.getBank(transfer.gateway())).recordValue(latencyMicros);
+      savedLatencies.addLatency(transfer.gateway(), latencyMicros);
     }
   }
 
@@ -163,9 +159,5 @@ public final class TrafficFigures {
 
   private int toMillis(long timeMicros) {
     return Math.clamp((timeMicros - window.startMicros()) / 1000, 0, sentCountByMillis.length - 1);
-  }
-
-  private static double getMillis(Histogram histogram, double percentile) {
-    return (double) histogram.getValueAtPercentile(percentile) / 1e3;
   }
 }

@@ -139,6 +139,15 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     }
   }
 
+  void recordFinalLatency(long scheduledMicros, int gateway) {
+    if (scheduledMicros >= warmupEndMicros) {
+      long nowMicros = WallClock.getMicros();
+      writer.writeRecord(
+          new GatewayRecord.Finalized(
+              nowMicros, gateway, Math.max(0, nowMicros - scheduledMicros)));
+    }
+  }
+
   long getHighestHeight(int epoch) {
     return highestHeightByEpoch.getOrDefault(epoch, 0L);
   }

@@ -295,6 +295,8 @@ public final class LoadGenerator implements Closeable {
                         new UUID(references.nextLong(), references.nextLong())));
         recorder.recordSubmission(scheduledMicros, request, submission.getSequence());
         submission.getSaved().thenRun(() -> recorder.recordLatency(scheduledMicros));
+        int gateway = request.gateway();
+        submission.getFinal().thenRun(() -> recorder.recordFinalLatency(scheduledMicros, gateway));
       }
     }
   }

@@ -12,6 +12,9 @@ public sealed interface GatewayRecord {
   /** The block that a verified receipt names. */
   record CertifiedBlock(BlockId id, int epoch, boolean isReplay, boolean isFinal) {}
 
+  /** A transfer that was scheduled after the warm-up has a verified final receipt. */
+  record Finalized(long timeMicros, int gateway, long latencyMicros) implements GatewayRecord {}
+
   /** The load starts at {@code timeMicros}; figures cover the time from {@code warmupEndMicros}. */
   record Started(
       long timeMicros, long warmupEndMicros, long loadEndMicros, int shardIndex, int shardCount)

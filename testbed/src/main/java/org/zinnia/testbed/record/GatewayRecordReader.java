@@ -65,6 +65,8 @@ public final class GatewayRecordReader {
               input.readNumber(),
               readBlock(),
               input.readEnum(OUTCOMES));
+      case FINALIZED ->
+          new GatewayRecord.Finalized(timeMicros, input.readInt(), input.readNumber());
       case REFUSED ->
           new GatewayRecord.Refused(
               timeMicros,

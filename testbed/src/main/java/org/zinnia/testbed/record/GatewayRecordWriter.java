@@ -6,9 +6,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Writes about 26 bytes for a transfer with its receipt. Thread-safe. */
+/** Writes about 33 bytes for a transfer with its receipt. Thread-safe. */
 public final class GatewayRecordWriter implements Closeable {
-  static final String FORMAT = "zinnia-gateway-records-4";
+  static final String FORMAT = "zinnia-gateway-records-5";
 
   /** Ordinals are part of the format. {@code BLOCK} defines the next block index. */
   enum Tag {
@@ -22,7 +22,8 @@ public final class GatewayRecordWriter implements Closeable {
     BLOCK,
     FEED_EVENT,
     FEED_CURSOR,
-    GATEWAY_READ
+    GATEWAY_READ,
+    FINALIZED
   }
 
   private final VarintOutput output;
@@ -61,6 +62,10 @@ public final class GatewayRecordWriter implements Closeable {
             .writeNumber(blockIndexes.size() - 1 - blockIndex)
             .writeNumber(saved.outcome().ordinal());
       }
+      case GatewayRecord.Finalized finalized ->
+          writeTag(Tag.FINALIZED, record)
+              .writeNumber(finalized.gateway())
+              .writeNumber(finalized.latencyMicros());
       case GatewayRecord.Refused refused ->
           writeTag(Tag.REFUSED, record)
               .writeNumber(refused.replica())

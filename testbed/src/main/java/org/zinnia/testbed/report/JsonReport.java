@@ -3,6 +3,7 @@ package org.zinnia.testbed.report;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.testbed.check.BankLatencies;
 import org.zinnia.testbed.check.CheckResult;
 import org.zinnia.testbed.check.Promise;
 import org.zinnia.testbed.check.RecoveryFigures;
@@ -57,19 +58,24 @@ public final class JsonReport {
             "saved_per_s",
             roundFigure(
                 (double) traffic.getMeasuredSavedCount() / result.window().getMeasuredSeconds()));
-    addLatency(json.putObject("latency_ms"), traffic, result.input().shape().getAllBanks());
-    addLatency(json.putObject("honest_latency_ms"), traffic, result.input().getHonestReplicas());
+    BankSet allBanks = result.input().shape().getAllBanks();
+    BankLatencies saved = traffic.getSavedLatencies();
+    addLatency(json.putObject("latency_ms"), saved, allBanks);
+    addLatency(json.putObject("honest_latency_ms"), saved, result.input().getHonestReplicas());
+    addLatency(json.putObject("final_latency_ms"), traffic.getFinalLatencies(), allBanks);
+    json.put(
+        "non_final_count", Math.max(0, saved.getCount() - traffic.getFinalLatencies().getCount()));
     json.put("longest_stall_s", traffic.getLongestStallSeconds());
     ObjectNode refusals = json.putObject("refusal_counts");
     result.refusalCounts().forEach((state, count) -> refusals.put(state.name(), count));
   }
 
-  private static void addLatency(ObjectNode json, TrafficFigures traffic, BankSet banks) {
-    json.put("p50", roundFigure(traffic.getLatencyMillis(banks, 50)))
-        .put("p99", roundFigure(traffic.getLatencyMillis(banks, 99)))
-        .put("p999", roundFigure(traffic.getLatencyMillis(banks, 99.9)))
-        .put("max", roundFigure(traffic.getLatencyMillis(banks, 100)))
-        .put("worst_bank_p99", roundFigure(traffic.getWorstBankLatencyMillis(banks, 99)));
+  private static void addLatency(ObjectNode json, BankLatencies latencies, BankSet banks) {
+    json.put("p50", roundFigure(latencies.getMillis(banks, 50)))
+        .put("p99", roundFigure(latencies.getMillis(banks, 99)))
+        .put("p999", roundFigure(latencies.getMillis(banks, 99.9)))
+        .put("max", roundFigure(latencies.getMillis(banks, 100)))
+        .put("worst_bank_p99", roundFigure(latencies.getWorstBankMillis(banks, 99)));
   }
 
   private static void addCost(ObjectNode json, CheckResult result) {

@@ -62,6 +62,15 @@ public final class TextReport {
             latency.path("p99").asDouble(),
             latency.path("max").asDouble(),
             json.path("longest_stall_s").asDouble()));
+    JsonNode finalLatency = json.path("final_latency_ms");
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Finality:  p50 %,.0f ms, p99 %,.0f ms, maximum %,.0f ms; %,d not final at the end",
+            finalLatency.path("p50").asDouble(),
+            finalLatency.path("p99").asDouble(),
+            finalLatency.path("max").asDouble(),
+            json.path("non_final_count").asLong()));
     lines.add(
         String.format(
             Locale.ROOT,

@@ -95,6 +95,7 @@ public final class ReplicaViews {
         .setEpoch(head.history().getEpoch())
         .setHeight(new ChainReader(host.getStore(), head).getReadableHeight())
         .setStale(head.isStale() || isCutOff(state))
+        .setFinalityDelayed(host.getStatus().finality().isDelayed())
         .build();
   }
 

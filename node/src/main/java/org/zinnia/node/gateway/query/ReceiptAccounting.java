@@ -62,7 +62,7 @@ public final class ReceiptAccounting {
         request.getBlocksCount(),
         Limits.MAXIMUM_RESOLVE_COUNT);
     ChainHead head = views.getReadableHead();
-    Certificate certificate = head.checkpoint() == null ? null : head.checkpoint().checkpoint();
+    Certificate certificate = head.findFinalCertificate();
     // Each block would need a path of its own to the winner, so such a caller waits instead.
     BlockId checkpointId =
         certificate == null

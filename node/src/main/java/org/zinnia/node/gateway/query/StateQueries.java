@@ -66,6 +66,7 @@ public final class StateQueries {
         .setSinceMillis(status.sinceMillis())
         .setCommittedTip(WireCodec.encodeValue(status.committedTip()))
         .setCheckpointHeight(status.checkpointHeight())
+        .setFinalHeight(status.finality().height())
         .addAllUnreachableBanks(Arrays.stream(status.unreachable().toArray()).boxed().toList())
         .addAllProvenFaultyBanks(Arrays.stream(status.provenFaulty().toArray()).boxed().toList())
         .build();
@@ -154,7 +155,11 @@ public final class StateQueries {
       if (gateway != null) {
         response.addGateways(encodeGateway(gateway));
       }
-      return response.setView(views.createView(head, request.getKnownEpoch())).build();
+      Wire.ReplicaView.Builder view = views.createView(head, request.getKnownEpoch());
+      if (head.isStale()) {
+        view.setHeight(requireCheckpoint(head).snapshot().getHeight());
+      }
+      return response.setView(view).build();
     }
     LedgerSnapshot snapshot = requireCheckpoint(head).snapshot();
     snapshot

@@ -65,6 +65,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final GatewayRedirector redirector =
       new GatewayRedirector(ThreadLocalRandom.current().nextLong());
   private final SessionTable sessions;
+  private final FinalProofSender finalProofs;
   private final Responder responder;
   private final Batcher batcher;
   private final ReceiptLookup lookup;
@@ -73,10 +74,14 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   /** Core thread only: the committed blocks that no head has proven yet. */
   private final List<CommittedBlock> committedBlocks = new ArrayList<>();
 
+  /** Core thread only. */
+  private long finalHeight;
+
   private volatile boolean isAloneOnFallback;
   private ReplicaState announcedState;
   private int announcedEpoch;
   private boolean holdsEntries;
+  private boolean isDelayAnnounced;
 
   public Intake(ReplicaHost host, ReplicaViews views, ChainAccess chain, BacklogPhase backlog) {
     this.backlog = backlog;
@@ -90,7 +95,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
                 false)
             .next();
     sessions = new SessionTable(views);
-    responder = new Responder(host, pending, sessions);
+    finalProofs = new FinalProofSender(sessions);
+    responder = new Responder(host, pending, sessions, finalProofs);
     lookup = new ReceiptLookup(host, chain, responder, backlog, lookupThread, this::executeTask);
     batcher =
         new Batcher(host, pending, sessions, responder, lookup, redirector, this::executeTask);
@@ -150,10 +156,14 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   @Override
   public void onHeadChanged(ChainHead head) {
+    ChainReader reader = new ChainReader(host.getStore(), head);
+    if (reader.getFinalHeight() != finalHeight) {
+      finalHeight = reader.getFinalHeight();
+      executeTask(() -> finalProofs.sendProofs(reader));
+    }
     if (committedBlocks.isEmpty()) {
       return;
     }
-    ChainReader reader = new ChainReader(host.getStore(), head);
     // A replica that catches up commits a certified block's ancestors before it has their proof.
     long endHeight = head.isStale() ? Long.MAX_VALUE : reader.getReadableHeight();
     Predicate<CommittedBlock> isDue = entry -> entry.block.getHeader().height() <= endHeight;
@@ -260,6 +270,10 @@ public final class Intake implements ReplicaListener, AutoCloseable {
       backlog.recordWritable(status.epoch(), nowMillis);
     } else {
       backlog.recordUnwritable(canHold, nowMillis);
+    }
+    if (status.finality().isDelayed() != isDelayAnnounced) {
+      isDelayAnnounced = !isDelayAnnounced;
+      sessions.beginAllResponses();
     }
     if (status.state() == announcedState
         && status.epoch() == announcedEpoch

@@ -23,9 +23,12 @@ final class Responder {
   private final PendingTable pending;
   private final SessionTable sessions;
   private final LatencyMeter latency = new LatencyMeter();
+  private final FinalProofSender finalProofs;
   private final List<PendingEntry> uncommittedEntries = new ArrayList<>();
 
-  Responder(ReplicaHost host, PendingTable pending, SessionTable sessions) {
+  Responder(
+      ReplicaHost host, PendingTable pending, SessionTable sessions, FinalProofSender finalProofs) {
+    this.finalProofs = finalProofs;
     this.host = host;
     this.pending = pending;
     this.sessions = sessions;
@@ -84,6 +87,7 @@ final class Responder {
         result.setConflict(!entry.content.equals(result.getContent()));
       }
       sessions.beginResponse(entry.session).addResult(blockProof, result);
+      finalProofs.addReceipt(entry.session, blockProof.proof());
     }
   }
 

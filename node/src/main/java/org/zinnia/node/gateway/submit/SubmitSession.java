@@ -45,6 +45,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   private boolean isRedirected;
   private boolean withWinnerPaths;
+  private boolean withFinalProofs;
   private long unreadBytes;
   private int pendingCount;
   private boolean isInputEnded;
@@ -99,12 +100,17 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     return isInputEnded && pendingCount == 0 && getUnreadBytes() == 0;
   }
 
+  boolean isWithFinalProofs() {
+    return withFinalProofs;
+  }
+
   boolean hasStarted() {
     return knownEpoch >= 0;
   }
 
   void recordRequest(Wire.SubmitRequest request) {
     withWinnerPaths = hasStarted() ? withWinnerPaths : request.getWithWinnerPaths();
+    withFinalProofs = hasStarted() ? withFinalProofs : request.getWithFinalProofs();
     if (request.getRound() > round) {
       round = request.getRound();
       roundRefusal = null;

@@ -135,7 +135,8 @@ class BacklogTest {
     Queue<Runnable> tasks = new ArrayDeque<>();
     var pending = new PendingTable();
     var phase = new BacklogPhase();
-    var responder = new Responder(host, pending, new SessionTable(new ReplicaViews(host)));
+    var sessions = new SessionTable(new ReplicaViews(host));
+    var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
     var lookup =
         new ReceiptLookup(host, new ChainAccess(host), responder, phase, tasks::add, tasks::add);
     var resubmitted = new PendingEntry(session, 0, PendingEntry.Stage.BATCHED, 0);
@@ -217,6 +218,7 @@ class BacklogTest {
         real.leader(),
         real.committedTip(),
         real.entryCount(),
+        new ReplicaStatus.Finality(0, 0, false),
         0,
         0,
         real.committee(),
