@@ -29,7 +29,7 @@ public final class PromiseChecker {
               .thenComparingLong(block -> block.id().height()));
   private final SameViewDetector sameViews = new SameViewDetector();
   private final DivergenceCounter divergence = new DivergenceCounter();
-  private final AccountingTimes accounting = new AccountingTimes();
+  private final FeedLag feedLag = new FeedLag();
   private final GatewayLog log;
   private final RunWindow window;
   private long evidenceBytes;
@@ -103,8 +103,8 @@ public final class PromiseChecker {
             honestTimelines,
             traffic,
             resumeMicrosByEpoch,
-            accounting,
-            log.listFeeds()),
+            receipts.getLastReplacementMicros(),
+            feedLag.findFeedsCurrentMicros(log.listFeeds())),
         CatchUpFigures.compute(input, window, timelines, divergence),
         seatChanges.listPauseSeconds(resumeMicrosByEpoch),
         computeCost(honestTimelines),
@@ -133,7 +133,7 @@ public final class PromiseChecker {
   private void noteReceiptTime(GatewayRecord.Saved saved) {
     firstReceiptMicros.merge(saved.block(), saved.timeMicros(), Math::min);
     TransferTable.Row transfer = log.getTransfers().findTransfer(saved.gateway(), saved.sequence());
-    accounting.addReceipt(saved, transfer != null && transfer.getSavedMicros() != 0);
+    feedLag.addReceipt(saved);
     if (transfer != null
         && (transfer.getSavedMicros() == 0 || saved.timeMicros() < transfer.getSavedMicros())) {
       transfer.setSavedMicros(saved.timeMicros());

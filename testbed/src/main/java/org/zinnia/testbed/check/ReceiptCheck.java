@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Disposition;
@@ -26,6 +27,7 @@ final class ReceiptCheck {
   private final Map<Disposition, Long> dispositionCounts = new EnumMap<>(Disposition.class);
   private final Map<Integer, Long> lowestDisplacedHeightByEpoch = new HashMap<>();
   private final Map<Integer, Long> highestSurvivingHeightByEpoch = new HashMap<>();
+  private long lastReplacementMicros;
 
   ReceiptCheck(
       CheckInput input,
@@ -53,6 +55,10 @@ final class ReceiptCheck {
     if (transfer == null) {
       verdicts.addViolation(Promise.LEDGER_IS_CORRECT, "no gateway sent the transfer of " + saved);
     } else if (chain.containsBlock(block.id())) {
+      if (transfer.hasFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT)
+          && !transfer.hasFlag(TransferTable.Flag.HAS_CURRENT_RECEIPT)) {
+        lastReplacementMicros = Math.max(lastReplacementMicros, saved.timeMicros());
+      }
       transfer.setFlag(TransferTable.Flag.HAS_CURRENT_RECEIPT);
       highestSurvivingHeightByEpoch.merge(block.epoch(), block.id().height(), Math::max);
       verdicts.checkCase(
@@ -83,6 +89,11 @@ final class ReceiptCheck {
           Promise.REVERSAL_HAS_PROOF,
           unaccountedCount + " receipts of a closed epoch are neither final nor proven displaced");
     }
+  }
+
+  /** Returns when the last displaced receipt got a successor in the history, or null. */
+  @Nullable Long getLastReplacementMicros() {
+    return lastReplacementMicros == 0 ? null : lastReplacementMicros;
   }
 
   long getCount(Disposition disposition) {

@@ -35,8 +35,8 @@ public record RecoveryFigures(
       List<StatusTimeline> honestTimelines,
       TrafficFigures traffic,
       NavigableMap<Integer, Long> resumeMicrosByEpoch,
-      AccountingTimes accounting,
-      List<FeedCheck> feeds) {
+      @Nullable Long lastReplacementMicros,
+      @Nullable Long feedsCurrentMicros) {
     Scenario.TimedEvent exposure =
         input.scenario() == null ? null : findExposure(input.scenario().events());
     long originMicros = exposure == null ? window.startMicros() : window.toMicros(exposure);
@@ -67,8 +67,8 @@ public record RecoveryFigures(
         toSeconds(detectionMicros, originMicros),
         toSeconds(resumeMicros, originMicros),
         toSeconds(backlogEndMicros, originMicros),
-        toSeconds(accounting.getLastReplacementMicros(), originMicros),
-        toSeconds(accounting.findFeedsCurrentMicros(feeds), originMicros),
+        toSeconds(lastReplacementMicros, originMicros),
+        toSeconds(feedsCurrentMicros, originMicros),
         honestTimelines.stream()
             .flatMap(timeline -> timeline.getSamples().stream())
             .anyMatch(sample -> sample.isFrozen() && sample.timeMicros() < originMicros),

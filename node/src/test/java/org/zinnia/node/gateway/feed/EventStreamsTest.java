@@ -8,6 +8,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +28,7 @@ import org.zinnia.protocol.entry.Ids;
 @Timeout(120)
 class EventStreamsTest {
   private TestCluster cluster;
+  private final BacklogPhase backlog = new BacklogPhase();
   private EventStreams streams;
   private Principal principal;
 
@@ -37,8 +39,7 @@ class EventStreamsTest {
     var host = cluster.getHost(0);
     var chain = new ChainAccess(host);
     streams =
-        new EventStreams(
-            host, new ReplicaViews(host), chain, new BranchRegistry(chain), new BacklogPhase());
+        new EventStreams(host, new ReplicaViews(host), chain, new BranchRegistry(chain), backlog);
     principal =
         new Principal(
             Ids.createGatewayId(0, 1), cluster.network.banks().get(0).gatewayKey().getPublicKey());
@@ -74,6 +75,21 @@ class EventStreamsTest {
     waitUntil("a free slot", this::tryOpenStream);
   }
 
+  @Test
+  void sendsAtMostTwoBatchesASecondWhileABacklogIsAdmitted() {
+    backlog.recordUnwritable(true, 0);
+    backlog.recordWritable(1, 5_000);
+    var call = new TestCall();
+    call.staysReady = true;
+    long startNanos = System.nanoTime();
+    streams.openStream(Wire.WatchEventsRequest.getDefaultInstance(), principal, call);
+
+    waitUntil("three turns", () -> call.turnCount.get() >= 3);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+  }
+
   private TestCall openStream() {
     var call = new TestCall();
     streams.openStream(Wire.WatchEventsRequest.getDefaultInstance(), principal, call);
@@ -94,6 +110,8 @@ class EventStreamsTest {
     static final Runnable NO_HANDLER = () -> {};
 
     final AtomicInteger batchCount = new AtomicInteger();
+    final AtomicInteger turnCount = new AtomicInteger();
+    volatile boolean staysReady;
     volatile boolean isReady = true;
     volatile boolean isCancelled;
     Runnable onReadyHandler = NO_HANDLER;
@@ -101,12 +119,13 @@ class EventStreamsTest {
 
     @Override
     public void onNext(Wire.EventBatch batch) {
-      isReady = false;
+      isReady = staysReady;
       batchCount.incrementAndGet();
     }
 
     @Override
     public boolean isReady() {
+      turnCount.incrementAndGet();
       return isReady;
     }
 

@@ -7,28 +7,17 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.testbed.record.GatewayRecord;
 
-/** When the gateways and the feeds had learned what a recovery did with the displaced transfers. */
-final class AccountingTimes {
+/** Finds when the feeds had caught up after a recovery. */
+final class FeedLag {
   /** A feed that delivers a new block this soon after its first receipt has caught up. */
   private static final long FEED_LAG_MICROS = 2_000_000;
 
   private final Map<BlockId, Long> firstReceiptMicros = new HashMap<>();
-  private @Nullable Long lastReplacementMicros;
 
-  /** {@code isReplacement} says that the transfer had a receipt before. */
-  void addReceipt(GatewayRecord.Saved saved, boolean isReplacement) {
+  void addReceipt(GatewayRecord.Saved saved) {
     if (saved.block().epoch() > 0 && !saved.block().isReplay()) {
       firstReceiptMicros.merge(saved.block().id(), saved.timeMicros(), Math::min);
     }
-    if (isReplacement
-        && (lastReplacementMicros == null || saved.timeMicros() > lastReplacementMicros)) {
-      lastReplacementMicros = saved.timeMicros();
-    }
-  }
-
-  /** Returns when the last displaced receipt was replaced, or null if none was. */
-  @Nullable Long getLastReplacementMicros() {
-    return lastReplacementMicros;
   }
 
   /**
