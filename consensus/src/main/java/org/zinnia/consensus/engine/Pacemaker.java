@@ -34,6 +34,7 @@ final class Pacemaker {
   private @Nullable Certificate viewEntry;
   private long viewStartMillis;
   private boolean hasTimedOut;
+  private boolean hasTimedOutPreviousView;
   private boolean isDistant;
   private long resendMillis = Long.MIN_VALUE;
 
@@ -144,6 +145,7 @@ final class Pacemaker {
     view = nextView;
     viewEntry = entry;
     viewStartMillis = nowMillis;
+    hasTimedOutPreviousView = isSameTerm && hasTimedOut;
     hasTimedOut = false;
     resendMillis = Long.MIN_VALUE;
   }
@@ -168,8 +170,17 @@ final class Pacemaker {
     hasTimedOut = true;
   }
 
+  /**
+   * The certificate of a last block gives the leader another view, and outranks the view that a
+   * timeout certificate of its previous view starts. No correct seat signs both, so at most one of
+   * the two exists, and a leader that was timed out cannot take the lead back.
+   */
+  boolean permitsLastBlock() {
+    return !hasTimedOutPreviousView && !isTermRejected();
+  }
+
   /** Returns whether a correct seat has timed out in this term, so that all follow it. */
-  boolean isTermRejected() {
+  private boolean isTermRejected() {
     return rules.joinsTimeouts()
         && termTimeoutSenders.intersect(rules.activeSeats()).size()
             > Thresholds.getFaultBound(schedule.getSeatCount());

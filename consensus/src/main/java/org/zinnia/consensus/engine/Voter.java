@@ -153,8 +153,7 @@ final class Voter {
       ownTime.recordExecution(block, startMillis);
       fetcher.retainBlock(id, block);
       remainingEntryCount -= block.getEntryPayload().outcomes().length;
-      // The certificate of a last block would give a rejected leader another view.
-      if (!header.hasFlag(BlockHeader.LAST_IN_VIEW) || !pacemaker.isTermRejected()) {
+      if (!header.hasFlag(BlockHeader.LAST_IN_VIEW) || pacemaker.permitsLastBlock()) {
         signer.signPrepare(header, chain, publishVote);
       }
     }
