@@ -42,7 +42,7 @@ public record BlockSlot(
   public void verifyPosition(BlockHeader parent, InstanceChain chain) {
     BlockId justifyId = getJustifyId(chain);
     InvalidDataException.require(
-        timestampMillis >= getEarliestTimeMillis(parent),
+        timestampMillis >= getEarliestTimeMillis(parent, epoch),
         "timestampMillis=%d is before the parent's %d",
         timestampMillis,
         parent.timestampMillis());
@@ -91,13 +91,18 @@ public record BlockSlot(
             parent.entryCount() + content.resultCount,
             content.isCheckpoint ? height : parent.checkpointHeight(),
             content.flags | BlockHeader.RULES_V2 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
-            Math.max(timestampMillis, getEarliestTimeMillis(parent)));
+            Math.max(timestampMillis, getEarliestTimeMillis(parent, epoch)));
     return new Block(header, content.payload, justify);
   }
 
-  /** Under the first rules one leader could choose any time, so such a block sets no bound. */
-  static long getEarliestTimeMillis(BlockHeader parent) {
-    return parent.hasFlag(BlockHeader.RULES_V2) ? parent.timestampMillis() : 0;
+  /**
+   * Under the first rules one leader could choose any time, and so could the faulty seats of a
+   * closed epoch. Such a parent sets no bound for a block of {@code epoch}.
+   */
+  static long getEarliestTimeMillis(BlockHeader parent, int epoch) {
+    return parent.hasFlag(BlockHeader.RULES_V2) && parent.epoch() == epoch
+        ? parent.timestampMillis()
+        : 0;
   }
 
   private BlockId getJustifyId(InstanceChain chain) {

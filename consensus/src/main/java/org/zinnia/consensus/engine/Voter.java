@@ -166,7 +166,8 @@ final class Voter {
       return false;
     }
     BlockHeader parent = context.getStore().getHeader(header.getParentId());
-    return parent == null || header.timestampMillis() > BlockSlot.getEarliestTimeMillis(parent);
+    return parent == null
+        || header.timestampMillis() > BlockSlot.getEarliestTimeMillis(parent, header.epoch());
   }
 
   /** An epoch change must end although more clocks than the fault bound lie. It dates no entry. */

@@ -18,6 +18,7 @@ import org.zinnia.protocol.hash.Merkle;
  * @param entryCount the sum of {@code resultCount} over this block and all earlier ones
  * @param checkpointHeight the height of the latest checkpoint block, possibly this one
  * @param timestampMillis the time of the committee's clocks; under {@link #RULES_V2} it never falls
+ *     within an epoch
  */
 public record BlockHeader(
     Digest chainId,

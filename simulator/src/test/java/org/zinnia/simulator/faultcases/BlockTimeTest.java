@@ -18,6 +18,7 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.BlockForger;
+import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 
 class BlockTimeTest {
@@ -137,6 +138,26 @@ class BlockTimeTest {
     script.simulation.runUntilCommitted(20);
 
     assertThat(listBlockTimes()).isSorted().allMatch(time -> time >= TRUE_OFFSET_MILLIS);
+  }
+
+  /**
+   * Five wrong clocks of seven stand for more faulty seats than the bound, which leave no proof.
+   */
+  @Test
+  void correctsATimeInTheFutureInTheNextEpoch() {
+    List<Host> hosts = script.cluster.getHosts(ScriptedCluster.createRange(0, 5));
+    hosts.forEach(host -> host.setWallClockOffsetMillis(100 * TRUE_OFFSET_MILLIS));
+    script.runUnderLoad(5);
+    hosts.forEach(host -> host.setWallClockOffsetMillis(TRUE_OFFSET_MILLIS));
+    script.simulation.runUntilCommitted(5);
+    assertThat(listBlockTimes().getLast()).isGreaterThan(2 * TRUE_OFFSET_MILLIS);
+
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks(), 1);
+    script.simulation.runUntilCommitted(2);
+
+    assertThat(listBlockTimes().getLast())
+        .isBetween(getTrueTimeMillis() - 10_000, getTrueTimeMillis());
   }
 
   private long getTrueTimeMillis() {
