@@ -54,6 +54,7 @@ public final class MainChain implements InstanceChain {
   private final Consumer<Certificate> onConflict;
   private final BlockId startId;
   private final BatchSelector selector;
+  private final CheckpointFilter checkpointFilter;
   private final ReplayWait replayWait;
   private long replayEndMillis = Long.MIN_VALUE;
 
@@ -82,6 +83,7 @@ public final class MainChain implements InstanceChain {
     this.onConflict = onConflict;
     startId = context.getHistory().getStartHeader(context.getEpoch()).computeId();
     selector = new BatchSelector(context, pool);
+    checkpointFilter = new CheckpointFilter(context.getConfig().checkpointIntervalMillis());
     replayWait = new ReplayWait(context);
     lastCheckpointMillis = context.getTimeMillis();
   }
@@ -258,11 +260,18 @@ public final class MainChain implements InstanceChain {
           next.height() <= justifiedHeight
               || (preparedBranch != null && preparedBranch.contains(next));
       if (!executor.isExecuted(next)
-          && !(isCertified ? executor.executeStoredBlock(next, true) : validateStoredBlock(next))) {
+          && !(isCertified ? executeCertifiedBlock(next) : validateStoredBlock(next))) {
         return Validity.PENDING;
       }
     }
     return Validity.VALID;
+  }
+
+  private boolean executeCertifiedBlock(BlockId id) {
+    BlockHeader header = context.getStore().getHeader(id);
+    return header != null
+        && executor.executeStoredBlock(
+            id, checkpointFilter.admitBlock(header, context.getTimeMillis()));
   }
 
   /** Returns false while the block or what its replay needs is unreadable. */
@@ -398,7 +407,11 @@ public final class MainChain implements InstanceChain {
   private void storeBlock(BlockId id, BuiltBlock built) {
     BlockHeader header = built.block.getHeader();
     context.getStore().putBlock(id, built.block);
-    executor.pushBlock(id, built.block, built.results, true);
+    executor.pushBlock(
+        id,
+        built.block,
+        built.results,
+        checkpointFilter.admitBlock(header, context.getTimeMillis()));
     if (header.isCheckpoint()) {
       lastCheckpointMillis = context.getTimeMillis();
     }

@@ -1,0 +1,43 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.world.MemoryDisk;
+
+class CheckpointFloodTest {
+  private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
+  private static final int LEADER = LEADERS[0];
+  private static final int WITNESS = LEADERS[1];
+
+  /** Ten blocks are committed in the time that the two rounds of one checkpoint take. */
+  @Test
+  void certifiesCheckpointsUnderALeaderThatMarksEveryBlock() {
+    ReplicaConfig config = ReplicaConfig.DEFAULT;
+    var script =
+        new ScriptedCluster(
+            ScriptedCluster.createOptions(7, BankSet.of(LEADER)).withConfig(config));
+    ReplicaConfig flooding = Records.replaceComponent(config, "checkpointIntervalMillis", 0L);
+    script
+        .getHost(LEADER)
+        .setConfig(Records.replaceComponent(flooding, "idleBlockIntervalMillis", 0L));
+    script.restartBanks(BankSet.of(LEADER));
+    script.hideDistances();
+    script.delayMessages(
+        270,
+        (_, _, message) -> ScriptedCluster.hasVote(message, vote -> vote.kind().isCheckpoint()));
+    script.simulation.runUntilCommitted(20);
+    long height = script.getHeight(WITNESS);
+
+    script.simulation.runFor(config.checkpointIntervalMillis());
+
+    MemoryDisk disk = script.getHost(WITNESS).getDisk();
+    assertThat(LongStream.rangeClosed(height, script.getHeight(WITNESS)))
+        .hasSizeGreaterThan(50)
+        .allMatch(next -> disk.getCommittedBlock(next).getHeader().isCheckpoint());
+    assertThat(script.getStatus(WITNESS).checkpointHeight()).isGreaterThan(height);
+  }
+}
