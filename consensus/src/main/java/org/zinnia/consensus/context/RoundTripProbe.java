@@ -34,7 +34,7 @@ public final class RoundTripProbe {
   private final ReplicaContext context;
   private final Map<Long, Long> sentMillisByNonce = new BoundedMap<>(OUTSTANDING_PING_COUNT);
   private final Map<Peer, Measurement> measurements = new WeakHashMap<>();
-  private List<Peer> nearestPeers = List.of();
+  private List<Peer> reachablePeers = List.of();
   private long nextPingMillis = Long.MIN_VALUE;
   private int quorumMillis;
   private int leastQuorumMillis = UNKNOWN;
@@ -51,7 +51,7 @@ public final class RoundTripProbe {
       long nonce = context.getEnvironment().createNonce();
       sentMillisByNonce.put(nonce, nowMillis);
       context.getPeers().broadcast(new Ping(nonce));
-      sortPeers();
+      updateQuorumMillis();
     }
   }
 
@@ -69,7 +69,7 @@ public final class RoundTripProbe {
     measurement.recentMillis = Collections.min(measurement.samples);
     measurement.leastMillis = Math.min(measurement.leastMillis, measurement.recentMillis);
     if (measurement.samples.size() == 1) {
-      sortPeers();
+      updateQuorumMillis();
     }
   }
 
@@ -90,7 +90,7 @@ public final class RoundTripProbe {
 
   /** Returns the round trip to the nearest seats that satisfy {@code rule}, or {@link #UNKNOWN}. */
   public int computeRoundTripMillis(SignerRule rule) {
-    return computeRoundTripMillis(rule, nearestPeers, peer -> getMeasurement(peer).recentMillis);
+    return computeRoundTripMillis(rule, peer -> getMeasurement(peer).recentMillis);
   }
 
   /** Returns up to {@code count} reachable peers of {@code banks}, the nearest first. */
@@ -103,24 +103,24 @@ public final class RoundTripProbe {
         .toList();
   }
 
-  private void sortPeers() {
+  private void updateQuorumMillis() {
     Committee committee = context.getCommittee();
-    nearestPeers = findNearestPeers(committee.getBanks(), Integer.MAX_VALUE);
+    reachablePeers = findNearestPeers(committee.getBanks(), Integer.MAX_VALUE);
     int recentMillis = computeRoundTripMillis(committee);
     quorumMillis = recentMillis == UNKNOWN ? quorumMillis : recentMillis;
-    ToIntFunction<Peer> getLeastMillis = peer -> getMeasurement(peer).leastMillis;
-    List<Peer> sorted =
-        nearestPeers.stream().sorted(Comparator.comparingInt(getLeastMillis)).toList();
+
     leastQuorumMillis =
-        Math.min(leastQuorumMillis, computeRoundTripMillis(committee, sorted, getLeastMillis));
+        Math.min(
+            leastQuorumMillis,
+            computeRoundTripMillis(committee, peer -> getMeasurement(peer).leastMillis));
   }
 
-  private int computeRoundTripMillis(
-      SignerRule rule, List<Peer> sortedPeers, ToIntFunction<Peer> getMillis) {
+  /** Sorts on each call, because an answer can turn the nearest peer into the most distant. */
+  private int computeRoundTripMillis(SignerRule rule, ToIntFunction<Peer> getMillis) {
     int ownBank = context.getPeers().getOwnBank();
     BankSet seats = ownBank < 0 ? BankSet.EMPTY : BankSet.of(ownBank);
     int roundTripMillis = 0;
-    for (Peer peer : sortedPeers) {
+    for (Peer peer : reachablePeers.stream().sorted(Comparator.comparingInt(getMillis)).toList()) {
       if (peer.getBank() >= 0 && !rule.isSufficient(seats)) {
         seats = seats.add(peer.getBank());
         roundTripMillis = Math.max(roundTripMillis, getMillis.applyAsInt(peer));
