@@ -1,5 +1,6 @@
 package org.zinnia.consensus;
 
+import java.util.List;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.finality.Finalizer;
@@ -8,6 +9,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.SignerRule;
 
@@ -51,13 +53,20 @@ final class CertificateRouter {
     }
   }
 
-  /** Returns whether a closed epoch's certificate needs work. Its keys can sign any number. */
-  boolean isLateEvidence(Certificate certificate) {
-    Statement statement = certificate.statement();
-    return statement.epoch() < context.getEpoch()
-        && statement.instance() == Instance.MAIN
-        && statement.kind().isBlockVote()
-        && !isKnown(certificate);
+  /**
+   * Returns how many signature checks a peer could cause any number of times without sending
+   * anything invalid: of possible evidence, and of votes that could be this replica's own.
+   */
+  long countChecks(List<Certificate> certificates, List<Vote> receiverVotes) {
+    int ownBank = context.getPeers().getOwnBank();
+    return certificates.stream()
+            .filter(
+                certificate ->
+                    isNewEvidence(certificate)
+                        || (certificate.signers().contains(ownBank)
+                            && parts.rejoin.needsCheck(certificate.statement())))
+            .count()
+        + receiverVotes.stream().map(Vote::statement).filter(parts.rejoin::needsCheck).count();
   }
 
   /** {@code senderBank} is the seat whose status holds the certificate, or -1. */
@@ -79,22 +88,30 @@ final class CertificateRouter {
     if (consensus != null) {
       consensus.onCertificate(certificate);
     }
-    if (statement.instance() == Instance.MAIN && statement.kind().isBlockVote()) {
-      BlockHeader tip = parts.executor.getCommittedHeader();
-      // The committer finds out whether a higher certificate extends the tip.
-      boolean isAhead =
-          consensus != null
-              && statement.getHeight() > tip.height()
-              && tip.getRank(statement.epoch()).isBelow(statement.rank());
-      if (!isAhead && !isKnown(certificate)) {
-        context.verifyCertificate(certificate);
-        parts.detector.examineCertificate(certificate);
-        parts.displacedCommits.addCertificate(certificate);
-        if (statement.epoch() == context.getEpoch()) {
-          epochs.observeCertificate(certificate);
-        }
+    if (isNewEvidence(certificate)) {
+      context.verifyCertificate(certificate);
+      parts.detector.examineCertificate(certificate);
+      parts.displacedCommits.addCertificate(certificate);
+      if (statement.epoch() == context.getEpoch()) {
+        epochs.observeCertificate(certificate);
       }
     }
+  }
+
+  private boolean isNewEvidence(Certificate certificate) {
+    Statement statement = certificate.statement();
+    if (statement.epoch() > context.getEpoch()
+        || statement.instance() != Instance.MAIN
+        || !statement.kind().isBlockVote()) {
+      return false;
+    }
+    BlockHeader tip = parts.executor.getCommittedHeader();
+    // The committer finds out whether a higher certificate extends the tip.
+    boolean isAhead =
+        epochs.findConsensus(statement.epoch(), Instance.MAIN) != null
+            && statement.getHeight() > tip.height()
+            && tip.getRank(statement.epoch()).isBelow(statement.rank());
+    return !isAhead && !isKnown(certificate);
   }
 
   private boolean isKnown(Certificate certificate) {

@@ -1,5 +1,6 @@
 package org.zinnia.consensus;
 
+import java.util.List;
 import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -10,6 +11,7 @@ import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.Report;
 
@@ -62,9 +64,10 @@ final class MessageRouter {
               peer, message, Budget.CERTIFICATES, 1 + report.body().getCertificates().size());
       case GossipMessage.CommitteeChangeMessage _ ->
           context.admitWork(peer, message, Budget.CERTIFICATES, 1);
-      case GossipMessage.Status status
-          when status.certificates().stream().anyMatch(certificates::isLateEvidence) ->
-          context.admitWork(peer, message, Budget.CERTIFICATES, status.certificates().size());
+      case GossipMessage.Status status ->
+          admitChecks(peer, message, status.certificates(), status.receiverVotes());
+      case OrderingMessage.Timeout(_, Certificate entry) when entry != null ->
+          admitChecks(peer, message, List.of(entry), List.of());
       case DisseminationMessage.Heartbeat heartbeat when !heartbeat.acknowledgements().isEmpty() ->
           context.admitWork(peer, message, Budget.DIGESTS, heartbeat.acknowledgements().size());
       case GossipMessage.DecisionList _,
@@ -77,5 +80,11 @@ final class MessageRouter {
           context.admitWork(peer, message, Budget.DIGESTS, request.digests().size());
       default -> true;
     };
+  }
+
+  private boolean admitChecks(
+      Peer peer, Message message, List<Certificate> carried, List<Vote> receiverVotes) {
+    long checkCount = certificates.countChecks(carried, receiverVotes);
+    return checkCount == 0 || context.admitWork(peer, message, Budget.CERTIFICATES, checkCount);
   }
 }

@@ -154,21 +154,29 @@ public final class Rejoin {
     }
   }
 
-  private void observeOwnVote(Vote vote) {
-    Statement statement = vote.statement();
-    SignerState state = isSynced ? signer.getState() : loadedState;
+  /** Returns whether a signature of this replica on {@code statement} would be verified. */
+  public boolean needsCheck(Statement statement) {
     boolean isLostReport =
         signer.getState().isRejoining() && statement.kind() == StatementKind.REPORT;
+    return isLostReport || (isUnknown(statement) && !isCloneDetected);
+  }
+
+  private boolean isUnknown(Statement statement) {
+    SignerState state = isSynced ? signer.getState() : loadedState;
     boolean isBeforeAdoption =
         statement.epoch() == state.epoch()
             && statement.instance() == Instance.MAIN
             && statement.kind().isBlockVote()
             && statement.getView() < state.adoptedView();
-    boolean isUnknown =
-        !signer.getState().isRejoining()
-            && state.isAboveHighWaterMark(statement)
-            && !isBeforeAdoption;
-    if (!(isLostReport || (isUnknown && !isCloneDetected))
+    return !signer.getState().isRejoining()
+        && state.isAboveHighWaterMark(statement)
+        && !isBeforeAdoption;
+  }
+
+  private void observeOwnVote(Vote vote) {
+    Statement statement = vote.statement();
+    boolean isUnknown = isUnknown(statement);
+    if (!needsCheck(statement)
         || ownKeys.stream()
             .filter(this::isUnretired)
             .noneMatch(key -> context.getVerifier().isSignedBy(statement, key, vote.signature()))) {

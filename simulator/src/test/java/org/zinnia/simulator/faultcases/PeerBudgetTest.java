@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -15,6 +20,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
@@ -46,6 +52,41 @@ class PeerBudgetTest {
       Certificate justify = script.simulation.signCertificate(script.getBanks(), justified);
       deliverMessage(
           script.simulation.signProposal(SENDER, new Block(header, block.payload(), justify)));
+    }
+
+    assertThat(script.getRejections())
+        .allMatch(line -> line.contains("budget CERTIFICATES"))
+        .hasSizeBetween(900, 1_000);
+  }
+
+  /** None of these messages is invalid, and each makes the receiver check a signature. */
+  @ParameterizedTest
+  @ValueSource(strings = {"certificate", "answer", "timeout"})
+  void limitsTheChecksOfVotesThatCouldBeItsOwn(String carrier) {
+    var nonce = new AtomicLong();
+    script.dropMessages(
+        (sender, _, message) -> {
+          if (sender.getBank() == TARGET && message instanceof GossipMessage.Hello hello) {
+            nonce.set(hello.nonce());
+          }
+          return false;
+        });
+    script.runUnderLoad(50);
+    Statement statement =
+        Records.replaceComponent(
+            script.loadSignerState(TARGET).main().lock().statement(), "epoch", 1);
+    Vote forged =
+        new Vote(statement, TARGET, script.simulation.signVote(SENDER, statement).signature());
+    Message message =
+        switch (carrier) {
+          case "certificate" ->
+              ScriptedCluster.createStatus(0, List.of(forged.toCertificate()), List.of());
+          case "answer" -> ScriptedCluster.createStatus(nonce.get(), List.of(), List.of(forged));
+          default -> new OrderingMessage.Timeout(forged, forged.toCertificate());
+        };
+
+    for (int count = 0; count < 2_000; count++) {
+      deliverMessage(message);
     }
 
     assertThat(script.getRejections())
