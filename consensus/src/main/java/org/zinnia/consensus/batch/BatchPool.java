@@ -22,8 +22,8 @@ import org.zinnia.protocol.hash.Digest;
 
 /**
  * The uncommitted batches of the current epoch, and the promises to hold them. A batch is
- * <i>due</i> once a quorum has acknowledged it. More correct replicas than the fault bound then
- * hold it, so every correct leader can obtain it.
+ * <i>due</i> once a quorum has acknowledged it. Every correct replica then fetches and acknowledges
+ * it, so it becomes due at every correct leader.
  */
 public final class BatchPool {
   private final ReplicaContext context;
@@ -142,6 +142,31 @@ public final class BatchPool {
         : pooled;
   }
 
+  /** Returns whether to fetch a batch because of its acknowledgements. */
+  boolean isNeeded(Digest digest) {
+    boolean wasDropped =
+        acknowledgements.getHolders(digest).contains(context.getPeers().getOwnBank());
+    return !batches.containsKey(digest) && isEligible(digest) && (!wasDropped || isDue(digest));
+  }
+
+  /**
+   * Takes a batch that {@link #isNeeded}, and returns whether it is held. Without room it is
+   * acknowledged all the same: a faulty origin can fill any quota with batches that never become
+   * due, and a batch that is due at one correct replica must become due at the leader.
+   */
+  boolean addAcknowledgedBatch(Batch batch) {
+    if (addBatch(batch, new BatchQuotas.Account(BatchQuotas.Reason.ACKNOWLEDGED, batch.getOrigin()))
+        != null) {
+      return true;
+    }
+    if (!acknowledgements.getHolders(batch.getDigest()).contains(context.getPeers().getOwnBank())) {
+      acknowledgeBatch(createPooledBatch(batch));
+    }
+    return isDue(batch.getDigest())
+        && addBatch(batch, new BatchQuotas.Account(BatchQuotas.Reason.DUE, batch.getOrigin()))
+            != null;
+  }
+
   void markFromOrigin(PooledBatch pooled) {
     updateBatch(pooled, () -> pooled.isFromOrigin = true);
     acknowledgeBatch(pooled);
@@ -181,9 +206,7 @@ public final class BatchPool {
         .toList()
         .forEach(this::removeBatch);
     acknowledgements.removeExpired();
-    acknowledgements.getDigests().stream()
-        .filter(digest -> !batches.containsKey(digest) && acknowledgements.hasCorrectHolder(digest))
-        .forEach(onMissing);
+    acknowledgements.getDigests().stream().filter(this::isNeeded).forEach(onMissing);
   }
 
   /** Returns a batch that is uncommitted or was committed recently. */
@@ -219,9 +242,22 @@ public final class BatchPool {
         : List.of();
   }
 
+  private boolean isDue(Digest digest) {
+    return acknowledgements.getDueMillis(digest) != Acknowledgements.NOT_DUE;
+  }
+
+  /** A batch that no block may repeat yet must not become due, or every leader would fail. */
+  private boolean isEligible(Digest digest) {
+    return acknowledgements.hasCorrectHolder(digest)
+        && !committed.isInLatestBlocks(digest, CommittedBatches.ANCESTOR_COUNT);
+  }
+
+  private PooledBatch createPooledBatch(Batch batch) {
+    return new PooledBatch(batch, nextSequence++, context.getTimeMillis(), computeExpiryMillis());
+  }
+
   private PooledBatch insertBatch(Batch batch, BatchQuotas.@Nullable Account account) {
-    PooledBatch pooled =
-        new PooledBatch(batch, nextSequence++, context.getTimeMillis(), computeExpiryMillis());
+    PooledBatch pooled = createPooledBatch(batch);
     pooled.account = account;
     batches.put(batch.getDigest(), pooled);
     onHoldersChanged(batch.getDigest());
@@ -243,9 +279,8 @@ public final class BatchPool {
 
   private void onHoldersChanged(Digest digest) {
     PooledBatch pooled = batches.get(digest);
-    boolean hasCorrectHolder = acknowledgements.hasCorrectHolder(digest);
     if (pooled == null) {
-      if (hasCorrectHolder) {
+      if (isNeeded(digest)) {
         onMissing.accept(digest);
       }
       return;
@@ -255,7 +290,7 @@ public final class BatchPool {
     if (dueMillis != pooled.dueMillis) {
       updateBatch(pooled, () -> pooled.dueMillis = dueMillis);
     }
-    if (hasCorrectHolder) {
+    if (isEligible(digest)) {
       acknowledgeBatch(pooled);
     }
   }

@@ -18,7 +18,12 @@ final class BatchQuotas {
     SUBMITTED(1),
     SENT_BY_ORIGIN(4),
     /** More seats than the fault bound hold it, which proves its origin. */
-    ACKNOWLEDGED(8),
+    ACKNOWLEDGED(4),
+
+    /**
+     * A quorum has acknowledged it. Every leader empties this account, so decoys cannot fill it.
+     */
+    DUE(4),
     /** A proposal names it. It is charged to the leader until it executes. */
     PROPOSED(8);
 

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -25,7 +24,6 @@ import org.zinnia.protocol.hash.Digest;
  * so a batch that is due at one correct replica soon reaches the leader.
  */
 public final class Dissemination {
-  private static final int PROPOSED_DIGEST_COUNT = 32_768;
 
   /** The connection and the epoch in which a peer was sent everything uncommitted. */
   private record Session(int connectionCount, int epoch) {}
@@ -35,9 +33,7 @@ public final class Dissemination {
   private final HolderFetcher<Digest> fetcher;
   private final BatchServer server;
 
-  /** The leader that named each missing batch. */
-  private final Map<Digest, Integer> proposers = new BoundedMap<>(PROPOSED_DIGEST_COUNT);
-
+  private final ProposedDigests proposed = new ProposedDigests();
   private final Map<Peer, Session> sessions = new WeakHashMap<>();
   private final Map<Integer, Long> lateArrivalMillisByOrigin = new HashMap<>();
   private long nextExpiryMillis = Long.MIN_VALUE;
@@ -77,7 +73,7 @@ public final class Dissemination {
       pool.markFromOrigin(pooled);
     }
     if (pooled != null || addRequested(batch)) {
-      proposers.remove(batch.getDigest());
+      proposed.removeDigest(batch.getDigest());
       isLate |= fetcher.removeItem(batch.getDigest());
     }
     if (isLate && isFromOrigin) {
@@ -131,7 +127,10 @@ public final class Dissemination {
   public void fetchBatches(List<Digest> digests, int leader) {
     for (Digest digest : digests) {
       if (pool.getBatch(digest) == null) {
-        proposers.put(digest, leader);
+        Digest dropped = proposed.addDigest(digest, leader);
+        if (dropped != null && findSources(dropped).isEmpty()) {
+          fetcher.removeItem(dropped);
+        }
         fetcher.addItem(digest);
       }
     }
@@ -172,35 +171,33 @@ public final class Dissemination {
   }
 
   private boolean addRequested(Batch batch) {
-    if (pool.getAcknowledgements().hasCorrectHolder(batch.getDigest())
-        && tryAddBatch(batch, BatchQuotas.Reason.ACKNOWLEDGED, batch.getOrigin())) {
+    if (pool.isNeeded(batch.getDigest()) && pool.addAcknowledgedBatch(batch)) {
       return true;
     }
-    int proposer = findProposer(batch.getDigest());
-    return proposer >= 0 && tryAddBatch(batch, BatchQuotas.Reason.PROPOSED, proposer);
+    for (int leader : findProposers(batch.getDigest()).toArray()) {
+      if (pool.addBatch(batch, new BatchQuotas.Account(BatchQuotas.Reason.PROPOSED, leader))
+          != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private boolean tryAddBatch(Batch batch, BatchQuotas.Reason reason, int bank) {
-    return pool.addBatch(batch, new BatchQuotas.Account(reason, bank)) != null;
-  }
-
-  /** Returns -1 if no proposal needs the batch: a fetched block can commit it meanwhile. */
-  private int findProposer(Digest digest) {
+  /** Returns no seat if no proposal needs the batch: a fetched block can commit it meanwhile. */
+  private BankSet findProposers(Digest digest) {
     return pool.getCommitted().isInLatestBlocks(digest, CommittedBatches.ANCESTOR_COUNT / 2)
-        ? -1
-        : proposers.getOrDefault(digest, -1);
+        ? BankSet.EMPTY
+        : proposed.findLeaders(digest);
   }
 
   private BankSet findSources(Digest digest) {
-    Acknowledgements acknowledgements = pool.getAcknowledgements();
-    int proposer = findProposer(digest);
+    BankSet proposers = findProposers(digest);
     if (isCatchingUp
         || pool.getBatch(digest) != null
-        || (proposer < 0 && !acknowledgements.hasCorrectHolder(digest))) {
+        || (proposers.isEmpty() && !pool.isNeeded(digest))) {
       return BankSet.EMPTY;
     }
-    BankSet holders = acknowledgements.getHolders(digest);
-    return proposer < 0 ? holders : holders.add(proposer);
+    return pool.getAcknowledgements().getHolders(digest).union(proposers);
   }
 
   private void sendRequest(Peer peer, List<Digest> digests) {
