@@ -27,6 +27,8 @@ class MisbehaviorModeTest {
     simulation.moveLeadTo(5);
     Clusters.setMode(simulation, mode);
     simulation.runFor(12_000);
+    simulation.moveLeadTo(0);
+    simulation.runFor(4_000);
 
     assertThat(simulation.finishRun()).isEmpty();
     assertThat(simulation.getCluster().getAdversaryEvents())

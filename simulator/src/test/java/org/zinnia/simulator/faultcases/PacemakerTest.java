@@ -97,16 +97,25 @@ class PacemakerTest {
         });
     script.startInstance(instance);
     script.cluster.setTransferRate(2);
-    script.runUntilAll(
-        script.cluster.getHonestBanks(), status -> status.view() > 9 || status.epoch() > 0);
+    BankSet honest = script.cluster.getHonestBanks();
+    script.runUntilAll(honest, status -> status.view() > 9 || status.epoch() > 0);
+    for (int round = 0; instance == Instance.MAIN && round < 3; round++) {
+      script.simulation.moveLeadTo(LEADERS[round % 2 == 0 ? 2 : 0]);
+      long view = script.getStatus(LEADERS[6]).view();
+      script.runUntilAll(honest, status -> status.view() > view + 8);
+    }
 
-    assertThat(attackedViews).containsExactly(1L);
+    assertThat(attackedViews).startsWith(1L).hasSize(instance == Instance.MAIN ? 4 : 1);
     Predicate<Statement> isCommit =
         vote ->
             vote.instance() == instance && vote.epoch() == 0 && vote.kind() == StatementKind.COMMIT;
-    assertThat(script.listHonestVotes(isCommit.and(vote -> vote.getView() == 1))).isEmpty();
-    assertThat(script.listVotes(BankSet.of(LEADERS[6]), isCommit.and(vote -> vote.getView() == 9)))
-        .isNotEmpty();
+    for (long view : attackedViews) {
+      assertThat(script.listHonestVotes(isCommit.and(vote -> vote.getView() == view))).isEmpty();
+      assertThat(
+              script.listVotes(
+                  BankSet.of(LEADERS[6]), isCommit.and(vote -> vote.getView() == view + 8)))
+          .isNotEmpty();
+    }
     script.assertNothingIsDisplaced();
   }
 
@@ -239,9 +248,13 @@ class PacemakerTest {
 
   @Test
   void fetchesTheBatchesOfAWaitingProposalAfterTheFirstAttemptsHaveFailed() {
-    var script = new ScriptedCluster(7, BankSet.EMPTY);
-    script.runUnderLoad(5);
-    BankSet delayed = ScriptedCluster.createRange(0, 3);
+    var options = ScriptedCluster.createOptions(7, BankSet.EMPTY);
+    var script =
+        new ScriptedCluster(
+            options.withConfig(
+                Records.replaceComponent(options.config(), "viewDurationMillis", 60_000L)));
+    script.simulation.runUntilCommitted(5);
+    BankSet delayed = BankSet.of(LEADERS[1], LEADERS[2], LEADERS[3]);
     long endMillis = script.simulation.getTimeMillis() + 40_000;
     script.dropMessages(
         (_, receiver, message) ->
@@ -249,12 +262,16 @@ class PacemakerTest {
                 || (message instanceof DisseminationMessage.BatchMessage
                     && delayed.contains(receiver.getBank())
                     && script.simulation.getTimeMillis() < endMillis));
+    Host origin = script.getHost(LEADERS[6]);
+    var content = new EntryContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
+    Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, content)));
     script.simulation.runFor(39_000);
-    long stalledHeight = script.getHeight(6);
+    assertThat(script.getStatus(LEADERS[6]).entryCount()).isZero();
 
     script.simulation.runFor(6_000);
 
-    assertThat(script.getHeight(6)).isGreaterThan(stalledHeight);
+    assertThat(script.getStatus(LEADERS[6]).entryCount()).isOne();
+    assertThat(script.getStatus(LEADERS[6]).view()).isOne();
   }
 
   @Test
@@ -373,8 +390,11 @@ class PacemakerTest {
       durationsMillis.add(script.simulation.getTimeMillis() - startMillis);
     }
 
+    // A view of the main chain in which no batch is due has no deadline.
+    long limitMillis =
+        instance == Instance.MAIN ? longest.getViewLimitMillis() : longest.getDeadlineMillis(0);
     assertThat(durationsMillis)
-        .allMatch(millis -> millis >= 750 && millis <= longest.getViewLimitMillis() + 1_000)
+        .allMatch(millis -> millis >= 750 && millis <= limitMillis + 1_000)
         .anyMatch(millis -> millis >= longest.getDeadlineMillis(0));
     script.assertNothingIsDisplaced();
   }
