@@ -341,7 +341,9 @@ final class StatusTracker {
           "Not signing yet: the signer state was lost or old. Signing resumes after two further views.",
           NO_ACTION);
     }
-    if (unreachable.size() > committee.getSize() - committee.getSupermajority()) {
+    // Gossip can carry finality across a broken link.
+    if (unreachable.size() > committee.getSize() - committee.getSupermajority()
+        && describeFinality().isDelayed()) {
       return new Diagnosis(
           ReplicaState.ACTIVE,
           "Committing blocks, but fewer replicas are reachable than the "

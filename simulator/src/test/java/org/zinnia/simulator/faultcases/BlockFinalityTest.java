@@ -62,6 +62,8 @@ class BlockFinalityTest {
         status ->
             status.checkpointHeight() > height
                 && status.finality().height() > status.checkpointHeight());
+    script.simulation.runFor(5_000);
+    script.runUntilAll(script.getBanks(), status -> !status.reason().contains("final"));
   }
 
   @Test
