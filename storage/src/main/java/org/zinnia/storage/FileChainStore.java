@@ -232,11 +232,11 @@ public final class FileChainStore implements ChainStore, Closeable {
   }
 
   @Override
-  public StoreRead<Long> readEntryHeight(int gatewayId, long sequence) {
+  public StoreRead<Long> readEntryHeight(int gatewayId, long sequence, long firstHeight) {
     return readGuarded(
         () -> {
           List<BlockId> unindexed = chain.listUnindexedBlocks();
-          StoreRead<Long> read = ChainStore.super.readEntryHeight(gatewayId, sequence);
+          StoreRead<Long> read = ChainStore.super.readEntryHeight(gatewayId, sequence, firstHeight);
           return read instanceof StoreRead.Absent && !unindexed.isEmpty()
               ? new StoreRead.Unavailable<>(
                   StoreRead.Cause.DAMAGED,

@@ -86,6 +86,11 @@ public interface ChainStore extends BlockSource {
 
   /** Like {@link #findEntryHeight}, but absent only if the index covers every committed block. */
   default StoreRead<Long> readEntryHeight(int gatewayId, long sequence) {
+    return readEntryHeight(gatewayId, sequence, 0);
+  }
+
+  /** For a number that is known to be unused below {@code firstHeight}. */
+  default StoreRead<Long> readEntryHeight(int gatewayId, long sequence, long firstHeight) {
     // Read first: the backfill can index the entry and end between the two reads.
     long lowestHeight = getLowestHeight();
     long height = findEntryHeight(gatewayId, sequence);
@@ -93,7 +98,7 @@ public interface ChainStore extends BlockSource {
       return new StoreRead.Present<>(height);
     }
     lowestHeight = Math.max(lowestHeight, getLowestHeight());
-    return lowestHeight == 0
+    return lowestHeight <= firstHeight
         ? new StoreRead.Absent<>()
         : new StoreRead.Unavailable<>(
             StoreRead.Cause.NOT_BACKFILLED,

@@ -45,6 +45,7 @@ public final class IncidentAnalysis {
   }
 
   private final IncidentScope scope;
+  private final long lowestForkHeight;
   private final ChainStore store;
   private final ResultReader reader;
   private final LedgerSnapshot state;
@@ -64,6 +65,8 @@ public final class IncidentAnalysis {
       LongConsumer progress,
       Consumer<Reversal> reversals) {
     this.scope = scope;
+    lowestForkHeight =
+        scope.branches().stream().mapToLong(DisplacedBranch::getForkHeight).min().orElse(0);
     this.store = store;
     this.state = state;
     this.progress = progress;
@@ -179,7 +182,8 @@ public final class IncidentAnalysis {
     if (lastMatch != null && lastMatch.findLeafIndex(gatewayId, sequence) >= 0) {
       return lastMatch.getBlock().getHeader().height();
     }
-    Long height = store.readEntryHeight(gatewayId, sequence).getIfPresent();
+    // A displaced entry's number was unused at its fork, and a bundle has no block below that.
+    Long height = store.readEntryHeight(gatewayId, sequence, lowestForkHeight + 1).getIfPresent();
     if (height == null || height > scope.end().height()) {
       return -1;
     }

@@ -74,8 +74,8 @@ class ForgedBundleTest {
   static void exportBundle() throws IOException {
     try (var cluster = RecoveredCluster.start(directory)) {
       network = cluster.network;
-      // Closing epoch 1 takes a winner above the end of the replay.
-      long height = cluster.getHost(0).getStore().getCommittedTip().height();
+      // Closing epoch 1 takes a winner above the first block after the replay.
+      long height = cluster.getHost(0).getStore().getCommittedTip().height() + 1;
       cluster.submitEntry(0, RecoveredCluster.createTransfer(9, "1:0", "0:0", 1));
       TestNetwork.waitUntil(
           "a later block",
