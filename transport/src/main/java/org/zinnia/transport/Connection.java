@@ -40,6 +40,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   final int bank;
   final boolean isDialer;
   final Channel channel;
+  final SendBacklog backlog = new SendBacklog();
 
   private final TransportSetup setup;
   private final Preface localPreface;
@@ -109,6 +110,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   void addMessage(Lane lane, byte[] message) {
+    backlog.recordAddedBytes(lane, message.length);
     if (link.addMessage(lane, message)) {
       setup.counters().sentFrames.increment();
       setup.counters().sentBytes.add(message.length);
@@ -136,6 +138,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     }
     long nowMicros = MonotonicClock.getMicros();
     long deadlineMicros = link.sendPackets(nowMicros);
+    backlog.publishProgress(link);
     LinkLoad newLoad = link.getLoad(nowMicros);
     if (newLoad != load) {
       load = newLoad;

@@ -23,6 +23,7 @@ final class FrameSender {
   }
 
   void stageFrame(Connection connection, Lane lane, byte[] bytes) {
+    connection.backlog.recordStagedBytes(lane, bytes.length);
     stagedFrames.add(new Frame(connection, lane, bytes));
   }
 

@@ -130,6 +130,12 @@ public final class PeerTransport implements TransportStatus {
     }
   }
 
+  /** Returns the bytes of {@code lane} that are staged, or wait for the link to {@code key}. */
+  public long getQueuedBytes(PublicKey key, Lane lane) {
+    Connection connection = connections.get(key);
+    return connection == null ? 0 : connection.backlog.getQueuedBytes(lane);
+  }
+
   public void flushFrames() {
     for (FrameSender sender : senders.values()) {
       sender.submitStagedFrames();

@@ -127,8 +127,14 @@ class PeerTransportTest {
     assertThat(first.counters.droppedFrames.sum()).isEqualTo(24);
     assertThat(second.decodedCount).hasValue(0);
 
+    first.sendMessages(second, Lane.BATCH, Collections.nCopies(2, createRandomMessage(3 << 20)));
+    first.runOnCore(
+        () -> assertThat(first.transport.getQueuedBytes(second.key, Lane.BATCH)).isPositive());
+
     second.pausedPeers.clear();
-    assertThat(second.takeMessages(17).subList(0, 3)).containsAll(createNumbers(1));
+    assertThat(second.takeMessages(19).subList(0, 3)).containsAll(createNumbers(1));
+    first.runOnCore(
+        () -> assertThat(first.transport.getQueuedBytes(second.key, Lane.BATCH)).isZero());
   }
 
   @Test

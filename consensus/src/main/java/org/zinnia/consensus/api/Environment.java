@@ -30,6 +30,11 @@ public interface Environment {
    */
   void send(List<PublicKey> peers, Message message);
 
+  /** Returns the bytes of {@code priority} that the link to {@code peer} has not yet sent. */
+  default long getQueuedBytes(PublicKey peer, Priority priority) {
+    return 0;
+  }
+
   /**
    * Makes every earlier {@link ChainStore} write durable, then {@code signerState} if it is not
    * null, and then runs {@code onDurable}. The core has at most one call outstanding. After a

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.batch;
 
+import org.zinnia.consensus.message.Priority;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -221,10 +222,14 @@ public final class Dissemination {
 
   /**
    * A batch that too few replicas received is fetched by nobody. A backlogged peer also lacks it,
-   * so it is sent again only once.
+   * so it is sent again only once, and not on a link where the first copy may still wait.
    */
   private void resendOwnBatches() {
     long beforeMillis = context.getTimeMillis() - context.getTimeouts().getResendMillis();
+    List<Peer> idlePeers =
+        context.getPeers().getReachablePeers().stream()
+            .filter(peer -> context.getEnvironment().getQueuedBytes(peer.getKey(), Priority.BATCH) == 0)
+            .toList();
     for (PooledBatch pooled : pool.getBatches()) {
       if (isOwn(pooled)
           && !pooled.isResent
@@ -232,7 +237,8 @@ public final class Dissemination {
           && pooled.arrivalMillis < beforeMillis
           && !pool.getAcknowledgements().hasCorrectHolder(pooled.getDigest())) {
         pooled.isResent = true;
-        context.getPeers().broadcast(new BatchMessage(pooled.batch));
+        BatchMessage message = new BatchMessage(pooled.batch);
+        idlePeers.forEach(peer -> context.getPeers().send(peer, message));
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.zinnia.node.runner;
 
+import org.zinnia.consensus.message.Priority;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -111,13 +112,13 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
             .log("dropping an oversized message");
       }
     }
-    Lane lane = selectLane(message);
+    Lane lane = selectLane(message.getPriority());
     transport.sendFrame(
         peer, encodedFrame.length > lane.limitBytes ? Lane.REQUIRED : lane, encodedFrame);
   }
 
-  private static Lane selectLane(Message message) {
-    return switch (message.getPriority()) {
+  static Lane selectLane(Priority priority) {
+    return switch (priority) {
       case CONTROL -> Lane.CONTROL;
       case REQUIRED -> Lane.REQUIRED;
       case BATCH -> Lane.BATCH;

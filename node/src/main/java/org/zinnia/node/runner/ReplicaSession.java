@@ -1,5 +1,6 @@
 package org.zinnia.node.runner;
 
+import org.zinnia.consensus.message.Priority;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -93,6 +94,11 @@ final class ReplicaSession implements Environment {
   @Override
   public void send(List<PublicKey> peers, Message message) {
     link.sendFromReplica(peers, message);
+  }
+
+  @Override
+  public long getQueuedBytes(PublicKey peer, Priority priority) {
+    return link.transport.getQueuedBytes(peer, PeerLink.selectLane(priority));
   }
 
   @Override

@@ -33,6 +33,7 @@ public final class Host {
   private ReplicaConfig config;
   private @Nullable ReplicaProcess process;
   private @Nullable Long wallClockOffsetMillis;
+  private long queuedBytes;
 
   Host(
       Cluster cluster,
@@ -221,5 +222,14 @@ public final class Host {
   @Override
   public String toString() {
     return (isMalicious ? "m" : "r") + bank + (index == bank ? "" : "'");
+  }
+
+  /** Makes every lane of this host's links report a backlog, without delaying any message. */
+  public void setQueuedBytes(long byteCount) {
+    queuedBytes = byteCount;
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
   }
 }

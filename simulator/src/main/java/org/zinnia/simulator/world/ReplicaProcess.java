@@ -1,5 +1,6 @@
 package org.zinnia.simulator.world;
 
+import org.zinnia.consensus.message.Priority;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -175,6 +176,11 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   @Override
   public long createNonce() {
     return cluster.getRandom().nextLong();
+  }
+
+  @Override
+  public long getQueuedBytes(PublicKey peer, Priority priority) {
+    return host.getQueuedBytes();
   }
 
   @Override

@@ -95,6 +95,35 @@ class LateReplicaTest {
     assertThat(answers).isNotEmpty();
   }
 
+  @Test
+  void getsNoCopyOfABatchOnAFullLinkUntilThatDrains() {
+    script.simulation.runUntilCommitted(2);
+    lateBank = (script.getStatus(0).leader() + 1) % 7;
+    Host origin = script.getHost((lateBank + 1) % 7);
+    List<Message> requests = new ArrayList<>();
+    List<Message> answers = new ArrayList<>();
+    script.dropMessages(
+        (_, receiver, message) -> {
+          if (message instanceof DisseminationMessage.BatchRequest) {
+            requests.add(message);
+          }
+          return receiver.getBank() == lateBank
+              && message instanceof DisseminationMessage.BatchMessage batchMessage
+              && (!batchMessage.isRequested() || !answers.add(message));
+        });
+    script.cluster.getHosts(script.getBanks()).forEach(host -> host.setQueuedBytes(1 << 20));
+    var transfer = Entries.createTransfer(Ids.createGatewayId(0, 1), 0, 1, 10);
+    Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, transfer)));
+    script.runUntil(() -> requests.size() > 3);
+    script.simulation.runFor(50);
+    assertThat(answers).isEmpty();
+
+    script.dropMessages((_, _, message) -> message instanceof DisseminationMessage.BatchRequest);
+    script.cluster.getHosts(script.getBanks()).forEach(host -> host.setQueuedBytes(0));
+    script.simulation.runFor(20);
+    assertThat(answers).isNotEmpty();
+  }
+
   private void fallBehind() {
     script.runUnderLoad(5);
     lateBank = (script.getStatus(0).leader() + 1) % 7;

@@ -74,6 +74,10 @@ public final class LinkProtocol {
     return getSendStream(lane).addMessage(message);
   }
 
+  public long getQueuedBytes(Lane lane) {
+    return getSendStream(lane).getQueuedBytes();
+  }
+
   public boolean hasMessage(Lane lane) {
     return receiveStreams.get(lane.ordinal()).hasMessage();
   }
