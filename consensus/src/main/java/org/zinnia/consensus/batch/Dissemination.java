@@ -1,6 +1,5 @@
 package org.zinnia.consensus.batch;
 
-import org.zinnia.consensus.message.Priority;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.consensus.message.DisseminationMessage.BatchRequest;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.Priority;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Batch;
@@ -228,7 +228,8 @@ public final class Dissemination {
     long beforeMillis = context.getTimeMillis() - context.getTimeouts().getResendMillis();
     List<Peer> idlePeers =
         context.getPeers().getReachablePeers().stream()
-            .filter(peer -> context.getEnvironment().getQueuedBytes(peer.getKey(), Priority.BATCH) == 0)
+            .filter(
+                peer -> context.getEnvironment().getQueuedBytes(peer.getKey(), Priority.BATCH) == 0)
             .toList();
     for (PooledBatch pooled : pool.getBatches()) {
       if (isOwn(pooled)

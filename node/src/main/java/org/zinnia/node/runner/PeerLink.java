@@ -1,6 +1,5 @@
 package org.zinnia.node.runner;
 
-import org.zinnia.consensus.message.Priority;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
+import org.zinnia.consensus.message.Priority;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;

@@ -1,6 +1,5 @@
 package org.zinnia.node.runner;
 
-import org.zinnia.consensus.message.Priority;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.Priority;
 import org.zinnia.io.DeadlineTimer;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.protocol.crypto.PublicKey;

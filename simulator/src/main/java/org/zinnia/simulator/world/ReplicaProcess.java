@@ -1,6 +1,5 @@
 package org.zinnia.simulator.world;
 
-import org.zinnia.consensus.message.Priority;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -19,6 +18,7 @@ import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.Priority;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.branch.LateCertificateRecorder;
 import org.zinnia.history.feed.FeedCursor;

@@ -1,0 +1,72 @@
+# The datagram transport
+
+## Problem
+
+On 31 machines with 1,500-byte packets, commit f7d76ed saved 16,228 of 60,000 transfers a second with CUBIC at up to 0.5% loss. With BBR at 0.5% to 3% it saved 54,512, at a p99 of 15 s.
+The testbed hid this: it turned a loss into a delay, and had no congestion window.
+
+| Option | Result in a prototype, at 300 ms and 3% loss |
+|---|---|
+| TCP with BBR | A batch takes 978 ms at p99. A stock Debian kernel does not offer BBR. |
+| QUIC streams | 777 ms with BBR; Reno and CUBIC collapse. |
+| QUIC datagrams with parity | 169 ms, at twice the CPU. Its BBR overloads a bottleneck, or with pacing stalls. |
+| UDP with parity for each message | 152 ms. Moving a half-sent message to TCP needs a second mechanism against loss and duplicates. |
+| **Numbered segments, with parity over ranges** | Chosen. The same frames run on both paths, so a fallback is only a retransmission. |
+
+## Decisions
+
+- **The control lane is ordered and repeated; the others are unordered and have parity.** A vote is one packet, so its parity would be a copy. A repeat in a later packet also outlasts a short burst.
+- **Parity is computed for each link,** because its amount follows that link's loss. The last symbol of a group also covers the 16 segments before it, which solves a second loss 40 ms later.
+  The field multiplication is a plain loop over 64-bit words. It had 9% of the Java samples, too little to justify the Vector API.
+- **Keys follow from the packet number.** Rotation needs no message, so it cannot be lost. BoringSSL in Netty has no key exporter, so each side sends a secret.
+- **One TCP connection, not two.** Priorities apply in the process, and the kernel holds about 16 KiB. On the fallback, a lost packet of a batch now delays votes too.
+- **Segmentation offload only without parity.** A queue on the sending host drops a joined group as a whole. This was reasoned, not measured.
+- **Two windows.** One that obeys delay would yield everything to CUBIC, and one that obeys loss would let a catch-up fill the queue before the votes. So only bulk data obeys delay.
+
+## Each step's gain
+
+One run each. The real machines had stock socket limits and CUBIC. The runs with 10 replicas shared a busy machine, on the emulated `heavy-loss` at 12,000 a second unless stated.
+
+| Step | Before | After |
+|---|---|---|
+| The testbed drops packets, and TCP has a window | No collapse on one machine | With `block-udp` for all: 1,200 a second |
+| UDP, 10 replicas | That run | 11,999 a second, p99 593 ms; 566 ms with bursts of 10 ms |
+| UDP, 31 real machines at peak (commit 643f0f7) | 54,512 a second, p99 15,106 ms, with BBR | 59,943 a second, p50 378 ms, p99 497 ms, worst bank 539 ms; 19.9 µs of CPU for each transfer |
+| Batch requests wait while their link is full (all on TCP) | 1,200 a second, a stall of 116 s | 2,189 a second, longest stall 5.3 s |
+| Redirecting gateways: one bank sends 75% of 9,000 a second over 70 Mbit/s | 7,530 a second, p99 21,266 ms | 9,006 a second, p99 484 ms |
+| Redirecting all gateways of the one bank without UDP, not a share | p99 4,407 ms | p99 788 ms |
+| A late replica assembles blocks from held proposals, and asks near peers | Fetched the blocks that it held | Fetches none of them, in the simulator. Not timed alone. |
+
+With all steps but the fourth, a replica that was paused for 30 s was `ACTIVE` 4 s after it resumed.
+
+**Why a late replica stayed late.** It fetched whole blocks whose batches were already on their way, from any continent, behind 4 MB in the kernel. Lanes remove the queue, and held proposals the copies.
+The same pattern existed for single batches: every holder was asked within 200 ms, and each queued its copy where no acknowledgement could cancel it.
+
+## One link
+
+In virtual time, with the peak's messages (285 kB/s). The delay is that beyond the path's, p99 / p99.9 in ms.
+
+| Round trip, loss | Batches | Control | kB/s sent |
+|---|---|---|---|
+| 20 ms, none | 0 / 0 | 0 / 0 | 291 |
+| 300 ms, 0.5% | 0 / 0 | 0 / 13 | 362 |
+| 300 ms, 3% | 0 / 40 | 13 / 15 | 450 |
+| 300 ms, 3% in bursts of 10 ms | 331 / 621 | 295 / 369 | 451 |
+
+Bulk data at a bottleneck of 300 Mbit/s reaches 290 at 20 ms, 286 at 300 ms, and 175 at 300 ms with 3% loss, where the receive window limits it.
+Ten links that offer 21.3 Mbit/s leave a Reno flow 22.4 of 50, or 4.1 of 27. Alone at 20 Mbit/s they deliver 19.2.
+
+On real sockets, `TransportBenchmark bulk` carries 2.5 to 3.1 Gbit/s at 6 µs for each datagram, both ends together. `peak` costs 40 µs for each, half of it in the kernel, with thread wake-ups the largest part.
+Behind a token bucket of 100 Mbit/s, bulk data alone gets 93. A CUBIC flow then takes 85, and 89 against a BBR flow: the difference is the tenth that bulk data keeps.
+
+## Wrong guesses
+
+- A tighter loss threshold without a queue cut the loss at a policer from 18% to 12%, but random bursts then held bulk data to 19 Mbit/s instead of 257. Requiring two lossy rounds in a row,
+  and no growth after the first, kept both. A policer still drops 12% of a long transfer.
+- Rounding timers to 4 ms was expected to cut the CPU of `peak`. It changed nothing measurable.
+- Redirected gateways first all returned after 30 s, so the admitted share could rise only once in that time. Their absence is now 30 to 60 s.
+- A token bucket on the sending host gave CUBIC 5 Mbit/s, because Linux limits what a TCP socket queues locally. The figures above have the bucket on the receiving side.
+
+## Not solved
+
+When every link is on TCP and the load exceeds their capacity, the log continues far below that capacity. Batches that a peer has already fetched are still sent to it.
