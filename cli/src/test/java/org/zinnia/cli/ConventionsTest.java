@@ -45,7 +45,7 @@ class ConventionsTest {
     "key show @invalid, 1, private key must start with",
     "key generate @invalid, 1, already exists",
     "verify @invalid --genesis @invalid, 1, invalid JSON at line 1",
-    "node start --config @invalid, 1, invalid TOML",
+    "node start --config @invalid, 2, invalid TOML",
     "node init --dir @node --genesis @invalid --transport-key @invalid, 2, --replica-key",
     "status --all, 2, requires --genesis",
     "status --operator nonsense, 1, host:port",

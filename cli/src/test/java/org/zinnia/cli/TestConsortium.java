@@ -105,6 +105,15 @@ final class TestConsortium implements AutoCloseable {
   }
 
   void startChainFromDraft() throws IOException {
+    approveDraft();
+    for (int bank = 0; bank < BANK_COUNT; bank++) {
+      initializeNode("bank" + bank, "");
+      startNode("bank" + bank);
+    }
+    waitUntilSigning(0, BANK_COUNT);
+  }
+
+  void approveDraft() {
     for (int bank = 0; bank < BANK_COUNT; bank++) {
       runJson(
           0,
@@ -114,11 +123,6 @@ final class TestConsortium implements AutoCloseable {
                   bank));
     }
     runJson(0, "genesis merge --output @genesis.json" + formatEach("@signed%d.json", 0, 1, 2, 3));
-    for (int bank = 0; bank < BANK_COUNT; bank++) {
-      initializeNode("bank" + bank, "");
-      startNode("bank" + bank);
-    }
-    waitUntilSigning(0, BANK_COUNT);
   }
 
   String generateKey(String file) throws IOException {
@@ -136,6 +140,12 @@ final class TestConsortium implements AutoCloseable {
     reservedPorts.put(machine, List.of(reservePort(), reservePort(), reservePort()));
     generateKey(machine + "/transport.key");
     createMember(bank, machine, adminKey, generateKey(machine + "/replica.key"), "member.json");
+  }
+
+  /** Changes the port in the next member file of {@code machine}, but not in its node.toml. */
+  void moveGatewayPort(String machine) throws IOException {
+    List<ServerSocket> ports = Objects.requireNonNull(reservedPorts.get(machine));
+    reservedPorts.put(machine, List.of(ports.get(0), reservePort(), ports.get(2)));
   }
 
   void createMember(int bank, String machine, String adminKey, String replicaKey, String file) {

@@ -23,6 +23,14 @@ public record GenesisText(Genesis genesis) {
     lines.add(
         "%d banks. It needs %d replicas to commit and tolerates %d faulty."
             .formatted(size, Thresholds.getQuorum(size), Thresholds.getFaultBound(size)));
+    int toleratedStopCount = size - Thresholds.getSupermajority(size);
+    lines.add(
+        "Finality and recovery need %d replicas, so %s."
+            .formatted(
+                Thresholds.getSupermajority(size),
+                toleratedStopCount == 0
+                    ? "one stopped replica stops both"
+                    : toleratedStopCount + 1 + " stopped replicas stop both"));
     for (int bank = 0; bank < size; bank++) {
       describeBank(bank, bank == detailedBank, lines);
     }

@@ -1,5 +1,6 @@
 package org.zinnia.cli.consortium;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -84,15 +85,10 @@ final class MemberReadyCommand extends BaseCommand {
   private void waitUntilCaughtUp(int epoch, long checkpointHeight)
       throws IOException, InterruptedException {
     for (long waitedMillis = 0; ; waitedMillis += POLL_MILLIS) {
-      JsonNode status = Documents.parseJson(operator.getResource("/v1/status"));
-      int nodeEpoch = status.path("epoch").asInt(0);
-      long nodeHeight = status.at("/checkpoint/height").asLong(0);
-      if (nodeEpoch >= epoch && nodeHeight >= checkpointHeight) {
+      String progress = describeLag(epoch, checkpointHeight);
+      if (progress == null) {
         return;
       }
-      String progress =
-          "the node is at epoch %d and checkpoint %d, and the committee at epoch %d and checkpoint %d"
-              .formatted(nodeEpoch, nodeHeight, epoch, checkpointHeight);
       if (waitedMillis >= 1000L * timeoutSeconds) {
         throw new CommandException(
             ExitCodes.UNAVAILABLE, "after " + timeoutSeconds + " s " + progress);
@@ -102,5 +98,25 @@ final class MemberReadyCommand extends BaseCommand {
       }
       Thread.sleep(POLL_MILLIS);
     }
+  }
+
+  /** Returns null if the node has caught up. One that is starting or loading has not. */
+  private @Nullable String describeLag(int epoch, long checkpointHeight)
+      throws IOException, InterruptedException {
+    JsonNode status;
+    try {
+      status = Documents.parseJson(operator.getResource("/v1/status"));
+    } catch (CommandException exception) {
+      if (exception.getExitCode() != ExitCodes.UNAVAILABLE) {
+        throw exception;
+      }
+      return "the node has no status: " + exception.getMessage();
+    }
+    int nodeEpoch = status.path("epoch").asInt(0);
+    long nodeHeight = status.at("/checkpoint/height").asLong(0);
+    return nodeEpoch >= epoch && nodeHeight >= checkpointHeight
+        ? null
+        : "the node is at epoch %d and checkpoint %d, and the committee at epoch %d and checkpoint %d"
+            .formatted(nodeEpoch, nodeHeight, epoch, checkpointHeight);
   }
 }

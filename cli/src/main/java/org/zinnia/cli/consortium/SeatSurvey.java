@@ -68,12 +68,22 @@ public final class SeatSurvey {
 
   /** Returns the seats that answer, would sign, and are connected to most of the others. */
   public BankSet getAvailableSeats() {
+    return findAvailableSeats(statuses);
+  }
+
+  private static boolean isSameMachine(@Nullable ReplicaIdentity seat, ReplicaIdentity occupant) {
+    return seat != null
+        && seat.transportKey().equals(occupant.transportKey())
+        && seat.peerAddress().equals(occupant.peerAddress());
+  }
+
+  private BankSet findAvailableSeats(Map<Integer, Wire.GetStatusResponse> answers) {
     return committee
         .getBanks()
         .filter(
             bank ->
-                statuses.containsKey(bank)
-                    && canSign(statuses.get(bank))
+                answers.containsKey(bank)
+                    && canSign(answers.get(bank))
                     && !isMajorityClaim(status -> status.getUnreachableBanksList().contains(bank)));
   }
 
@@ -90,6 +100,16 @@ public final class SeatSurvey {
       }
     }
     Map<Integer, Wire.GetStatusResponse> answers = collectCurrentStatuses(occupants);
+    // A machine that only moves its gateway port answers at either the old or the new address.
+    Map<Integer, Wire.GetStatusResponse> seatStatuses = new TreeMap<>(statuses);
+    occupants.forEach(
+        (bank, occupant) -> {
+          Wire.GetStatusResponse status = answers.getOrDefault(bank, statuses.get(bank));
+          if (status != null && isSameMachine(committee.getSeats().get(bank), occupant)) {
+            answers.put(bank, status);
+            seatStatuses.put(bank, status);
+          }
+        });
     BankSet changed = BankSet.of(occupants.keySet().stream().mapToInt(Integer::intValue).toArray());
     BankSet silent = changed.filter(bank -> !answers.containsKey(bank));
     if (!silent.isEmpty()) {
@@ -105,7 +125,7 @@ public final class SeatSurvey {
     // A continued seat keeps its signer state, so it signs only if its present replica would.
     BankSet fresh = change.findFreshSeats(committee);
     BankSet available =
-        getAvailableSeats().union(fresh).union(changed.subtract(committee.getBanks()));
+        findAvailableSeats(seatStatuses).union(fresh).union(changed.subtract(committee.getBanks()));
     BankSet counted = available.union(provenSeats).intersect(committee.getBanks());
     if (counted.size() < committee.getSupermajority()) {
       return "%d seats are available or proven faulty, but closing the epoch needs %d; banks %s are unavailable"

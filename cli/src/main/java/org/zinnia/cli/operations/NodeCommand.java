@@ -1,5 +1,8 @@
 package org.zinnia.cli.operations;
 
+import java.nio.file.AccessDeniedException;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.node.runner.NodeKeys;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -53,6 +56,12 @@ public final class NodeCommand extends BaseCommand {
         paramLabel = "DIR",
         description = "The node's directory.")
     private Path directory;
+
+    @Option(
+        names = "--state-dir",
+        paramLabel = "DIR",
+        description = "The parent of the data and signer directories. Default: --dir.")
+    private @Nullable Path stateDirectory;
 
     @Mixin private GenesisOption genesis;
 
@@ -114,11 +123,7 @@ public final class NodeCommand extends BaseCommand {
                 .formatted(replicaKeyFile, marker));
       }
       GenesisCommand.requireApprovals(genesis.file);
-      Path configFile = NodeLayout.initialize(directory, genesis.file, createOptions());
-      if (marker != null) {
-        DurableFiles.createFile(
-            marker, (configFile.toAbsolutePath() + "\n").getBytes(StandardCharsets.UTF_8));
-      }
+      Path configFile = initializeNode(marker);
       printResult(
           createObject().put("config", configFile.toString()),
           "Created "
@@ -128,8 +133,39 @@ public final class NodeCommand extends BaseCommand {
       return ExitCodes.SUCCESS;
     }
 
+    /** Creates {@code marker} first, so that a signer state never exists without it. */
+    private Path initializeNode(@Nullable Path marker) throws IOException {
+      if (marker != null) {
+        createMarker(marker);
+      }
+      try {
+        return NodeLayout.initialize(directory, genesis.file, createOptions());
+      } catch (IOException | RuntimeException exception) {
+        if (marker != null) {
+          Files.delete(marker);
+        }
+        throw exception;
+      }
+    }
+
+    private void createMarker(Path marker) {
+      Path configFile = directory.resolve(NodeLayout.CONFIG_FILE_NAME).toAbsolutePath();
+      try {
+        DurableFiles.createFile(marker, (configFile + "\n").getBytes(StandardCharsets.UTF_8));
+      } catch (IOException exception) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "nothing was created, because %s cannot be written (%s). That file prevents a second signer state for the key, so its directory must be writable during this command"
+                .formatted(marker, exception));
+      }
+    }
+
     private Map<String, Object> createOptions() {
       Map<String, Object> options = new HashMap<>();
+      if (stateDirectory != null) {
+        options.put("data_directory", formatPath(stateDirectory.resolve("data")));
+        options.put("signer_directory", formatPath(stateDirectory.resolve("signer")));
+      }
       options.put("transport_key_file", formatPath(transportKeyFile));
       options.put(
           "replica_key_files",
@@ -155,8 +191,10 @@ public final class NodeCommand extends BaseCommand {
 
   @Command(
       name = "start",
-      description =
-          "Run the node until SIGTERM or Ctrl-C. Never creates state. Logs go to standard error.",
+      description = {
+        "Run the node until SIGTERM or Ctrl-C. Never creates state. Logs go to standard error.",
+        "Exit code 2: the configuration, the genesis or a key file is invalid, so a restart is useless."
+      },
       footer = "  zinnia node start --config bank0/node.toml")
   static final class Start extends BaseCommand {
     @Mixin private ConfigOption node;
@@ -166,10 +204,7 @@ public final class NodeCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      NodeConfig config =
-          NodeConfig.read(
-              node.file, isObserver ? Map.of("replica_key_files", List.of()) : Map.of());
-      GenesisCommand.requireApprovals(config.genesisFile());
+      NodeConfig config = readValidConfig();
       Node running = Node.start(config, NodeHooks.NONE);
       Runtime.getRuntime().addShutdownHook(new Thread(running::close, "zinnia-shutdown"));
       printResult(
@@ -182,6 +217,25 @@ public final class NodeCommand extends BaseCommand {
               + "/v1/status");
       new CountDownLatch(1).await();
       return ExitCodes.SUCCESS;
+    }
+
+    /**
+     * Reports an invalid configuration, genesis or key file as a usage error, after which a
+     * supervisor does not restart the node.
+     */
+    private NodeConfig readValidConfig() throws IOException {
+      try {
+        NodeConfig config =
+            NodeConfig.read(
+                node.file, isObserver ? Map.of("replica_key_files", List.of()) : Map.of());
+        GenesisCommand.requireApprovals(config.genesisFile());
+        NodeKeys.read(config);
+        return config;
+      } catch (InvalidDataException | IllegalArgumentException exception) {
+        throw new CommandException(ExitCodes.USAGE, String.valueOf(exception.getMessage()));
+      } catch (AccessDeniedException exception) {
+        throw new CommandException(ExitCodes.USAGE, exception.getMessage() + ": permission denied");
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package org.zinnia.node.runner;
 
+import org.zinnia.protocol.epoch.EpochHistory;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -56,7 +59,8 @@ public final class NodeLayout {
   /**
    * Creates node.toml, a copy of the genesis, the data directory, and the signer state of a key
    * that has never signed. The key files that {@code options} name must exist. Unless they are
-   * given, the listen addresses are those that the genesis or the member file advertises.
+   * given, the listen addresses are those that the genesis or the member file advertises. After a
+   * failure, the call can be repeated.
    *
    * @return the configuration file, for {@link NodeConfig#read}
    */
@@ -67,7 +71,7 @@ public final class NodeLayout {
     NodeConfig config =
         NodeConfig.parseTable(NodeConfig.TOML.valueToTree(table), directory.toAbsolutePath());
     Genesis genesis = Documents.readGenesis(genesisFile);
-    ReplicaIdentity identity = findIdentity(config, genesis);
+    ReplicaIdentity identity = findIdentity(config, Documents.readAnchor(genesisFile));
     table.putIfAbsent("peer_listen_address", identity.peerAddress());
     table.putIfAbsent("gateway_listen_address", identity.gatewayAddress());
     table.putIfAbsent("operator_listen_address", config.operatorListenAddress());
@@ -81,9 +85,24 @@ public final class NodeLayout {
         || Files.mismatch(genesisFile, config.genesisFile()) >= 0) {
       DurableFiles.createFile(config.genesisFile(), Files.readAllBytes(genesisFile));
     }
-    NodeStorage.create(config, genesis.computeChainId());
+    // Exclusive, so that of two concurrent calls only one creates state or deletes it again.
     DurableFiles.createFile(configFile, NodeConfig.TOML.writeValueAsBytes(table));
+    try {
+      NodeStorage.create(config, genesis.computeChainId());
+    } catch (IOException | RuntimeException exception) {
+      deleteEntries(config.signerDirectory());
+      deleteEntries(config.dataDirectory());
+      Files.delete(configFile);
+      throw exception;
+    }
     return configFile;
+  }
+
+  /** Keeps {@code directory} itself, which can be a mount point. */
+  private static void deleteEntries(Path directory) throws IOException {
+    for (Path entry : listEntries(directory)) {
+      MoreFiles.deleteRecursively(entry, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
   }
 
   /**
@@ -100,32 +119,47 @@ public final class NodeLayout {
   }
 
   public static boolean hasEntries(Path directory) throws IOException {
+    return !listEntries(directory).isEmpty();
+  }
+
+  private static List<Path> listEntries(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
-      return false;
+      return List.of();
     }
     try (Stream<Path> entries = Files.list(directory)) {
-      return entries.anyMatch(entry -> !entry.endsWith("lost+found"));
+      return entries.filter(entry -> !entry.endsWith("lost+found")).toList();
     }
   }
 
-  /** The peers admit a machine that is not in the genesis only by a member file for their chain. */
-  private static Member readMember(Path file, Genesis genesis, PublicKey transportKey)
+  /**
+   * The peers admit a machine that is not in the genesis only by a bank's member file for their
+   * chain. A known BIC suffices here, because the admin key can be newer than {@code anchor}.
+   */
+  private static Member readMember(Path file, EpochHistory anchor, PublicKey transportKey)
       throws IOException {
+    Genesis genesis = anchor.getGenesis();
     MemberDocument document = Documents.read(file, MemberDocument.class);
     if (genesis.members().stream()
         .noneMatch(member -> member.replica().transportKey().equals(transportKey))) {
       document.requireChain(genesis.computeChainId());
     }
-    return document.member();
+    Member member = document.member();
+    InvalidDataException.require(
+        anchor.getCommittee().getAdminKeys().contains(member.adminKey())
+            || genesis.members().stream().anyMatch(bank -> bank.bic().equals(member.bic())),
+        "%s is of %s, which is not a bank of this chain; a bank that joined later needs a current trust anchor as --genesis",
+        file,
+        member.bic());
+    return member;
   }
 
-  private static ReplicaIdentity findIdentity(NodeConfig config, Genesis genesis)
+  private static ReplicaIdentity findIdentity(NodeConfig config, EpochHistory anchor)
       throws IOException {
     PublicKey transportKey = KeyFiles.read(config.transportKeyFile()).getPublicKey();
     List<Member> members =
         config.memberFile() == null
-            ? genesis.members()
-            : List.of(readMember(config.memberFile(), genesis, transportKey));
+            ? anchor.getGenesis().members()
+            : List.of(readMember(config.memberFile(), anchor, transportKey));
     Path source = Objects.requireNonNullElse(config.memberFile(), Path.of("the genesis"));
     ReplicaIdentity identity =
         members.stream()
