@@ -39,6 +39,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <grpc.version>1.85.1</grpc.version>
+    <corretto.version>2.5.0</corretto.version>
     <protobuf.version>4.36.2</protobuf.version>
     <prometheus.version>1.10.0</prometheus.version>
     <!-- Platform of the native libraries. The platform profiles override it. -->
@@ -297,6 +298,17 @@
                 <version>1.36.1</version>
               </googleJavaFormat>
             </java>
+          </configuration>
+        </plugin>
+        <!-- Only scripts/package runs this plugin. -->
+        <plugin>
+          <groupId>org.cyclonedx</groupId>
+          <artifactId>cyclonedx-maven-plugin</artifactId>
+          <version>2.9.3</version>
+          <configuration>
+            <outputFormat>json</outputFormat>
+            <includeLicenseText>true</includeLicenseText>
+            <includeProvidedScope>false</includeProvidedScope>
           </configuration>
         </plugin>
         <!-- Only scripts/check-mutants runs this plugin. -->

@@ -68,9 +68,10 @@ lock_file_descriptor() {
   fi
 }
 
-# Replaces each jar by rename, so running processes keep the files that they have open.
+# Replaces each file by rename, so running processes keep the files that they have open.
 build_libraries() {
-  local lib_directory=$ZINNIA_HOME/build/lib staging_directory=$ZINNIA_HOME/build/lib.staging jar
+  local lib_directory=$ZINNIA_HOME/build/lib staging_directory=$ZINNIA_HOME/build/lib.staging
+  local jar platform_directory
   echo "zinnia: building $lib_directory (the first build also downloads dependencies)" >&2
   rm -rf "$staging_directory"
   mkdir -p "$staging_directory" "$lib_directory"
@@ -80,10 +81,16 @@ build_libraries() {
     run_maven --quiet --threads 2 -Dquick -Dlib.directory="$staging_directory" package \
     </dev/null >&2 || exit_unavailable "the build failed; see the Maven output above"
   cp "$ZINNIA_HOME"/testbed/target/zinnia-testbed-*.jar "$staging_directory"
+  for platform_directory in "$staging_directory"/native/*; do
+    find "$platform_directory" -mindepth 2 -name '*.so' -exec mv -f {} "$platform_directory" \;
+    find "$platform_directory" -mindepth 1 -depth -type d -delete
+  done
   for jar in "$lib_directory"/*.jar; do
     [[ -e $staging_directory/${jar##*/} ]] || rm -f "$jar"
   done
   mv -f "$staging_directory"/*.jar "$lib_directory"
+  rm -rf "$lib_directory/cache" "$lib_directory/native"
+  mv "$staging_directory/native" "$lib_directory"
   mv -f "$staging_directory/.timestamp" "$lib_directory"
   rmdir "$staging_directory"
 }
@@ -97,19 +104,80 @@ update_libraries() {
   } 9>"$ZINNIA_HOME/build/build.lock"
 }
 
-# Replaces this process with a JVM. The arguments are JVM options, the main class and its arguments.
-exec_java() {
-  local lib_directory=$ZINNIA_HOME/lib
+# Sets lib_directory and cache_directory, and exports JAVA_HOME and CLASSPATH.
+prepare_runtime() {
+  local IFS=: LC_ALL=C jars
   require_java_home
+  lib_directory=$ZINNIA_HOME/lib
   if is_checkout; then
     update_libraries
     lib_directory=$ZINNIA_HOME/build/lib
   fi
+  cache_directory=$lib_directory/cache
+  # Sorted, because a cache is valid for one order only. Java's wildcard has the file system's.
+  jars=("$lib_directory"/*.jar)
+  export CLASSPATH="${jars[*]}${ZINNIA_CLASSPATH:+:$ZINNIA_CLASSPATH}"
+}
+
+# Sets java_options for the profile $1: node, command or plain. Call prepare_runtime first.
+select_java_options() {
+  # The JVM's default is to log on standard output, which holds a command's result.
+  java_options=(-Xlog:disable -Xlog:all=warning:stderr -XX:+DisplayVMOutputToStderr
+    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+    -XX:+ExitOnOutOfMemoryError -Dio.netty.leakDetection.level=disabled
+    -Dzinnia.home="$ZINNIA_HOME")
+  add_native_library_options
+  if [[ $1 == node ]]; then
+    add_node_options
+  fi
+  if [[ $1 != plain ]]; then
+    add_cache_options "$cache_directory/$1.aot"
+  fi
+}
+
+# Without these, each library is copied from its jar to the temporary directory, which may be noexec.
+add_native_library_options() {
+  local native_directory=$lib_directory/native/linux-${HOSTTYPE/aarch64/aarch_64}
+  if [[ $OSTYPE == linux* && -d $native_directory ]]; then
+    java_options+=(-Djava.library.path="$native_directory${LD_LIBRARY_PATH:+:$LD_LIBRARY_PATH}"
+      -Dcom.amazon.corretto.crypto.provider.useExternalLib=true)
+  fi
+}
+
+# Compressed pointers limit the heap to 32 GB, above which the cache is invalid. Less inlining
+# halves the compilation time. journal/jvm-options.md has the measurements.
+add_node_options() {
+  java_options+=(--add-modules=jdk.incubator.vector -XX:MaxRAMPercentage=50 -XX:+UseCompressedOops
+    -XX:MetaspaceSize=128m -XX:MaxInlineLevel=6 -XX:InlineSmallCode=700 -XX:FreqInlineSize=100)
+  [[ $OSTYPE != linux* ]] || java_options+=(-XX:+UseTransparentHugePages)
+}
+
+# Uses the ahead-of-time cache in file $1 if bin/zinnia-create-cache created it with this JDK. The
+# JVM itself ignores a cache of other jars, or with a wrong checksum. It refuses to start if it is
+# given a cache together with another option for class data.
+add_cache_options() {
+  [[ -r $1 && -r $cache_directory/release ]] || return 0
+  [[ $(<"$cache_directory/release") == "$(<"$JAVA_HOME/release")" ]] || return 0
+  local user_options="${ZINNIA_JAVA_OPTS:-} ${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-}"
+  [[ ! $user_options =~ -XX:AOT|-Xshare|SharedArchive|SharedClassList|LoadedClassList|ArchiveClasses ]] ||
+    return 0
+  # Cached machine code could need instructions that the next machine of a disk image lacks.
+  java_options+=(-XX:AOTCache="$1" -XX:+VerifySharedSpaces
+    -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)
+}
+
+# Replaces this process with a JVM that has java_options. The arguments are further JVM options,
+# the main class and its arguments.
+exec_java_with_options() {
   # ZINNIA_JAVA_OPTS is split at whitespace, without pathname expansion.
   set -f
   # shellcheck disable=SC2086
-  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
-    --sun-misc-unsafe-memory-access=allow -XX:+ExitOnOutOfMemoryError \
-    -Dio.netty.leakDetection.level=disabled -Dzinnia.home="$ZINNIA_HOME" ${ZINNIA_JAVA_OPTS:-} \
-    -cp "$lib_directory/*${ZINNIA_CLASSPATH:+:$ZINNIA_CLASSPATH}" "$@"
+  exec "$JAVA_HOME/bin/java" "${java_options[@]}" ${ZINNIA_JAVA_OPTS:-} "$@"
+}
+
+# The same, with the options of the plain profile.
+exec_java() {
+  prepare_runtime
+  select_java_options plain
+  exec_java_with_options "$@"
 }

@@ -15,7 +15,7 @@
     <dependency>
       <groupId>software.amazon.cryptools</groupId>
       <artifactId>AmazonCorrettoCryptoProvider</artifactId>
-      <version>2.5.0</version>
+      <version>${corretto.version}</version>
       <classifier>${native.classifier}</classifier>
     </dependency>
     <dependency>

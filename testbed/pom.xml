@@ -61,6 +61,57 @@
                   <outputDirectory>${lib.directory}</outputDirectory>
                 </configuration>
               </execution>
+              <execution>
+                <id>unpack-native-libraries</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>unpack</goal>
+                </goals>
+                <configuration>
+                  <includes>**/*.so</includes>
+                  <overWriteReleases>true</overWriteReleases>
+                  <artifactItems>
+                    <artifactItem>
+                      <groupId>software.amazon.cryptools</groupId>
+                      <artifactId>AmazonCorrettoCryptoProvider</artifactId>
+                      <version>${corretto.version}</version>
+                      <classifier>linux-x86_64</classifier>
+                      <outputDirectory>${lib.directory}/native/linux-x86_64</outputDirectory>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>io.netty</groupId>
+                      <artifactId>netty-tcnative-boringssl-static</artifactId>
+                      <classifier>linux-x86_64</classifier>
+                      <outputDirectory>${lib.directory}/native/linux-x86_64</outputDirectory>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>io.netty</groupId>
+                      <artifactId>netty-transport-native-epoll</artifactId>
+                      <classifier>linux-x86_64</classifier>
+                      <outputDirectory>${lib.directory}/native/linux-x86_64</outputDirectory>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>software.amazon.cryptools</groupId>
+                      <artifactId>AmazonCorrettoCryptoProvider</artifactId>
+                      <version>${corretto.version}</version>
+                      <classifier>linux-aarch_64</classifier>
+                      <outputDirectory>${lib.directory}/native/linux-aarch_64</outputDirectory>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>io.netty</groupId>
+                      <artifactId>netty-tcnative-boringssl-static</artifactId>
+                      <classifier>linux-aarch_64</classifier>
+                      <outputDirectory>${lib.directory}/native/linux-aarch_64</outputDirectory>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>io.netty</groupId>
+                      <artifactId>netty-transport-native-epoll</artifactId>
+                      <classifier>linux-aarch_64</classifier>
+                      <outputDirectory>${lib.directory}/native/linux-aarch_64</outputDirectory>
+                    </artifactItem>
+                  </artifactItems>
+                </configuration>
+              </execution>
             </executions>
           </plugin>
         </plugins>

@@ -1,10 +1,8 @@
 package org.zinnia.cli.operations;
 
-import java.nio.file.AccessDeniedException;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.node.runner.NodeKeys;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -22,7 +20,9 @@ import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.node.runner.NodeKeys;
 import org.zinnia.node.runner.NodeLayout;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.file.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,6 +1,5 @@
 package org.zinnia.node.runner;
 
-import org.zinnia.protocol.epoch.EpochHistory;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.file.DurableFiles;
 
 /** Creates a node's files. Nothing else creates state, so a missing volume is never a new node. */

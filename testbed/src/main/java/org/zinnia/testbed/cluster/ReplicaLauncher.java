@@ -12,7 +12,10 @@ import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.record.ProcessUsage;
 import org.zinnia.testbed.replica.ReplicaMain;
 
-/** Starts replica JVMs with options that suit this machine and the number of replicas on it. */
+/**
+ * Starts replica JVMs. A replica that is alone on its machine has the options of {@code zinnia node
+ * start}. Several share the machine's memory and cores.
+ */
 public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification specification) {
   /** Options separated by spaces. They come last, so they replace the defaults. */
   private static final String OPTIONS_VARIABLE = "ZINNIA_REPLICA_JAVA_OPTS";
@@ -51,14 +54,14 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
         replica);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-Dio.netty.leakDetection.level=disabled",
-            "-XX:ErrorFile=" + cluster.getLogFile(replica) + ".crash"));
-    command.addAll(createSizingOptions(specification.countColocatedReplicas(replica)));
+    command.add("-XX:ErrorFile=" + cluster.getLogFile(replica) + ".crash");
+    int colocatedCount = specification.countColocatedReplicas(replica);
+    if (colocatedCount == 1) {
+      command.addAll(readLauncherOptions("ZINNIA_NODE_JAVA_OPTIONS"));
+    } else {
+      command.addAll(readLauncherOptions("ZINNIA_PLAIN_JAVA_OPTIONS"));
+      command.addAll(createSizingOptions(colocatedCount));
+    }
     Arrays.stream(System.getenv().getOrDefault(OPTIONS_VARIABLE, "").split("\\s+"))
         .filter(option -> !option.isEmpty())
         .forEach(command::add);
@@ -76,11 +79,16 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
         .start();
   }
 
+  /** Returns the options that bin/zinnia-testbed has exported, or a minimal set in a unit test. */
+  private static List<String> readLauncherOptions(String variableName) {
+    String options = System.getenv(variableName);
+    return options == null
+        ? List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow")
+        : options.lines().toList();
+  }
+
   private List<String> createSizingOptions(int colocatedCount) {
     long memoryShare = ProcessUsage.getMachineMemoryBytes() / 2 / colocatedCount / MEBIBYTE;
-    if (colocatedCount == 1) {
-      return List.of(VECTOR_MODULE_OPTION, "-Xmx" + memoryShare + "m");
-    }
     long heapMebibytes =
         Math.min(memoryShare, 768 + 52L * specification.shape().accountCount() / MEBIBYTE);
     List<String> options =
