@@ -202,7 +202,7 @@ public final class Ledger {
 
   /** Returns why the next ordinary block would skip the entry, or null if it would not. */
   public @Nullable Outcome checkAdmission(Batch batch, int index) {
-    return executor.findSkipReason(batch, index, index, epoch, keys.createVerdicts());
+    return executor.checkAdmission(batch, index, epoch, keys.createVerdicts());
   }
 
   public @Nullable Account getAccount(long accountId) {

@@ -17,10 +17,12 @@ import org.zinnia.protocol.entry.Batch;
 public final class BatchSelector {
   private final ReplicaContext context;
   private final BatchPool pool;
+  private final SignatureRefresher refresher;
   private long virtualTime;
   private boolean isLastBlockFull;
 
-  public BatchSelector(ReplicaContext context, BatchPool pool) {
+  public BatchSelector(ReplicaContext context, BatchPool pool, SignatureRefresher refresher) {
+    this.refresher = refresher;
     this.context = context;
     this.pool = pool;
   }
@@ -41,10 +43,15 @@ public final class BatchSelector {
     unprepared.forEach(selection::addUnprepared);
     pool.getQueues().forEach(selection::addCandidate);
     List<Batch> selected = new ArrayList<>();
+    SignatureRefresher.BlockCheck signatures = refresher.startCheck();
     int weight = 0;
     PooledBatch next;
     while ((next = selection.candidates.poll()) != null
         && weight + BatchWeight.of(next.batch) <= BatchWeight.BLOCK_LIMIT) {
+      // Passing over this batch would let later key changes keep its verdicts stale for good.
+      if (!signatures.pollVerdicts(next.batch)) {
+        break;
+      }
       weight += BatchWeight.of(next.batch);
       selected.add(next.batch);
       selection.addUnprepared(next.batch);

@@ -11,6 +11,7 @@ import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.consensus.batch.BatchSelector;
 import org.zinnia.consensus.batch.BatchWeight;
 import org.zinnia.consensus.batch.Dissemination;
+import org.zinnia.consensus.batch.SignatureRefresher;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.BlockSlot;
 import org.zinnia.consensus.engine.InstanceChain;
@@ -53,6 +54,7 @@ public final class MainChain implements InstanceChain {
   private final Dissemination dissemination;
   private final Consumer<Certificate> onConflict;
   private final BlockId startId;
+  private final SignatureRefresher refresher;
   private final BatchSelector selector;
   private final CheckpointFilter checkpointFilter;
   private final ReplayWait replayWait;
@@ -82,8 +84,10 @@ public final class MainChain implements InstanceChain {
     this.dissemination = dissemination;
     this.onConflict = onConflict;
     startId = context.getHistory().getStartHeader(context.getEpoch()).computeId();
-    selector = new BatchSelector(context, pool);
     checkpointFilter = new CheckpointFilter(context.getConfig().checkpointIntervalMillis());
+    refresher =
+        new SignatureRefresher(context.getEnvironment(), executor.getLedger().getGatewayKeys());
+    selector = new BatchSelector(context, pool, refresher);
     replayWait = new ReplayWait(context);
     lastCheckpointMillis = context.getTimeMillis();
   }
@@ -312,6 +316,9 @@ public final class MainChain implements InstanceChain {
     List<Batch> batches = isReplay ? executor.getLedger().getReplayBatches() : batchSource.get();
     if (batches == null) {
       return Validity.PENDING;
+    }
+    if (!isReplay && !refresher.pollVerdicts(batches)) {
+      return Validity.VERIFYING;
     }
     BuiltBlock built = executeBlock(slot, batches, header.isCheckpoint());
     if (!built.block.getHeader().equals(header)) {

@@ -13,6 +13,8 @@ public interface InstanceChain extends Ancestry {
     VALID,
     /** Data is missing and is being fetched. */
     PENDING,
+    /** All data is there, and signatures are being verified in the background. */
+    VERIFYING,
     /** The block does not extend the committed tip. */
     OBSOLETE
   }

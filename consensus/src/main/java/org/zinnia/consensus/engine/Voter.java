@@ -3,6 +3,7 @@ package org.zinnia.consensus.engine;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.CommitteeClock;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -36,6 +37,11 @@ final class Voter {
   private final NavigableMap<Rank, VerifiedCertificate> awaitingCommitVote = new TreeMap<>();
 
   private int remainingEntryCount;
+
+  /** The proposal whose signatures are verified in the background, and since when. */
+  private @Nullable BlockId verifyingId;
+
+  private long verifyingSinceMillis;
 
   Voter(
       ReplicaContext context,
@@ -142,8 +148,13 @@ final class Voter {
     if (isPremature(header)) {
       return false;
     }
-    long startMillis = context.getTimeMillis();
+    long startMillis = id.equals(verifyingId) ? verifyingSinceMillis : context.getTimeMillis();
     InstanceChain.Validity validity = chain.acceptProposal(id, block);
+    if (validity == InstanceChain.Validity.VERIFYING) {
+      verifyingId = id;
+      verifyingSinceMillis = startMillis;
+      return false;
+    }
     if (validity == InstanceChain.Validity.PENDING) {
       // The fetch may have run out of holders, or a batch may have expired since.
       prefetchProposal(block);

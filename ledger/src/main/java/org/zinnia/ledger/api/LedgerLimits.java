@@ -18,6 +18,12 @@ public final class LedgerLimits {
   /** Bounds the curve arithmetic that one bank can demand of the executing thread in one block. */
   public static final int MAXIMUM_NEW_KEYS_PER_BANK_AND_BLOCK = 256;
 
+  /**
+   * A bank's entries under keys that the same block installs. Their signatures cannot be checked
+   * before the block executes.
+   */
+  public static final int MAXIMUM_NEW_KEY_ENTRIES_PER_BANK_AND_BLOCK = 256;
+
   public static final int MAXIMUM_REPLAY_BLOCK_ENTRIES = 32_768;
 
   /** The queue entries that one replay block consumes, including those that it leaves out. */

@@ -35,6 +35,7 @@ public final class AdminExecutor {
   private final GatewayKeys keys;
   private final SignatureVerifier verifier;
   private final int[] remainingKeyCounts;
+  private final int[] newKeyEntryCounts;
   private long height;
   private RuleVersion rules = RuleVersion.CURRENT;
 
@@ -44,15 +45,25 @@ public final class AdminExecutor {
     this.verifier = verifier;
     accounts = state.getAccounts();
     remainingKeyCounts = new int[state.getBanks().size()];
+    newKeyEntryCounts = new int[remainingKeyCounts.length];
   }
 
   /** A replay block merges many blocks that each kept the limit of new keys, so it has none. */
   public void beginBlock(long blockHeight, RuleVersion blockRules, boolean isReplay) {
     height = blockHeight;
     rules = blockRules;
+    Arrays.fill(newKeyEntryCounts, 0);
     Arrays.fill(
         remainingKeyCounts,
         isReplay ? Integer.MAX_VALUE : LedgerLimits.MAXIMUM_NEW_KEYS_PER_BANK_AND_BLOCK);
+  }
+
+  /** Counts an entry if this block installed its sender's key. Returns false beyond the limit. */
+  boolean admitEntry(Gateway sender) {
+    return sender.getKeyHeight() < height
+        || rules == RuleVersion.ORIGINAL
+        || ++newKeyEntryCounts[Ids.getGatewayBank(sender.getId())]
+            <= LedgerLimits.MAXIMUM_NEW_KEY_ENTRIES_PER_BANK_AND_BLOCK;
   }
 
   Outcome applyOperation(Gateway admin, Operation operation) {

@@ -47,11 +47,17 @@ public final class BlockExecutor {
     return executeEntries(
         batches,
         (batch, index, position) -> {
-          Outcome skipReason = findSkipReason(batch, index, position, epoch, verdicts);
+          Outcome skipReason = findSkipReason(batch, index, epoch);
           if (skipReason != null) {
             return skipReason;
           }
           Gateway gateway = state.getGateway(batch.getGatewayId(index));
+          if (!adminExecutor.admitEntry(gateway)) {
+            return Outcome.SKIPPED_DEFERRED;
+          }
+          if (!verdicts.isSigned(batch, index, position, gateway.getKey())) {
+            return Outcome.SKIPPED_INVALID_SIGNATURE;
+          }
           Outcome outcome = applyOperation(gateway, batch, index);
           if (!outcome.isSkipped()) {
             gateway.consumeSequence(batch.getSequence(index));
@@ -76,8 +82,20 @@ public final class BlockExecutor {
     return outcomes;
   }
 
-  public @Nullable Outcome findSkipReason(
-      Batch batch, int index, int position, int epoch, SignatureVerdicts verdicts) {
+  /** Returns why a block with only this entry would skip it, or null. */
+  public @Nullable Outcome checkAdmission(
+      Batch batch, int index, int epoch, SignatureVerdicts verdicts) {
+    Outcome skipReason = findSkipReason(batch, index, epoch);
+    if (skipReason != null) {
+      return skipReason;
+    }
+    return verdicts.isSigned(
+            batch, index, index, state.getGateway(batch.getGatewayId(index)).getKey())
+        ? null
+        : Outcome.SKIPPED_INVALID_SIGNATURE;
+  }
+
+  private @Nullable Outcome findSkipReason(Batch batch, int index, int epoch) {
     if (batch.getEntryEpoch(index) != epoch) {
       return Outcome.SKIPPED_WRONG_EPOCH;
     }
@@ -85,13 +103,7 @@ public final class BlockExecutor {
     if (gateway == null || gateway.isRevoked()) {
       return Outcome.SKIPPED_UNKNOWN_KEY;
     }
-    Outcome sequenceReason = gateway.checkSequence(batch.getSequence(index));
-    if (sequenceReason != null) {
-      return sequenceReason;
-    }
-    return verdicts.isSigned(batch, index, position, gateway.getKey())
-        ? null
-        : Outcome.SKIPPED_INVALID_SIGNATURE;
+    return gateway.checkSequence(batch.getSequence(index));
   }
 
   /**

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.CertificateVerifier;
@@ -28,6 +29,7 @@ final class EntryVerifier {
   private final SignatureVerifier verifier;
   private final byte[] signingPrefix;
   private final int messageLength;
+  private final AtomicLong inlineCheckCount = new AtomicLong();
 
   EntryVerifier(CertificateVerifier certificateVerifier) {
     verifier = certificateVerifier.signatureVerifier();
@@ -35,20 +37,37 @@ final class EntryVerifier {
     messageLength = signingPrefix.length + Entry.UNSIGNED_LENGTH;
   }
 
+  long getInlineCheckCount() {
+    return inlineCheckCount.get();
+  }
+
+  /** For the executing thread. */
+  void verifyBatch(Batch batch, KeySelector selector) {
+    inlineCheckCount.addAndGet(batch.getEntryCount());
+    verifyBatches(List.of(batch), selector);
+  }
+
+  /** For the executing thread. */
+  boolean verifyEntry(Batch batch, int index, PublicKey key) {
+    inlineCheckCount.incrementAndGet();
+    Request request = new Request(1);
+    request.addEntry(batch, index, key);
+    return request.verifyAll()[0];
+  }
+
   /**
-   * Verifies the entries of a range whose selected key has no verdict, and returns the batch's new
-   * verdicts. A bank can cause this on the executing thread with each new key, so it uses all
-   * cores.
+   * Returns the batch's verdicts under {@code keys}, without recording them. A block waits for
+   * this, so it uses all cores.
    */
-  SignatureChecks refreshVerdicts(Batch batch, int startIndex, int endIndex, KeySelector selector) {
-    SignatureChecks oldChecks = Objects.requireNonNull(batch.getSignatureChecks());
+  SignatureChecks refreshVerdicts(Batch batch, @Nullable PublicKey[] keys) {
+    SignatureChecks oldChecks = batch.getSignatureChecks();
     SignatureChecks checks =
-        new SignatureChecks(oldChecks.keys().clone(), oldChecks.results().clone());
+        new SignatureChecks(
+            keys, oldChecks == null ? new boolean[keys.length] : oldChecks.results().clone());
     IntArrayList indexes = new IntArrayList();
-    for (int index = startIndex; index < endIndex; index++) {
-      PublicKey key = selector.selectKey(batch, index);
-      if (key != null && !key.equals(checks.keys()[index])) {
-        checks.keys()[index] = key;
+    for (int index = 0; index < keys.length; index++) {
+      PublicKey key = keys[index];
+      if (key != null && (oldChecks == null || !oldChecks.hasKey(index, key))) {
         indexes.add(index);
       }
     }
@@ -61,7 +80,6 @@ final class EntryVerifier {
                     batch,
                     indexes.subList(start, Math.min(indexes.size(), start + TASK_ENTRY_COUNT)),
                     checks));
-    batch.setSignatureChecks(checks);
     return checks;
   }
 
@@ -113,7 +131,7 @@ final class EntryVerifier {
         continue;
       }
       checks.keys()[index] = key;
-      if (oldChecks != null && key.equals(oldChecks.keys()[index])) {
+      if (oldChecks != null && oldChecks.hasKey(index, key)) {
         checks.results()[index] = oldChecks.results()[index];
       } else {
         isRequested[index] = true;

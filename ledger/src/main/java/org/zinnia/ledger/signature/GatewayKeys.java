@@ -3,6 +3,7 @@ package org.zinnia.ledger.signature;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -61,6 +62,35 @@ public final class GatewayKeys {
     verifier.verifyBatches(
         batches.stream().filter(batch -> batch.getSignatureChecks() == null).toList(),
         this::selectKey);
+  }
+
+  /** Returns whether the batch was checked before one of its senders got its present key. */
+  public boolean hasStaleVerdicts(Batch batch) {
+    Batch.SignatureChecks checks = batch.getSignatureChecks();
+    for (int index = 0; checks != null && index < batch.getEntryCount(); index++) {
+      PublicKey key = selectKey(batch, index);
+      if (key != null && !checks.hasKey(index, key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns a task for any thread, which computes the batch's verdicts under the keys of this
+   * moment.
+   */
+  public Supplier<Batch.SignatureChecks> prepareRefresh(Batch batch) {
+    @Nullable PublicKey[] selectedKeys = new PublicKey[batch.getEntryCount()];
+    for (int index = 0; index < selectedKeys.length; index++) {
+      selectedKeys[index] = selectKey(batch, index);
+    }
+    return () -> verifier.refreshVerdicts(batch, selectedKeys);
+  }
+
+  /** Returns how many entries the executing thread has verified itself. */
+  public long getInlineCheckCount() {
+    return verifier.getInlineCheckCount();
   }
 
   public SignatureVerdicts createVerdicts() {

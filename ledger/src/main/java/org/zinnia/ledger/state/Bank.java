@@ -73,6 +73,10 @@ public final class Bank {
     return adminKeys.getLast().key();
   }
 
+  long getAdminKeyHeight() {
+    return adminKeys.getLast().height();
+  }
+
   /** Returns the admin key after the block at {@code height}. */
   public PublicKey getAdminKey(long height) {
     int firstLaterIndex =

@@ -46,6 +46,11 @@ public final class Gateway {
     return key;
   }
 
+  /** Returns the height of the block that installed {@link #getKey}. */
+  public long getKeyHeight() {
+    return isAdmin() ? bank.getAdminKeyHeight() : registrationHeight;
+  }
+
   public void setKey(PublicKey newKey) {
     key = newKey;
   }

@@ -43,7 +43,12 @@ public final class Batch implements Encodable {
    * A memo of signature verification: entry {@code i} was checked under {@code keys[i]}, or not at
    * all if that is null. Execution uses a result only if the key is still the gateway's key.
    */
-  public record SignatureChecks(@Nullable PublicKey[] keys, boolean[] results) {}
+  public record SignatureChecks(@Nullable PublicKey[] keys, boolean[] results) {
+    /** Returns whether the result at {@code index} is for {@code key}. */
+    public boolean hasKey(int index, PublicKey key) {
+      return key == keys[index] || key.equals(keys[index]);
+    }
+  }
 
   /** Takes ownership of {@code entries}. {@code origin} is the bank that formed the batch. */
   public Batch(int epoch, int origin, byte[] entries) {
