@@ -42,6 +42,9 @@ the seeds, so the rate is the lasting figure.
 | Retaining commit certificates | 7 replicas, 4 malicious | 34 | 3 of 300 | `COMMIT_IS_KEPT_AS_EVIDENCE` |
 | Dropping displaced candidates | 7 replicas, 4 malicious | 66 | 1 of 300 | `FINALITY_RESUMES` |
 
+Repeated at commit `7c01644`, which makes every block final, the first failing seeds were 92, 97 and 55 in 400 runs of the default mix for the first,
+second and fourth row (4, 2 and 4 failures). For the last three they were 16, 82 and 170 in 200 runs (6, 3 and 1).
+
 About one run in 14 of the default mix has 7 replicas and 4 malicious ones.
 
 ## Wrong guesses
