@@ -25,11 +25,12 @@ final class BlockCache {
   private record Key(
       ByteString header, int certificateEpoch, boolean isFinal, boolean hasWinnerPath) {}
 
-  private final ConcurrentMap<Key, TrackedBlock> blocks = new MapMaker().weakValues().makeMap();
+  private final ConcurrentMap<Key, TrackedBlock> blocks;
 
   private final LongSupplier clock;
 
-  BlockCache(LongSupplier clock) {
+  BlockCache(LongSupplier clock, boolean retainsUnusedBlocks) {
+    blocks = (retainsUnusedBlocks ? new MapMaker() : new MapMaker().weakValues()).makeMap();
     this.clock = clock;
   }
 

@@ -21,6 +21,7 @@ import org.zinnia.io.NettyTransport;
  * @param journalWriter for the journals' blocking writes; may run them on the calling thread
  * @param clock the wall clock, for access tokens and the journal's retention
  * @param shutdown releases all of these
+ * @param isDeterministic for a simulator: the garbage collector empties no cache, so memory grows
  */
 public record ClientEnvironment(
     List<? extends ClientLoop> loops,
@@ -28,7 +29,8 @@ public record ClientEnvironment(
     Executor workers,
     Executor journalWriter,
     InstantSource clock,
-    Runnable shutdown) {
+    Runnable shutdown,
+    boolean isDeterministic) {
   /** Returns the environment of a real process, with {@code threadCount} event loops. */
   public static ClientEnvironment create(int threadCount) {
     EventLoopGroup eventLoops =
@@ -51,6 +53,7 @@ public record ClientEnvironment(
           channels.close();
           eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
           workers.shutdownNow();
-        });
+        },
+        /* isDeterministic= */ false);
   }
 }

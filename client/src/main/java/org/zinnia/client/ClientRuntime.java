@@ -57,7 +57,7 @@ public final class ClientRuntime implements AutoCloseable {
     this.environment = environment;
     this.shaper = shaper;
     epochs = new EpochFollower(anchor);
-    blocks = new BlockCache(this::getNowMillis);
+    blocks = new BlockCache(this::getNowMillis, environment.isDeterministic());
   }
 
   /** Returns the verified epochs, which grow as replicas send epoch records. */

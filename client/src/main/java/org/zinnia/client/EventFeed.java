@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -50,6 +51,10 @@ public final class EventFeed implements AutoCloseable {
   private final FeedTracker tracker;
   private final boolean includeSaved;
   private final int ownBank;
+
+  /** Those since the last batch. */
+  private final List<UnavailableException> failures = new ArrayList<>();
+
   private List<Integer> banks;
   private int epoch;
   private EventStream stream;
@@ -88,20 +93,35 @@ public final class EventFeed implements AutoCloseable {
    * replica has failed; the next call tries them again.
    */
   public Batch readBatch() throws InterruptedException {
-    UnavailableException firstFailure = null;
-    for (int failureCount = 0; failureCount < banks.size() && !isClosed; ) {
-      try {
-        Batch batch = pollBatch();
-        if (batch != null) {
-          return batch;
-        }
-      } catch (UnavailableException exception) {
-        firstFailure = firstFailure == null ? exception : firstFailure;
-        failureCount++;
-        failOver(Objects.requireNonNull(exception.getMessage()), RETRY_INTERVAL_MILLIS);
-      }
+    Batch batch;
+    do {
+      batch = pollBatch();
+    } while (batch == null);
+    return batch;
+  }
+
+  /** Like {@link #readBatch}, but returns null if no batch arrives within about 20 ms. */
+  public @Nullable Batch pollBatch() throws InterruptedException {
+    NettyLoop.requireBlockingAllowed("reading an event feed");
+    if (isClosed) {
+      throw new UnavailableException("the feed is closed");
     }
-    throw firstFailure != null ? firstFailure : new UnavailableException("the feed is closed");
+    try {
+      Batch batch = pollStreams();
+      if (batch != null) {
+        failures.clear();
+      }
+      return batch;
+    } catch (UnavailableException exception) {
+      failOver(Objects.requireNonNull(exception.getMessage()), RETRY_INTERVAL_MILLIS);
+      failures.add(exception);
+      if (failures.size() < banks.size()) {
+        return null;
+      }
+      UnavailableException first = failures.getFirst();
+      failures.clear();
+      throw first;
+    }
   }
 
   @Override
@@ -111,7 +131,7 @@ public final class EventFeed implements AutoCloseable {
     closeSecondStream(0);
   }
 
-  private @Nullable Batch pollBatch() throws InterruptedException {
+  private @Nullable Batch pollStreams() throws InterruptedException {
     followEpoch();
     if (!isTrusted()) {
       probeFirstReplica();
@@ -123,6 +143,7 @@ public final class EventFeed implements AutoCloseable {
 
   private Batch deliverBatch(FeedVerifier.VerifiedBatch verified) {
     int replicaBank = stream.getReplicaBank();
+    tracker.detectRewind(verified);
     boolean mayRepeat = tracker.isRepeating();
     boolean isStalled = stream.isStalled();
     hasStalled = isStalled || (hasStalled && !verified.isProgress());

@@ -78,6 +78,21 @@ final class FeedTracker {
     return state.getRepeatedHeight() > 0;
   }
 
+  /**
+   * Call this before {@link #isRepeating} for {@code batch}. Nothing proves that a recovery has
+   * displaced the final blocks that a replica passes again.
+   */
+  void detectRewind(FeedVerifier.VerifiedBatch batch) {
+    long finalHeight = getDeliveredPosition().getFinalHeight();
+    long firstHeight =
+        batch.transfers().isEmpty()
+            ? batch.position().getHeight() + 1
+            : batch.transfers().getFirst().blockProof().header().height();
+    if (firstHeight <= finalHeight) {
+      state.setRepeatedHeight(Math.max(state.getRepeatedHeight(), finalHeight));
+    }
+  }
+
   /** Withdraws the confirmations of replicas that a new epoch record proves faulty. */
   void distrustProvenReplicas(EpochHistory history) {
     for (int epoch = state.getCheckedEpoch(); epoch < history.getEpoch(); epoch++) {

@@ -201,16 +201,20 @@ final class FeedVerifier {
     return next.build();
   }
 
-  /** Returns the height up to which no recovery in {@code history} has undone the position. */
+  /**
+   * Returns the height up to which no recovery in {@code history} has undone the position. Beyond
+   * the bound for finality, one can undo final blocks too, and its record need not list them.
+   */
   private long computeSettledHeight(EpochHistory history) {
-    boolean isSettled =
-        position.getBlockHash().isEmpty()
-            || (!position.getBlockProof().isEmpty()
-                && history.classifyBlockProof(
-                        WireCodec.decodeValue(position.getBlockProof(), BlockProof::read))
-                    != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH);
-    return Math.max(
-        position.getStartHeight(), isSettled ? position.getHeight() : position.getFinalHeight());
+    long height = position.getHeight();
+    if (!position.getBlockProof().isEmpty()) {
+      BlockProof proof = WireCodec.decodeValue(position.getBlockProof(), BlockProof::read);
+      height =
+          history.classifyBlockProof(proof) == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH ? 0 : height;
+    } else if (!position.getBlockHash().isEmpty()) {
+      height = position.getFinalHeight();
+    }
+    return Math.max(position.getStartHeight(), height);
   }
 
   private BlockProof verifyDeliverable(ByteString bytes, EpochHistory history) {

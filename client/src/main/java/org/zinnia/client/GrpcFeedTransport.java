@@ -27,7 +27,7 @@ record GrpcFeedTransport(ClientRuntime runtime, Caller caller, Credentials crede
         channel.newCall(
             GatewayServiceGrpc.getWatchEventsMethod(),
             CallOptions.DEFAULT.withExecutor(runtime.getWorkers()));
-    QueuedCall queued = new QueuedCall(call);
+    QueuedCall queued = new QueuedCall(call, caller.getLoop());
     call.start(
         queued,
         credentials.createHeaders(
@@ -66,9 +66,11 @@ record GrpcFeedTransport(ClientRuntime runtime, Caller caller, Credentials crede
     private record Item(Wire.@Nullable EventBatch batch, Status status) {}
 
     private final ClientCall<?, Wire.EventBatch> call;
+    private final ClientLoop loop;
     private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
 
-    QueuedCall(ClientCall<?, Wire.EventBatch> call) {
+    QueuedCall(ClientCall<?, Wire.EventBatch> call, ClientLoop loop) {
+      this.loop = loop;
       this.call = call;
     }
 
@@ -84,7 +86,7 @@ record GrpcFeedTransport(ClientRuntime runtime, Caller caller, Credentials crede
 
     @Override
     public Wire.@Nullable EventBatch pollBatch(long timeoutMillis) throws InterruptedException {
-      Item item = items.poll(timeoutMillis, TimeUnit.MILLISECONDS);
+      Item item = items.poll(loop.isCurrentThread() ? 0 : timeoutMillis, TimeUnit.MILLISECONDS);
       if (item == null) {
         return null;
       }

@@ -29,9 +29,14 @@ final class JournalCheck {
   private static final long RETRY_MILLIS = 1_000;
   private static final long BURST_MILLIS = 10;
 
+  /** A survey can count numbers of a block that is abandoned or displaced afterwards. */
+  private static final long STALL_MILLIS = 5_000;
+
   interface Handler {
     /** Fetches the receipt of a submission whose number is used. */
     void lookUpReceipt(Submission submission);
+
+    void repeatLookup(Submission submission);
 
     /** Looks up a held submission, or else sends it, although the check has not ended. */
     void queueSubmission(Submission submission);
@@ -60,7 +65,7 @@ final class JournalCheck {
   private final List<Submission> awaited = new ArrayList<>();
 
   private final List<Submission> window = new ArrayList<>();
-  private SequenceSurvey.Result survey = new SequenceSurvey.Result(0, List.of(), 0);
+  private SequenceSurvey.Result survey = new SequenceSurvey.Result(0, 0, List.of(), 0);
 
   /** The end of the last window. */
   private long importedSequence;
@@ -69,6 +74,7 @@ final class JournalCheck {
   private boolean isSurveying;
   private boolean isRunScheduled;
   private long nextSurveyMillis;
+  private long progressMillis;
   private boolean isClosed;
   private volatile boolean isComplete;
   private final AtomicLong progressCount = new AtomicLong();
@@ -172,13 +178,24 @@ final class JournalCheck {
     if (isComplete || isSurveying || isClosed) {
       return;
     }
+    long nowMillis = caller.getLoop().getNowMillis();
     if (awaited.removeIf(JournalCheck::isSettled)) {
+      progressMillis = nowMillis;
       progressCount.incrementAndGet();
     }
     if (!awaited.isEmpty()) {
       progress =
           "the journal is behind the log, and waits for %d final receipts from sequence number %d on"
               .formatted(awaited.size(), awaited.getFirst().getSequence());
+      if (!hasSurveyed()) {
+// The journal had foreign receipts, and they are followed only after a survey.
+startSurvey(); needsSurvey = true;
+} else if (nowMillis - progressMillis >= STALL_MILLIS
+          && awaited.stream()
+              .anyMatch(submission -> submission.isKnownUsed && submission.needsReceipt())) {
+        progressMillis = nowMillis;
+        surveyQuorum().thenAcceptAsync(this::withdrawClaims, caller.getLoop());
+      }
       return;
     }
     try {
@@ -187,7 +204,7 @@ final class JournalCheck {
         openWindow();
       } else if (!needsSurvey) {
         finishCheck();
-      } else if (caller.getLoop().getNowMillis() >= nextSurveyMillis) {
+      } else if (nowMillis >= nextSurveyMillis) {
         startSurvey();
       }
     } catch (JournalBehindException exception) {
@@ -200,11 +217,14 @@ final class JournalCheck {
   private void startSurvey() {
     isSurveying = true;
     needsSurvey = false;
-    SequenceSurvey.surveyReplicas(caller, options.gatewayId)
+    surveyQuorum()
         .whenCompleteAsync(
             (result, failure) -> {
               isSurveying = false;
-              refusal = failure instanceof InvalidDataException ? failure.getMessage() : null;
+              refusal =
+                  failure != null && failure.getCause() instanceof InvalidDataException cause
+                      ? cause.getMessage()
+                      : null;
               if (failure != null) {
                 needsSurvey = true;
                 nextSurveyMillis = caller.getLoop().getNowMillis() + RETRY_MILLIS;
@@ -218,7 +238,35 @@ final class JournalCheck {
             caller.getLoop());
   }
 
+  /** Among fewer answers, the faulty replicas could hide a used number from the check. */
+  private CompletableFuture<SequenceSurvey.Result> surveyQuorum() {
+    return SequenceSurvey.surveyReplicas(caller, options.gatewayId)
+        .thenApply(
+            result -> {
+              int quorum = caller.getRuntime().getHistory().getCommittee().getQuorum();
+              if (result.answers().size() < quorum) {
+                throw new UnavailableException(
+                    "%d replicas say which numbers the gateway has used, and %d are required"
+                        .formatted(result.answers().size(), quorum));
+              }
+              return result;
+            });
+  }
+
+  /** A replica's denial is believed again for each number that is not used after all. */
+  private void withdrawClaims(SequenceSurvey.Result result) {
+    for (Submission submission : awaited) {
+      if (submission.isKnownUsed
+          && submission.needsReceipt()
+          && !result.isUsed(submission.getSequence())) {
+        submission.isKnownUsed = false;
+        handler.repeatLookup(submission);
+      }
+    }
+  }
+
   private void acceptSurvey(SequenceSurvey.Result result) {
+    progressMillis = caller.getLoop().getNowMillis();
     survey = result;
     progressCount.incrementAndGet();
     registry.skipSequences(result.nextSequence());

@@ -478,7 +478,7 @@ public final class QueryClient {
     List<Integer> home =
         credentials == null ? List.of() : List.of(Ids.getGatewayBank(credentials.gatewayId()));
     return ReplicaSelector.completeOrder(
-            home, history.getGenesis().members().size(), System.nanoTime())
+            home, history.getGenesis().members().size(), runtime.getClock().instant().hashCode())
         .stream()
         .filter(history.getCommittee().getBanks()::contains)
         .toList();

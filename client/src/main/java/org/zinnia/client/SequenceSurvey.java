@@ -29,11 +29,16 @@ final class SequenceSurvey {
   /**
    * @param nextSequence the number after the highest used one; for an admin identity, which has no
    *     gap bound, the lowest unused one
+   * @param agreedSequence the highest such number that an honest replica claims
    * @param answers the used numbers according to each replica
    */
-  record Result(long nextSequence, List<RangeSet<Long>> answers, int faultBound) {
+  record Result(
+      long nextSequence, long agreedSequence, List<RangeSet<Long>> answers, int faultBound) {
+    /** Above the agreed number, too few replicas are current to confirm each other's claims. */
     boolean isUsed(long sequence) {
-      return answers.stream().filter(used -> used.contains(sequence)).count() > faultBound;
+      int requiredCount =
+          sequence >= agreedSequence && sequence < nextSequence ? 1 : faultBound + 1;
+      return answers.stream().filter(used -> used.contains(sequence)).count() >= requiredCount;
     }
 
     /** Returns a number below which every number is used. */
@@ -146,7 +151,7 @@ final class SequenceSurvey {
     highest.thenAccept(
         next ->
             result.complete(
-                new Result(next, current.stream().map(Answer::used).toList(), faultBound)));
+                new Result(next, agreed, current.stream().map(Answer::used).toList(), faultBound)));
   }
 
   /** Completes with 0 unless the replica has a receipt for the last number that it claims. */

@@ -30,6 +30,7 @@ public final class Submission {
 
   private final @Nullable String idempotencyKey;
   private final EntryContent content;
+
   private volatile CompletableFuture<SubmissionResult> finalResult = new CompletableFuture<>();
   private volatile CompletableFuture<SubmissionResult> saved = new CompletableFuture<>();
 
@@ -57,6 +58,9 @@ public final class Submission {
   SubmissionResult result = SubmissionResult.UNKNOWN;
 
   TrackedBlock.@Nullable Displacement displacement;
+
+  /** The submission that has taken over its key, because another journal had used its number. */
+  @Nullable Submission replacement;
 
   /** The signed entry, kept for retries. */
   @Nullable Entry entry;

@@ -27,6 +27,8 @@ import org.zinnia.protocol.entry.Outcome;
 final class SubmissionRegistry {
   static final int MAXIMUM_SUBMISSION_COUNT = 1 << 20;
 
+  private static final UUID NO_REFERENCE = new UUID(0, 0);
+
   private final int gatewayId;
   private final @Nullable ClientJournal journal;
   private final Consumer<Submission> onAdded;
@@ -38,6 +40,9 @@ final class SubmissionRegistry {
 
   /** The send queues hold one submission for each number, so a second one waits for the first. */
   private final Map<Long, Queue<Submission>> waiting = new HashMap<>();
+
+  /** Those whose numbers other entries have used. The application still knows them by these. */
+  private final Map<Long, Submission> superseded = new HashMap<>();
 
   private long nextSequence;
   private @Nullable String closeCause;
@@ -99,13 +104,15 @@ final class SubmissionRegistry {
         : restoreEntry(retained, false);
   }
 
-  /** Returns the submission with {@code sequence}, or a new cancel if its content is not known. */
+  /**
+   * Returns the submission that got {@code sequence}, or a new cancel if its content is not known.
+   */
   synchronized Submission registerCancel(long sequence) {
     if (sequence < 0 || sequence > nextSequence) {
       throw new IllegalArgumentException(
           "sequence=" + sequence + " is not in 0.." + nextSequence + ", the next sequence number");
     }
-    Submission submission = bySequence.get(sequence);
+    Submission submission = superseded.getOrDefault(sequence, bySequence.get(sequence));
     if (submission == null) {
       submission = addSubmission(createCancel(sequence, sequence < nextSequence));
       nextSequence = Math.max(nextSequence, sequence + 1);
@@ -138,14 +145,20 @@ final class SubmissionRegistry {
 
   /**
    * Returns the entry that another journal sent for {@code operation}, unless each such entry has
-   * its key. An applied one comes first, so that a paid order is never reported as rejected.
+   * its key. An applied one comes first, so that a paid order is never reported as rejected. A paid
+   * order with a reference answers every key, because each of its attempts has another one.
    */
   @Nullable JournalEntry findImportedEntry(Operation operation) {
     List<ClientJournal.ImportedEntry> matches =
         listImportedEntries(operation).stream()
             .filter(match -> match.entry().content().operation().equals(operation))
             .toList();
-    return matches.stream().allMatch(ClientJournal.ImportedEntry::isClaimed)
+    boolean isPaid =
+        operation instanceof Operation.Transfer transfer
+            && !transfer.reference().equals(NO_REFERENCE)
+            && matches.stream()
+                .anyMatch(match -> match.entry().importedOutcome() == Outcome.APPLIED);
+    return !isPaid && matches.stream().allMatch(ClientJournal.ImportedEntry::isClaimed)
         ? null
         : Collections.min(
                 matches,
@@ -162,6 +175,7 @@ final class SubmissionRegistry {
    * key. Otherwise returns null.
    */
   synchronized @Nullable Submission replaceSubmission(Submission submission) {
+
     String key = submission.getIdempotencyKey();
     if (journal == null || closeCause != null) {
       return null;
@@ -177,6 +191,7 @@ final class SubmissionRegistry {
       return restoreEntry(replacement, false);
     }
     return submission.wasSent
+            || !submission.isForeign(Objects.requireNonNull(submission.result.receipt()))
             || submission.isCancelRequested
             || operation instanceof Operation.Cancel
         ? null
@@ -190,6 +205,11 @@ final class SubmissionRegistry {
 
   synchronized boolean hasSequence(long sequence) {
     return bySequence.containsKey(sequence);
+  }
+
+  /** Makes a cancel of the number of {@code submission} refer to it, not to the foreign entry. */
+  synchronized void markSuperseded(Submission submission) {
+    superseded.put(submission.getSequence(), submission);
   }
 
   /** Frees the number of a submission that has a final receipt, and keeps its key. */

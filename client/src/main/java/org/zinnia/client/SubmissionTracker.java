@@ -156,6 +156,10 @@ final class SubmissionTracker
   }
 
   void cancelSubmission(Submission submission) {
+    if (submission.replacement != null) {
+      cancelSubmission(submission.replacement);
+      return;
+    }
     if (submission.needsReceipt() && !submission.isCancelRequested && !submission.isHistorical) {
       submission.isCancelRequested = true;
       submission.isRecorded = false;
@@ -233,9 +237,7 @@ final class SubmissionTracker
     submission.result = submission.result.withReceipt(receipt);
     submission.isProvenFinal = true;
 
-    if (journal == null
-        || submission.isHistorical
-        || receipt.content().equals(submission.getContent())) {
+    if (journal == null || submission.isHistorical || isOwnOutcome(submission, receipt)) {
       finishSubmission(submission);
       if (!submission.isHistorical && !saved.blockProof().isFinal()) {
         finalAuditor.retainReceipt(submission, saved, block);
@@ -244,6 +246,9 @@ final class SubmissionTracker
     }
     if (submission.isForeign(receipt)) {
       journal.appendEntry(JournalEntry.importReceipt(receipt, getWallClockMillis()), () -> {});
+    }
+    if (submission.isForeign(receipt) || !isJournalComplete() || isDuplicate(submission)) {
+      registry.markSuperseded(submission);
     }
     registry.releaseSequence(submission);
     superseded.add(submission);
@@ -276,6 +281,12 @@ final class SubmissionTracker
       outbox.lookups.addSubmission(submission);
       sender.scheduleFlush();
     }
+  }
+
+  @Override
+  public void repeatLookup(Submission submission) {
+    outbox.lookups.requeueRefused(submission.getSequence());
+    sender.scheduleFlush();
   }
 
   @Override
@@ -452,10 +463,18 @@ final class SubmissionTracker
     if (!submission.isHistorical
         && isJournalComplete()
         && caller.getRuntime().isInHistory(receipt.blockProof())
-        && (receipt.content().equals(submission.getContent())
-            || isOwnCancel(submission, receipt))) {
+        && (isOwnOutcome(submission, receipt) || isOwnCancel(submission, receipt))) {
       submission.getSaved().complete(submission.result);
     }
+  }
+
+  /**
+   * A rejection with the same content can be another journal's first attempt, before a paid one.
+   */
+  private boolean isOwnOutcome(Submission submission, Receipt receipt) {
+    return receipt.content().equals(submission.getContent())
+        && (receipt.outcome() == Outcome.APPLIED
+            || (isJournalComplete() && !isDuplicate(submission)));
   }
 
   private boolean isOwnCancel(Submission submission, Receipt receipt) {
@@ -482,6 +501,7 @@ final class SubmissionTracker
                 submission.createFinalEntry(getWallClockMillis()).withIdempotencyKey(null),
                 () -> {});
         registry.removeSubmission(submission);
+        submission.replacement = replacement;
         replacement.getFinal().thenAccept(submission::completeFinal);
         replacement
             .getFinal()

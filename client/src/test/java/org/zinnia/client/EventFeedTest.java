@@ -80,6 +80,28 @@ class EventFeedTest {
   }
 
   @Test
+  void goesBackIfARecoveryDisplacesFinalBlocks() throws Exception {
+    replicas.stoppedBanks.addAll(List.of(0, 1));
+    replicas.addTransfers(3);
+    var cursor =
+        readUntil(batch -> batch.completeHeight() == 3)
+            .cursor()
+            .getFeedState()
+            .getDelivered()
+            .getPosition();
+    batches.clear();
+    replicas.chain.recoverFromFork(1);
+    replicas.addTransfers(3);
+    replicas.forkHeight = 1;
+    feed = openFeed(cursor);
+
+    readUntil(batch -> batch.completeHeight() == 4);
+
+    assertThat(listAmounts()).containsExactly(2L, 3L, 4L);
+    assertThat(batches.getFirst().mayRepeat()).isTrue();
+  }
+
+  @Test
   void leavesAReplicaWhoseBatchesStayEmptyWhateverCursorItClaims() throws Exception {
     replicas.edits.put(
         0,

@@ -11,10 +11,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
@@ -96,6 +98,112 @@ class JournalCheckTest {
                   process.awaitFinal(submission).getOutcome() == SubmissionResult.Kind.APPLIED);
     }
     assertPaidOnce(1, 2, 3);
+  }
+
+  @Test
+  void needsTheAnswersOfAQuorum() {
+    pay(active, 1, 2);
+    cluster.replicas.get(0).claimedNextSequence = 0L;
+    cluster.replicas.get(1).claimedNextSequence = 0L;
+    cluster.replicas.get(1).state = Wire.ReplicaState.REPLICA_STATE_NO_QUORUM;
+    cluster.replicas.stream().skip(2).forEach(replica -> replica.isSyncing = true);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      LongStream.of(3, 4, 1)
+          .forEach(amount -> client.submit("order-" + amount, createTransfer(amount)));
+      process.runFor(20_000);
+      assertThat(client.getStatus().lastError()).contains("cannot compare the journal");
+    }
+    assertPaidOnce(1, 2);
+  }
+
+  @Test
+  void answersEveryAttemptOfAPaidOrderWithThePayment() {
+    pay(active, 1);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      for (String key : List.of("first attempt", "second attempt")) {
+        assertThat(
+                process
+                    .awaitFinal(client.submit(key, createTransfer(1)))
+                    .receipt()
+                    .content()
+                    .sequence())
+            .isZero();
+      }
+    }
+    assertPaidOnce(1);
+  }
+
+  @Test
+void continuesAfterACrashWithAForeignReceiptThatWasNotFinal() {
+leavePending(active, 1);
+var content = new EntryContent(MockChain.GATEWAY_ID, 0, createTransfer(2));
+cluster.chain.executeEntry(Entry.sign(cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")));
+try (var process = new SimulatedProcess(cluster)) {
+assertThat(process.openClient(active).getStatus().nonFinalCount()).isOne();
+}
+
+pay(active, 3);
+
+assertPaidOnce(2, 3);
+}
+
+@Test void cancelsTheOrderAndNotTheForeignEntryThatHasItsNumber() {
+    pay(active, MockChain.BALANCE + 1, 2);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      cluster.replicas.forEach(replica -> replica.isSyncing = true);
+      var client = process.openClient(standby);
+      var submission = client.submit("order-2", createTransfer(2));
+      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+      var result = process.awaitFinal(submission);
+
+      assertThat(submission.getSequence()).isZero();
+      assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+      assertThat(process.awaitFinal(client.cancel(0))).isEqualTo(result);
+    }
+  }
+
+  @Test
+  void reportsThePaidAttemptAlthoughItsNumberHasARejectedOne() {
+    for (Outcome outcome : List.of(Outcome.REJECTED_INSUFFICIENT_FUNDS, Outcome.APPLIED)) {
+      var content =
+          new EntryContent(
+              MockChain.GATEWAY_ID, cluster.chain.listExecutions().size(), createTransfer(1));
+      cluster.chain.appendBlock(
+          Entry.sign(
+              cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")),
+          outcome);
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      cluster.replicas.forEach(replica -> replica.isSyncing = true);
+      var submission = process.openClient(standby).submit("second attempt", createTransfer(1));
+      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+
+      assertThat(process.awaitFinal(submission).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+    assertThat(cluster.chain.listExecutions()).hasSize(2);
+  }
+
+  @Test
+  void continuesIfANumberThatTheReplicasCountedStaysUnused() {
+    cluster.replicas.forEach(replica -> replica.claimedNextSequence = 1L);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      var submission = client.submit("order-1", createTransfer(1));
+      assertThat(client.getStatus().lastError()).contains("waits for 1 final receipts");
+      cluster.replicas.forEach(replica -> replica.claimedNextSequence = null);
+
+      assertThat(process.awaitFinal(submission).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+    assertPaidOnce(1);
   }
 
   @Test

@@ -26,13 +26,19 @@ final class MockFeedTransport implements FeedTransport {
   /** How a bank's replica changes each batch. */
   final Map<Integer, UnaryOperator<Wire.EventBatch.Builder>> edits = new HashMap<>();
 
+  /** If not negative, a call goes back to this height first. */
+  long forkHeight = -1;
+
   private long timeMillis;
 
   /** A batch has the block after the cursor, if there is one. */
   @Override
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
     return new Call() {
-      private Wire.EventCursor cursor = request.getCursor();
+      private Wire.EventCursor cursor =
+          forkHeight < 0
+              ? request.getCursor()
+              : request.getCursor().toBuilder().setHeight(forkHeight).build();
 
       @Override
       public Wire.EventBatch pollBatch(long timeoutMillis) {

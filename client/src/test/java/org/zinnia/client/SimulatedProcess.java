@@ -57,7 +57,14 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
     runtime =
         new ClientRuntime(
             anchor,
-            new ClientEnvironment(List.of(this), this, this, Runnable::run, clock, tasks::clear),
+            new ClientEnvironment(
+                List.of(this),
+                this,
+                this,
+                Runnable::run,
+                clock,
+                tasks::clear,
+                /* isDeterministic= */ true),
             cluster.shaper);
   }
 
