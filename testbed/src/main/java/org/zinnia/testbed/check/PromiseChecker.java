@@ -167,7 +167,7 @@ public final class PromiseChecker {
             input.shape(),
             log.getTransfers(),
             chain,
-            reads.stream().filter(read -> read.isStale() || !isInForkedRange(chain, read)).toList(),
+            reads.stream().filter(read -> !mayBeDisplaced(chain, read)).toList(),
             conflicts,
             verdicts);
     ExportedBlock.readFile(
@@ -187,14 +187,24 @@ public final class PromiseChecker {
     histories.checkTips(replay.getLastTransferHeight());
   }
 
+  /**
+   * A stale answer is from a checkpoint, which is displaced only beyond the bound for finality. It
+   * can come from a replica that already knows the next epoch.
+   */
+  private boolean mayBeDisplaced(ChainExport chain, GatewayRecord.Read read) {
+    if (!read.isStale()) {
+      return isInForkedRange(chain, read.epoch(), read.height());
+    }
+    return input.isBeyondFinalityBound()
+        && (isInForkedRange(chain, read.epoch(), read.height())
+            || (read.epoch() > 0 && isInForkedRange(chain, read.epoch() - 1, read.height())));
+  }
+
   /** An answer does not name its block, so above a fork it can be of either branch. */
-  private static boolean isInForkedRange(ChainExport chain, GatewayRecord.Read read) {
-    return read.epoch() < chain.epochRecords().size()
-        && chain.epochRecords().get(read.epoch()).decision().displaced().stream()
-            .anyMatch(
-                segment ->
-                    read.height() > segment.forkHeight()
-                        && read.height() <= segment.tip().height());
+  private static boolean isInForkedRange(ChainExport chain, int epoch, long height) {
+    return epoch < chain.epochRecords().size()
+        && chain.epochRecords().get(epoch).decision().displaced().stream()
+            .anyMatch(segment -> height > segment.forkHeight() && height <= segment.tip().height());
   }
 
   private void checkLiveness(BankSet running) {

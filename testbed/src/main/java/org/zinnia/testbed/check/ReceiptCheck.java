@@ -63,7 +63,11 @@ final class ReceiptCheck {
       highestSurvivingHeightByEpoch.merge(block.epoch(), block.id().height(), Math::max);
       verdicts.checkCase(
           Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
-          transfer.getHeight() == block.id().height() && transfer.getOutcome() == saved.outcome(),
+          // The library cancels a rejected transfer that a recovery has missed.
+          saved.outcome() == Outcome.CANCELLED
+              ? transfer.getHeight() == 0 && transfer.hasFlag(TransferTable.Flag.HAS_REVERSAL_PROOF)
+              : transfer.getHeight() == block.id().height()
+                  && transfer.getOutcome() == saved.outcome(),
           () -> describeChange(transfer, saved));
     } else {
       lowestDisplacedHeightByEpoch.merge(block.epoch(), block.id().height(), Math::min);
@@ -111,11 +115,12 @@ final class ReceiptCheck {
         .toList();
   }
 
+  /** Beyond the bound for finality, a final receipt needs the same accounting as a saved one. */
   private void checkDisplacedReceipt(TransferTable.Row transfer, GatewayRecord.Saved saved) {
     verdicts.checkCase(
         Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
         isBeyondFaultBound
-            && !saved.block().isFinal()
+            && (!saved.block().isFinal() || input.isBeyondFinalityBound())
             && saved.block().epoch() < chain.epochRecords().size(),
         () -> "the history lacks the block of a receipt: " + describeChange(transfer, saved));
     Disposition disposition = findDisposition(transfer, saved);

@@ -5,15 +5,21 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Operation;
@@ -83,7 +89,7 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
 
   /** A block that cannot be read is left out, which the checker reports as a gap. */
   private Stream<ExportedBlock> streamBlocks(ChainStore store, ChainExport chain) {
-    List<BlockId> displacedIds = new ArrayList<>();
+    Set<BlockId> displacedIds = new LinkedHashSet<>();
     for (EpochRecord record : chain.epochRecords()) {
       for (DisplacedSegment segment : record.decision().displaced()) {
         for (BlockHeader header = store.getHeader(segment.tip());
@@ -93,8 +99,14 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
         }
       }
     }
+    // A decision can miss a branch, whose certificate then reaches the replicas later.
+    for (Certificate late : LateCertificates.load(store::getDocument)) {
+      Optional.ofNullable(Branch.find(store, late.getBlockId()))
+          .map(Branch::suffix)
+          .ifPresent(displacedIds::addAll);
+    }
     return Stream.concat(
-        convertBlocks(store, displacedIds, true),
+        convertBlocks(store, List.copyOf(displacedIds), true),
         convertBlocks(
             store,
             chain.links().stream()
