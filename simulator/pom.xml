@@ -14,11 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>org.zinnia</groupId>
-      <artifactId>zinnia-history</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.zinnia</groupId>
-      <artifactId>zinnia-client</artifactId>
+      <artifactId>zinnia-node</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -188,9 +188,10 @@ final class JournalCheck {
           "the journal is behind the log, and waits for %d final receipts from sequence number %d on"
               .formatted(awaited.size(), awaited.getFirst().getSequence());
       if (!hasSurveyed()) {
-// The journal had foreign receipts, and they are followed only after a survey.
-startSurvey(); needsSurvey = true;
-} else if (nowMillis - progressMillis >= STALL_MILLIS
+        // The journal had foreign receipts, and they are followed only after a survey.
+        startSurvey();
+        needsSurvey = true;
+      } else if (nowMillis - progressMillis >= STALL_MILLIS
           && awaited.stream()
               .anyMatch(submission -> submission.isKnownUsed && submission.needsReceipt())) {
         progressMillis = nowMillis;

@@ -138,20 +138,23 @@ class JournalCheckTest {
   }
 
   @Test
-void continuesAfterACrashWithAForeignReceiptThatWasNotFinal() {
-leavePending(active, 1);
-var content = new EntryContent(MockChain.GATEWAY_ID, 0, createTransfer(2));
-cluster.chain.executeEntry(Entry.sign(cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")));
-try (var process = new SimulatedProcess(cluster)) {
-assertThat(process.openClient(active).getStatus().nonFinalCount()).isOne();
-}
+  void continuesAfterACrashWithAForeignReceiptThatWasNotFinal() {
+    leavePending(active, 1);
+    var content = new EntryContent(MockChain.GATEWAY_ID, 0, createTransfer(2));
+    cluster.chain.executeEntry(
+        Entry.sign(
+            cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")));
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(process.openClient(active).getStatus().nonFinalCount()).isOne();
+    }
 
-pay(active, 3);
+    pay(active, 3);
 
-assertPaidOnce(2, 3);
-}
+    assertPaidOnce(2, 3);
+  }
 
-@Test void cancelsTheOrderAndNotTheForeignEntryThatHasItsNumber() {
+  @Test
+  void cancelsTheOrderAndNotTheForeignEntryThatHasItsNumber() {
     pay(active, MockChain.BALANCE + 1, 2);
 
     try (var process = new SimulatedProcess(cluster)) {

@@ -3,6 +3,7 @@ package org.zinnia.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -35,6 +36,7 @@ public final class RandomScenario {
   private final FaultInjector faults;
   private final BankSet malicious;
   private String attack = "none";
+  private Set<String> clientPaths = Set.of();
 
   RandomScenario(Simulation simulation) {
     this.simulation = simulation;
@@ -82,7 +84,8 @@ public final class RandomScenario {
         config,
         RandomChoices.selectElement(random, List.of(5, 40, 150)),
         !isLarge && random.nextInt(8) == 0,
-        GovernanceScenario.createPlan(random, size, malicious));
+        GovernanceScenario.createPlan(random, size, malicious),
+        random.nextBoolean());
   }
 
   /** Returns the name of the first attack, or "none". */
@@ -92,6 +95,28 @@ public final class RandomScenario {
 
   /** Returns the result of {@link Simulation#finishRun}. */
   @Nullable Map<Disposition, Integer> runScript() {
+    try (ClientScenario clients =
+        cluster.getOptions().hasLibraryClients() ? new ClientScenario(simulation) : null) {
+      runFaults();
+      if (clients == null) {
+        return simulation.finishRun();
+      }
+      clients.endFaults();
+      Map<Disposition, Integer> dispositions = simulation.finishRun();
+      if (dispositions != null) {
+        clients.auditClients();
+      }
+      clientPaths = clients.listCoveredPaths();
+      return dispositions;
+    }
+  }
+
+  /** Returns the result of {@link ClientScenario#listCoveredPaths}. */
+  Set<String> getClientPaths() {
+    return clientPaths;
+  }
+
+  private void runFaults() {
     cluster.setTransferRate(TRANSFER_RATE);
     AdminTraffic adminTraffic = new AdminTraffic(cluster);
     if (random.nextBoolean()) {
@@ -126,7 +151,6 @@ public final class RandomScenario {
       }
     }
     adminTraffic.stopTraffic();
-    return simulation.finishRun();
   }
 
   /** With enough unproven accomplices the next epoch forks too. Otherwise old disks come back. */

@@ -2,6 +2,7 @@ package org.zinnia.simulator;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +17,14 @@ import org.zinnia.simulator.world.Trace;
  * What one seeded run did.
  *
  * @param attack the fork mode that was tried, "twins" or "none"
+ * @param clientPaths the payer's actions and the feeds' incidents that occurred
  * @param dispositions the counts of displaced receipts, or null if writes did not resume
  * @param report the violation with its stack trace and the final statuses; empty if there is none
  */
 public record RunResult(
     ClusterOptions options,
     String attack,
+    Set<String> clientPaths,
     boolean hasForked,
     boolean hasNeededWaiver,
     int epochChangeCount,
@@ -53,6 +56,7 @@ public record RunResult(
     return new RunResult(
         options,
         scenario.getAttack(),
+        scenario.getClientPaths(),
         simulation.getMonitor().hasForked(),
         simulation.hasNeededWaiver(),
         simulation.getMonitor().getEpochChangeCount(),

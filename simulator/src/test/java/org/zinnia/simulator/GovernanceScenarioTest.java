@@ -65,6 +65,7 @@ class GovernanceScenarioTest {
         ClusterOptions.DEFAULT_CONFIG,
         30,
         false,
-        plan);
+        plan,
+        false);
   }
 }

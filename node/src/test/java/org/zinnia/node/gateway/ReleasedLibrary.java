@@ -57,7 +57,8 @@ final class ReleasedLibrary {
                   Stream.of(
                       findTool("javac"),
                       "-J-XX:TieredStopAtLevel=1",
-                      "-proc:none", "--add-modules=jdk.incubator.vector",
+                      "-proc:none",
+                      "--add-modules=jdk.incubator.vector",
                       "-cp",
                       classPath,
                       "-d",

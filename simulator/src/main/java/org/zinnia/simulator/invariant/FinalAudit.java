@@ -358,7 +358,7 @@ public final class FinalAudit {
     return confirmed == null ? 0 : confirmed.getRank().height();
   }
 
-  private static long getHeight(Host host) {
+  static long getHeight(Host host) {
     BlockId tip = host.getDisk().getCommittedTip();
     return tip == null ? -1 : tip.height();
   }

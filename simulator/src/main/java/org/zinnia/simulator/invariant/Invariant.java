@@ -68,6 +68,18 @@ public enum Invariant {
   FINAL_REVOCATION_HOLDS(Invariant::getSupermajorityBound),
   /** A replay reads the divergent suffix, and one committed block for each displaced rejection. */
   REPLAY_COST_IS_BOUNDED(Invariant::getSupermajorityBound),
+  /** A payer who follows the documentation pays no order twice. */
+  NOTHING_IS_PAID_TWICE(Invariant::getSupermajorityBound),
+
+  /**
+   * Each order gets a final outcome, and the history has every outcome that a payer was given as
+   * final.
+   */
+  PAYER_GETS_THE_SURVIVING_OUTCOME(Invariant::getSupermajorityBound),
+
+  /** The events of an honest bank's feed, less its reversals, become its applied transfers. */
+  BOOKS_EQUAL_THE_LEDGER(Invariant::getSupermajorityBound),
+
   /** No input makes a replica throw. */
   REPLICA_DOES_NOT_FAIL(size -> size);
 

@@ -17,6 +17,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.FormerSeats;
 import org.zinnia.protocol.receipt.Receipt;
@@ -54,7 +55,9 @@ public final class Cluster {
     random = new SplittableRandom(options.seed());
     trace = new Trace(traceLevel, scheduler, traceOutput);
     network = new Network(scheduler, random, trace, options);
-    genesisHistory = Consortium.createHistory(options.seed(), options.replicaCount());
+    genesisHistory =
+        Consortium.createHistory(
+            options.seed(), options.replicaCount(), options.hasLibraryClients());
     anchor = genesisHistory;
     newestHistory = genesisHistory;
     for (int bank = 0; bank < options.replicaCount(); bank++) {
@@ -65,9 +68,11 @@ public final class Cluster {
           new MemoryDisk(SignerState.createInitial().encode()));
     }
     for (Genesis.Gateway registration : genesisHistory.getGenesis().gateways()) {
-      Gateway gateway = new Gateway(this, registration.gatewayId());
-      gateways.add(gateway);
-      scheduleGateway(gateway);
+      if (Ids.getGatewayIndex(registration.gatewayId()) <= Consortium.GATEWAYS_PER_BANK) {
+        Gateway gateway = new Gateway(this, registration.gatewayId());
+        gateways.add(gateway);
+        scheduleGateway(gateway);
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import org.zinnia.protocol.committee.BankSet;
  * @param maximumDelayMillis the largest fixed one-way delay of a link
  * @param isEncodingMessages whether messages pass through the wire codec, which is slower
  * @param governance null unless a random run has several committee changes or waivers
+ * @param hasLibraryClients whether the genesis has gateways for a payer and bookkeepers
  */
 public record ClusterOptions(
     long seed,
@@ -19,7 +20,8 @@ public record ClusterOptions(
     ReplicaConfig config,
     int maximumDelayMillis,
     boolean isEncodingMessages,
-    @Nullable GovernancePlan governance) {
+    @Nullable GovernancePlan governance,
+    boolean hasLibraryClients) {
   /** Long intervals keep the number of events in a simulated second low. */
   public static final ReplicaConfig DEFAULT_CONFIG =
       new ReplicaConfig(150, 400, 1_500, 300, 2_000, 400, 4_096, 1 << 20);
@@ -31,7 +33,8 @@ public record ClusterOptions(
       ReplicaConfig config,
       int maximumDelayMillis,
       boolean isEncodingMessages) {
-    this(seed, replicaCount, malicious, config, maximumDelayMillis, isEncodingMessages, null);
+    this(
+        seed, replicaCount, malicious, config, maximumDelayMillis, isEncodingMessages, null, false);
   }
 
   public ClusterOptions(long seed, int replicaCount, BankSet malicious) {
@@ -46,6 +49,7 @@ public record ClusterOptions(
         otherConfig,
         maximumDelayMillis,
         isEncodingMessages,
-        governance);
+        governance,
+        hasLibraryClients);
   }
 }

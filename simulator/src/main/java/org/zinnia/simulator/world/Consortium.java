@@ -37,8 +37,13 @@ public final class Consortium {
     return FakeSignatures.createKey("gateway " + gatewayId);
   }
 
+  /** Returns gateway 0 or 1 of those of {@code bank} that use the client library. */
+  public static int getLibraryGatewayId(int bank, int index) {
+    return Ids.createGatewayId(bank, GATEWAYS_PER_BANK + 1 + index);
+  }
+
   /** {@code seed} enters the chain id, and so the order of leaders. */
-  static EpochHistory createHistory(long seed, int replicaCount) {
+  static EpochHistory createHistory(long seed, int replicaCount, boolean hasLibraryClients) {
     List<Member> members = new ArrayList<>();
     for (int bank = 0; bank < replicaCount; bank++) {
       String host = "bank" + bank + ".invalid";
@@ -56,7 +61,7 @@ public final class Consortium {
     List<Genesis.Gateway> gateways = new ArrayList<>();
     List<Genesis.AccountRange> accounts = new ArrayList<>();
     for (int bank = 0; bank < TRADING_BANK_COUNT; bank++) {
-      for (int index = 1; index <= GATEWAYS_PER_BANK; index++) {
+      for (int index = 1; index <= GATEWAYS_PER_BANK * (hasLibraryClients ? 2 : 1); index++) {
         int gatewayId = Ids.createGatewayId(bank, index);
         gateways.add(new Genesis.Gateway(gatewayId, getGatewayKey(gatewayId).getPublicKey()));
       }

@@ -49,6 +49,11 @@ public final class Gateway {
     reachableHosts = hosts;
   }
 
+  /** Returns null if the gateway reaches all. */
+  public @Nullable List<Host> getReachableHosts() {
+    return reachableHosts;
+  }
+
   /** Queues a random transfer, which the next {@link #contactReplica} submits. */
   public void createTransfer() {
     RandomGenerator random = cluster.getRandom();

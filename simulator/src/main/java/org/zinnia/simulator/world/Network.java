@@ -100,6 +100,10 @@ public final class Network {
     cutLinks(senders, receivers, false);
   }
 
+  public boolean isCut(Host sender, Host receiver) {
+    return getLink(sender, receiver).isCut;
+  }
+
   public void healPartitions() {
     trace.recordEvent("net", "heal");
     for (Host sender : hosts) {

@@ -1,0 +1,106 @@
+package org.zinnia.node.gateway.feed;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.history.feed.FeedBatch;
+import org.zinnia.history.feed.FeedCursor;
+import org.zinnia.history.feed.FeedFilter;
+import org.zinnia.history.feed.FeedReader;
+import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ProofFormat;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.host.ReplicaHost;
+
+/**
+ * Produces the messages of one WatchEvents call. It has no thread and no clock. Not thread-safe.
+ */
+public final class FeedSession {
+  private static final long HEARTBEAT_MILLIS = 1_000;
+
+  /** A stream waits this long for missing data, such as the blocks of a presented certificate. */
+  private static final long REFUSAL_DELAY_MILLIS = 1_000;
+
+  /** The parts of the gateway API that all sessions of a replica share. */
+  public record Source(
+      ReplicaHost host, ReplicaViews views, ChainAccess chain, BranchRegistry branches) {}
+
+  private final Source source;
+  private final Principal principal;
+  private final FeedCodec codec;
+  private final FeedReader reader;
+  private int knownEpoch;
+  private long lastReadMillis;
+  private long lastSendMillis;
+  private FeedBatch.@Nullable State sentState;
+
+  /** Throws {@link InvalidDataException} for a cursor that is malformed or of another feed. */
+  public FeedSession(
+      Source source, Wire.WatchEventsRequest request, Principal principal, long nowMillis) {
+    this.source = source;
+    this.principal = principal;
+    codec =
+        new FeedCodec(
+            source.host.getHead().history().getChainId(),
+            principal.getBank(),
+            ProofFormat.of(request.getWithWinnerPaths()));
+    FeedFilter filter =
+        new FeedFilter(
+            principal.getBank(), request.getIncludeSaved(), request.getIncludeAllKinds());
+    reader = new FeedReader(source.chain, source.branches, filter, codec.decodeCursor(request));
+    knownEpoch = request.getKnownEpoch();
+    lastReadMillis = nowMillis;
+  }
+
+  /**
+   * Passes at most one message to {@code sender}, and returns whether the cursor moved. An
+   * exception ends the call.
+   *
+   * @param capacityCheck throws {@link StatusRuntimeException} while no message may be sent
+   */
+  public boolean sendBatch(
+      long nowMillis, Runnable capacityCheck, Consumer<Wire.EventBatch> sender) {
+    if (!principal.isValid(source.host)) {
+      throw Status.UNAUTHENTICATED
+          .withDescription("the caller's key is no longer valid")
+          .asRuntimeException();
+    }
+    ChainHead head = source.views.getReadableHead();
+    FeedCursor previous = reader.getCursor();
+    FeedBatch batch;
+    try {
+      capacityCheck.run();
+      batch = reader.readBatch(head);
+      lastReadMillis = nowMillis;
+    } catch (DataUnavailableException | StatusRuntimeException exception) {
+      if (nowMillis - lastReadMillis < REFUSAL_DELAY_MILLIS) {
+        return false;
+      }
+      throw exception;
+    }
+    FeedCursor cursor = reader.getCursor();
+    if (!batch.transfers().isEmpty()
+        || !batch.reversals().isEmpty()
+        || batch.state() != sentState
+        || nowMillis - lastSendMillis >= HEARTBEAT_MILLIS) {
+      Wire.ReplicaView.Builder view = source.views.createView(head, knownEpoch);
+      view.setStale(view.getStale() || batch.state() == FeedBatch.State.BEHIND);
+      knownEpoch += view.getEpochRecordsCount();
+      sentState = batch.state();
+      lastSendMillis = nowMillis;
+      sender.accept(codec.encodeBatch(batch, cursor).setView(view).build());
+    }
+    return !cursor.equals(previous);
+  }
+
+  /** The time in which the caller did not read does not count toward a refusal. */
+  void restartRefusalDelay(long nowMillis) {
+    lastReadMillis = nowMillis;
+  }
+}

@@ -1,0 +1,89 @@
+package org.zinnia.simulator;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.zinnia.simulator.gateway.Bookkeeper;
+import org.zinnia.simulator.gateway.GatewayNetwork;
+import org.zinnia.simulator.gateway.Payer;
+import org.zinnia.simulator.invariant.ClientAudit;
+import org.zinnia.simulator.invariant.FinalAudit;
+import org.zinnia.simulator.invariant.Invariant;
+import org.zinnia.simulator.world.Cluster;
+import org.zinnia.simulator.world.Consortium;
+
+/** The payer and the bookkeeper of one run, and their audit. */
+final class ClientScenario implements AutoCloseable {
+  private static final long AUDIT_INTERVAL_MILLIS = 1_000;
+  private static final long COMPLETION_MILLIS = 240_000;
+
+  private final Simulation simulation;
+  private final GatewayNetwork network;
+  private final Payer payer;
+
+  /** One for each honest trading bank. A feed cannot detect the omissions of its own replica. */
+  private final List<Bookkeeper> bookkeepers;
+
+  ClientScenario(Simulation simulation) {
+    this.simulation = simulation;
+    Cluster cluster = simulation.getCluster();
+    network = new GatewayNetwork(cluster);
+    payer = new Payer(network);
+    bookkeepers =
+        IntStream.range(0, Consortium.TRADING_BANK_COUNT)
+            .filter(cluster.getHonestBanks()::contains)
+            .mapToObj(bank -> new Bookkeeper(network, bank))
+            .toList();
+  }
+
+  /** Returns the names of the payer's actions and of the feeds' incidents that have occurred. */
+  Set<String> listCoveredPaths() {
+    Set<String> paths = new TreeSet<>();
+    payer.getActions().forEach(action -> paths.add(action.name()));
+    bookkeepers.forEach(
+        bookkeeper -> bookkeeper.getIncidents().forEach(incident -> paths.add(incident.name())));
+    return paths;
+  }
+
+  void endFaults() {
+    network.endFaults();
+    payer.stopOrders();
+    bookkeepers.forEach(Bookkeeper::stopCrashes);
+  }
+
+  /** The honest replicas must have converged. */
+  void auditClients() {
+    boolean hasFinality =
+        new FinalAudit(simulation.getCluster(), simulation.getMonitor()).isFinalityRequired();
+    long deadlineMillis = simulation.getTimeMillis() + COMPLETION_MILLIS;
+    while (!isComplete(hasFinality)
+        && simulation.getTimeMillis() < deadlineMillis
+        && Invariant.BOOKS_EQUAL_THE_LEDGER.isPromised(simulation.getCluster().getOptions())) {
+      simulation.runFor(AUDIT_INTERVAL_MILLIS);
+    }
+    ClientAudit audit = createAudit();
+    audit.checkOrders(payer);
+    audit.checkReads(payer);
+    bookkeepers.forEach(bookkeeper -> audit.checkBooks(bookkeeper, hasFinality));
+    if (hasFinality) {
+      audit.checkNoOrderIsOpen(payer);
+    }
+  }
+
+  @Override
+  public void close() {
+    payer.close();
+  }
+
+  private boolean isComplete(boolean hasFinality) {
+    ClientAudit audit = createAudit();
+    return (!hasFinality || payer.listOpenOrders().isEmpty())
+        && bookkeepers.stream()
+            .allMatch(bookkeeper -> audit.findDifference(bookkeeper, hasFinality) == null);
+  }
+
+  private ClientAudit createAudit() {
+    return new ClientAudit(simulation.getCluster(), simulation.getMonitor());
+  }
+}

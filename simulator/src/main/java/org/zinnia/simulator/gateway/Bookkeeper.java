@@ -1,0 +1,193 @@
+package org.zinnia.simulator.gateway;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.zinnia.client.EventFeed;
+import org.zinnia.client.EventId;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.Trace;
+
+/** A program that books one bank's event feed as docs/gateway.md says, and crashes at random. */
+public final class Bookkeeper {
+  /** What a feed can go through besides delivering events from its own replica. */
+  public enum Incident {
+    FAILOVER,
+    REVERSAL,
+    OMISSION,
+    MISSING_BRANCH
+  }
+
+  private static final int TICK_MILLIS = 100;
+
+  /** The feed counts 20 ms of silence for each poll. */
+  private static final int POLLS_PER_TICK = 5;
+
+  private static final long LASTING_REFUSAL_MILLIS = 30_000;
+  private static final Pattern MISSING_BRANCH =
+      Pattern.compile("withdraw the events above height (\\d+)");
+
+  private final GatewayNetwork network;
+  private final RandomGenerator random;
+  private final int bank;
+  private final boolean includesSaved;
+
+  /** The height of each booked event. */
+  private final Map<EventId, Long> books = new LinkedHashMap<>();
+
+  private final Set<Incident> incidents = EnumSet.noneOf(Incident.class);
+  private final List<EventId> repeatedEvents = new ArrayList<>();
+  private Wire.EventCursor cursor = Wire.EventCursor.getDefaultInstance();
+  private int sideIndex;
+  private ClientProcess process;
+  private EventFeed feed;
+  private long refusedSinceMillis = -1;
+  private String status = "no batch";
+  private boolean isCrashing = true;
+
+  public Bookkeeper(GatewayNetwork network, int bank) {
+    this.network = network;
+    this.bank = bank;
+    random = network.getRandom();
+    includesSaved = random.nextInt(4) > 0;
+    sideIndex = random.nextInt(2);
+    process = new ClientProcess(network, () -> sideIndex);
+    feed = openFeed();
+    process.scheduleAfter(TICK_MILLIS, this::runTick);
+  }
+
+  public void stopCrashes() {
+    isCrashing = false;
+  }
+
+  public int getBank() {
+    return bank;
+  }
+
+  public boolean includesSaved() {
+    return includesSaved;
+  }
+
+  public Set<EventId> getBookedEvents() {
+    return Collections.unmodifiableSet(books.keySet());
+  }
+
+  /** Returns the events that came again in a batch without {@code mayRepeat}. */
+  public List<EventId> getRepeatedEvents() {
+    return Collections.unmodifiableList(repeatedEvents);
+  }
+
+  public Set<Incident> getIncidents() {
+    return Collections.unmodifiableSet(incidents);
+  }
+
+  /** Describes the last batch or failure. */
+  public String getStatus() {
+    return status;
+  }
+
+  private void runTick() {
+    if (isCrashing && random.nextInt(100) == 0) {
+      network.getCluster().getTrace().record(Trace.Level.COMMITS, this, () -> "restart");
+      process.terminate();
+      sideIndex = random.nextInt(2);
+      process = new ClientProcess(network, () -> sideIndex);
+      feed = openFeed();
+    }
+    process.scheduleAfter(TICK_MILLIS, this::runTick);
+    try {
+      for (int count = 0; count < POLLS_PER_TICK; count++) {
+        Optional.ofNullable(feed.pollBatch()).ifPresent(this::bookBatch);
+      }
+    } catch (UnavailableException exception) {
+      handleRefusal(String.valueOf(exception.getMessage()));
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void bookBatch(EventFeed.Batch batch) {
+    for (ReversalProof reversal : batch.reversals()) {
+      if (books.remove(EventId.of(reversal)) != null) {
+        incidents.add(Incident.REVERSAL);
+      }
+    }
+    for (Receipt receipt : batch.transfers()) {
+      if (books.put(EventId.of(receipt), receipt.blockProof().header().height()) != null
+          && !batch.mayRepeat()) {
+        repeatedEvents.add(EventId.of(receipt));
+      }
+    }
+    if (batch.failoverReason() != null) {
+      incidents.add(Incident.FAILOVER);
+    }
+    if (batch.mayRepeat()) {
+      incidents.add(Incident.OMISSION);
+    }
+    refusedSinceMillis = batch.replicaBank() == bank ? -1 : refusedSinceMillis;
+    cursor = batch.cursor();
+    status =
+        "bank=%d epoch=%d completeHeight=%d confirmedHeight=%d transfers=%d reversals=%d isStale=%b mayRepeat=%b failoverReason=%s"
+            .formatted(
+                batch.replicaBank(),
+                cursor.getEpoch(),
+                batch.completeHeight(),
+                cursor.getHeight(),
+                batch.transfers().size(),
+                batch.reversals().size(),
+                batch.isStale(),
+                batch.mayRepeat(),
+                batch.failoverReason());
+    network.getCluster().getTrace().record(Trace.Level.COMMITS, this, () -> status);
+    Optional.ofNullable(batch.failoverReason()).ifPresent(this::checkMissingBranch);
+  }
+
+  private void handleRefusal(String reason) {
+    status = reason;
+    network.getCluster().getTrace().record(Trace.Level.COMMITS, this, () -> status);
+    checkMissingBranch(reason);
+  }
+
+  /** Only the bank's own replica is believed when it says that a booked branch is lost. */
+  private void checkMissingBranch(String reason) {
+    Matcher matcher = MISSING_BRANCH.matcher(reason);
+    if (!reason.startsWith("replica " + bank + ":") || !matcher.find()) {
+      return;
+    }
+    refusedSinceMillis = refusedSinceMillis < 0 ? process.getNowMillis() : refusedSinceMillis;
+    if (process.getNowMillis() - refusedSinceMillis >= LASTING_REFUSAL_MILLIS) {
+      long startHeight = Long.parseLong(matcher.group(1));
+      incidents.add(Incident.MISSING_BRANCH);
+      books.values().removeIf(height -> height > startHeight);
+      cursor = Wire.EventCursor.newBuilder().setStartHeight(startHeight).build();
+      refusedSinceMillis = -1;
+      feed.close();
+      feed = openFeed();
+    }
+  }
+
+  private EventFeed openFeed() {
+    return new QueryClient(
+            process.getRuntime(),
+            ClientProcess.createCredentials(Consortium.getLibraryGatewayId(bank, 1)))
+        .watchEvents(cursor, includesSaved);
+  }
+
+  @Override
+  public String toString() {
+    return "books";
+  }
+}

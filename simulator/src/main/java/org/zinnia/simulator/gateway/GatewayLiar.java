@@ -1,0 +1,267 @@
+package org.zinnia.simulator.gateway;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.simulator.world.Cluster;
+import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.Host;
+
+/** What malicious replicas tell gateways. They know every response that any replica has sent. */
+final class GatewayLiar {
+  private enum Lie {
+    SILENCE,
+    /** Claims to be current and writable in the epoch that the caller knows. */
+    HIDDEN_EPOCH,
+    FALSE_REFUSAL,
+    WITHHELD_RECEIPT,
+    /** Sends the first receipt of a number again, which a recovery may have displaced. */
+    OLD_RECEIPT,
+    /** Sends a final rejection under the keys of an epoch that the caller knows to be closed. */
+    FORGED_RECEIPT,
+    FALSE_NUMBERS,
+    FALSE_RESOLUTION,
+    OMITTED_EVENT,
+    OMITTED_REVERSAL,
+    FALSE_FINAL_HEIGHT,
+    STALLED_FEED
+  }
+
+  private final Cluster cluster;
+  private final RandomGenerator random;
+  private final double lieProbability;
+  private final Map<List<Long>, Receipt> firstReceipts = new HashMap<>();
+
+  GatewayLiar(Cluster cluster, RandomGenerator random) {
+    this.cluster = cluster;
+    this.random = random;
+    lieProbability = random.nextDouble(0.6);
+  }
+
+  /** Chooses the lies of one call. */
+  Conversation startConversation(Host host) {
+    Set<Lie> lies = EnumSet.noneOf(Lie.class);
+    for (Lie lie : Lie.values()) {
+      // These two would hide most of the others.
+      boolean isRare = lie == Lie.SILENCE || lie == Lie.STALLED_FEED;
+      if (random.nextDouble() < (isRare ? lieProbability / 4 : lieProbability)) {
+        lies.add(lie);
+      }
+    }
+    return new Conversation(host, lies);
+  }
+
+  void recordResponse(Object response) {
+    if (response instanceof Wire.SubmitResponse submitted) {
+      for (Wire.BlockReceipts block : submitted.getBlocksList()) {
+        Receipt receipt =
+            WireCodec.decodeResult(
+                block.getResults(0),
+                WireCodec.decodeValue(block.getBlockProof(), BlockProof::read));
+        firstReceipts.putIfAbsent(
+            List.of((long) receipt.content().gatewayId(), receipt.content().sequence()), receipt);
+      }
+    }
+  }
+
+  private Receipt forgeRejection(EntryContent content) {
+    Outcome outcome = Outcome.REJECTED_INSUFFICIENT_FUNDS;
+    EpochHistory genesis = cluster.getGenesisHistory();
+    BlockHeader header =
+        new BlockHeader(
+            genesis.getChainId(),
+            0,
+            Instance.MAIN,
+            1,
+            1,
+            Digest.ZERO,
+            Rank.ZERO,
+            Digest.ZERO,
+            Digest.ZERO,
+            content.hashResult(outcome),
+            1,
+            Digest.ZERO,
+            1,
+            0,
+            0,
+            0);
+    Statement statement =
+        Statement.forAttestation(0, header.computeId(), Digest.ZERO)
+            .withKind(StatementKind.CONFIRM);
+    Certificate certificate =
+        Certificate.of(
+            statement,
+            genesis.getCommittee().getBanks(),
+            bank ->
+                Consortium.getReplicaKey(bank)
+                    .sign(statement.createSignedBytes(genesis.getChainId())));
+    return new Receipt(content, outcome, 0, List.of(), new BlockProof(header, null, certificate));
+  }
+
+  /** The lies of one call. */
+  final class Conversation {
+    private final Host host;
+    private final Set<Lie> lies;
+    private final List<EntryContent> submitted = new ArrayList<>();
+    private final List<Long> lookups = new ArrayList<>();
+    private Object request = Wire.GetStatusRequest.getDefaultInstance();
+    private int knownEpoch;
+
+    private Conversation(Host host, Set<Lie> lies) {
+      this.host = host;
+      this.lies = lies;
+    }
+
+    /** Returns false to ignore the request. Evidence would make the replica end its own attack. */
+    boolean acceptRequest(Object next) {
+      request = next;
+      com.google.protobuf.Message message = (com.google.protobuf.Message) next;
+      knownEpoch =
+          (Integer) message.getField(message.getDescriptorForType().findFieldByName("known_epoch"));
+      if (next instanceof Wire.SubmitRequest submit) {
+        lookups.addAll(submit.getLookupSequencesList());
+        for (int offset = 0; offset < submit.getEntries().size(); offset += Entry.LENGTH) {
+          submitted.add(
+              WireCodec.decodeValue(
+                      submit.getEntries().substring(offset, offset + Entry.LENGTH), Entry::read)
+                  .content());
+        }
+      }
+      return !lies.contains(Lie.SILENCE) && !(next instanceof Wire.SubmitReceiptRequest);
+    }
+
+    Object alterResponse(Object response) {
+      return switch (response) {
+        case Wire.SubmitResponse answer ->
+            alterReceipts(answer.toBuilder().setView(alterView(answer.getView())));
+        case Wire.GetStatusResponse answer ->
+            answer.toBuilder()
+                .setView(alterView(answer.getView()))
+                .setWritable(answer.getWritable() || lies.contains(Lie.HIDDEN_EPOCH))
+                .build();
+        case Wire.ListEpochsResponse answer ->
+            answer.toBuilder().setView(alterView(answer.getView())).build();
+        case Wire.GetGatewayResponse answer ->
+            alterNumbers(answer.toBuilder().setView(alterView(answer.getView())));
+        case Wire.GetTransferResponse answer ->
+            alterTransfer(answer.toBuilder().setView(alterView(answer.getView())));
+        case Wire.ResolveBlocksResponse answer ->
+            alterResolutions(answer.toBuilder().setView(alterView(answer.getView())));
+        case Wire.EventBatch answer ->
+            alterEvents(answer.toBuilder().setView(alterView(answer.getView())));
+        default -> response;
+      };
+    }
+
+    private Wire.ReplicaView alterView(Wire.ReplicaView view) {
+      return lies.contains(Lie.HIDDEN_EPOCH)
+          ? Wire.ReplicaView.newBuilder()
+              .setState(Wire.ReplicaState.REPLICA_STATE_ACTIVE)
+              .setEpoch(knownEpoch)
+              .setHeight(view.getHeight())
+              .build()
+          : view;
+    }
+
+    private Wire.SubmitResponse alterReceipts(Wire.SubmitResponse.Builder response) {
+      if (lies.contains(Lie.WITHHELD_RECEIPT) || lies.contains(Lie.FALSE_REFUSAL)) {
+        response.clearBlocks().clearFinalProofs().addAllUnusedSequences(lookups);
+      }
+      for (EntryContent content : submitted) {
+        Receipt old = firstReceipts.get(List.of((long) content.gatewayId(), content.sequence()));
+        if (lies.contains(Lie.FORGED_RECEIPT) && knownEpoch > 0) {
+          response.addBlocks(0, SubmitEndpoint.encodeReceipt(forgeRejection(content)));
+        } else if (lies.contains(Lie.OLD_RECEIPT) && old != null) {
+          response.addBlocks(0, SubmitEndpoint.encodeReceipt(old));
+        } else if (lies.contains(Lie.FALSE_REFUSAL)) {
+          response
+              .addRefusalsBuilder()
+              .addSequences(content.sequence())
+              .setReasonValue(
+                  random.nextInt(Wire.Refusal.Reason.REASON_INVALID_SIGNATURE_VALUE + 1))
+              .setRetryable(random.nextInt(4) > 0)
+              .setRetryAfterMillis(1 << random.nextInt(20));
+        }
+      }
+      submitted.clear();
+      lookups.clear();
+      return response.build();
+    }
+
+    /** More replicas than the fault bound could inflate the numbers unnoticed, so only one does. */
+    private Wire.GetGatewayResponse alterNumbers(Wire.GetGatewayResponse.Builder response) {
+      if (lies.contains(Lie.FALSE_NUMBERS)) {
+        response.clearGateways();
+        if (host.getBank() == cluster.getOptions().malicious().toArray()[0]
+            && random.nextBoolean()) {
+          response.addGatewaysBuilder().addUsedSequencesBuilder().setEnd(1L << random.nextInt(40));
+        }
+      }
+      return response.build();
+    }
+
+    private Wire.GetTransferResponse alterTransfer(Wire.GetTransferResponse.Builder response) {
+      Wire.GetTransferRequest query = (Wire.GetTransferRequest) request;
+      Receipt old = firstReceipts.get(List.of((long) query.getGatewayId(), query.getSequence()));
+      if (lies.contains(Lie.WITHHELD_RECEIPT)) {
+        response.clearReceipt();
+      } else if (old != null && lies.contains(Lie.FORGED_RECEIPT) && knownEpoch > 0) {
+        response.setReceipt(WireCodec.encodeValue(forgeRejection(old.content())));
+      } else if (old != null && lies.contains(Lie.OLD_RECEIPT)) {
+        response.setReceipt(WireCodec.encodeValue(old));
+      }
+      return response.build();
+    }
+
+    private Wire.ResolveBlocksResponse alterResolutions(
+        Wire.ResolveBlocksResponse.Builder response) {
+      if (lies.contains(Lie.FALSE_RESOLUTION)) {
+        response
+            .getResolutionsBuilderList()
+            .forEach(
+                resolution ->
+                    resolution.setStatusValue(
+                        random.nextInt(Wire.BlockResolution.Status.STATUS_DISPLACED_VALUE + 1)));
+      }
+      return response.build();
+    }
+
+    private Wire.EventBatch alterEvents(Wire.EventBatch.Builder batch) {
+      if (lies.contains(Lie.STALLED_FEED)) {
+        batch
+            .clearBlocks()
+            .clearDisplaced()
+            .setCursor(((Wire.WatchEventsRequest) request).getCursor());
+      }
+      if (lies.contains(Lie.OMITTED_EVENT) && batch.getBlocksCount() > 0 && random.nextBoolean()) {
+        batch.removeBlocks(random.nextInt(batch.getBlocksCount()));
+      }
+      if (lies.contains(Lie.OMITTED_REVERSAL)) {
+        batch.clearDisplaced();
+      }
+      if (lies.contains(Lie.FALSE_FINAL_HEIGHT)) {
+        batch.getCursorBuilder().setFinalHeight(batch.getCursor().getHeight());
+      }
+      return batch.build();
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package org.zinnia.simulator.gateway;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.Submission;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
+
+/** One payment that a {@link Payer} owes, and what the library has told it about the attempts. */
+public final class Order {
+  /** What the payer believes. */
+  public enum State {
+    OPEN,
+    PAID,
+    UNPAID,
+    /** The journal could not be completed, so the order is never repeated. */
+    ABANDONED
+  }
+
+  final Operation.Transfer transfer;
+  final List<Receipt> finalReceipts = new ArrayList<>();
+  State state = State.OPEN;
+  int attemptCount = 1;
+  int gatewayId;
+  long sequence;
+  @Nullable Submission submission;
+
+  /** The epochs in which a journal was lost while the order was not final. */
+  final Set<Integer> journalLossEpochs = new HashSet<>();
+
+  Order(Operation.Transfer transfer, int gatewayId) {
+    this.transfer = transfer;
+    this.gatewayId = gatewayId;
+  }
+
+  public Operation.Transfer getTransfer() {
+    return transfer;
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public List<Receipt> getFinalReceipts() {
+    return Collections.unmodifiableList(finalReceipts);
+  }
+
+  public Set<Integer> getJournalLossEpochs() {
+    return Collections.unmodifiableSet(journalLossEpochs);
+  }
+
+  /** Returns the idempotency key of the current attempt. */
+  @Override
+  public String toString() {
+    return "order-" + transfer.reference().getLeastSignificantBits() + "-attempt-" + attemptCount;
+  }
+}

@@ -1,0 +1,372 @@
+package org.zinnia.simulator.gateway;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.ClientStatus;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.GatewayListener;
+import org.zinnia.client.JournalBehindException;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.SequenceConflictException;
+import org.zinnia.client.Submission;
+import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.simulator.world.Cluster;
+import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.Trace;
+
+/**
+ * A program that pays through the client library and does, at random, all that docs/gateway.md
+ * allows.
+ */
+public final class Payer implements AutoCloseable {
+  /** What a payer can do besides submitting an order once. */
+  public enum Action {
+    CANCEL,
+    PAY_AGAIN,
+    REPEAT_KEY,
+    RESTART,
+    LOSE_JOURNAL,
+    ACKNOWLEDGE_GAP,
+    REVOKE,
+    PROVE_UNUSED,
+    RECEIVE_REVERSAL
+  }
+
+  private static final int MAXIMUM_TICK_MILLIS = 500;
+  private static final int MAXIMUM_AMOUNT = 80;
+  private static final int MAXIMUM_OPEN_COUNT = 12;
+
+  private final GatewayNetwork network;
+  private final Cluster cluster;
+  private final RandomGenerator random;
+  private final int bank;
+  private final boolean losesJournals;
+  private final List<Order> orders = new ArrayList<>();
+  private final Set<Action> actions = EnumSet.noneOf(Action.class);
+  private final List<String> wrongAnswers = new ArrayList<>();
+  private JournalDirectory journal = new JournalDirectory();
+  private int gatewayId;
+  private long firstSequence;
+  private int sideIndex;
+  private ClientProcess process;
+  private GatewayClient client;
+  private boolean isActive = true;
+
+  public Payer(GatewayNetwork network) {
+    this.network = network;
+    cluster = network.getCluster();
+    random = network.getRandom();
+    bank = random.nextInt(Consortium.TRADING_BANK_COUNT);
+    losesJournals = random.nextBoolean();
+    gatewayId = Consortium.getLibraryGatewayId(bank, 0);
+    process = new ClientProcess(network, () -> sideIndex);
+    client = openClient();
+    scheduleTick();
+  }
+
+  /** From now on it only waits for the outcomes of its open orders. */
+  public void stopOrders() {
+    isActive = false;
+  }
+
+  public List<Order> getOrders() {
+    return Collections.unmodifiableList(orders);
+  }
+
+  public List<Order> listOpenOrders() {
+    return orders.stream().filter(order -> order.state == Order.State.OPEN).toList();
+  }
+
+  public Set<Action> getActions() {
+    return Collections.unmodifiableSet(actions);
+  }
+
+  /** Returns the results that were wrong by the client's own knowledge. */
+  public List<String> getWrongAnswers() {
+    return Collections.unmodifiableList(wrongAnswers);
+  }
+
+  public ClientStatus getStatus() {
+    return client.getStatus();
+  }
+
+  /** Asks as a new process that knows only the genesis, like a command. */
+  public @Nullable Receipt readTransfer(EntryContent content) {
+    ClientProcess command = new ClientProcess(network, () -> sideIndex);
+    return readReceipt(command, content.gatewayId(), content.sequence());
+  }
+
+  @Override
+  public void close() {
+    process.terminate();
+    client.close();
+    journal.close();
+  }
+
+  private void scheduleTick() {
+    process.scheduleAfter(random.nextInt(1, MAXIMUM_TICK_MILLIS), this::runTick);
+  }
+
+  private void runTick() {
+    scheduleTick();
+    try {
+      client.awaitJournalCheck(Duration.ZERO);
+    } catch (JournalBehindException exception) {
+      acknowledgeGap(exception);
+      return;
+    } catch (InvalidDataException exception) {
+      cluster.getTrace().recordEvent(this, "refused: " + exception.getMessage());
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+    if (process.getRuntime().findEpochConflict() != null) {
+      return;
+    }
+    try {
+      listOpenOrders().forEach(this::followOrder);
+      if (isActive) {
+        runRandomAction();
+      }
+    } catch (RejectedExecutionException exception) {
+      // A later check of the journal has stopped the client, and the next open says why.
+      restartProcess(Action.RESTART, false);
+    }
+  }
+
+  private void runRandomAction() {
+    List<Order> open = listOpenOrders();
+    int draw = random.nextInt(100);
+    if (draw < 45 && open.size() < MAXIMUM_OPEN_COUNT) {
+      createOrder();
+    } else if (draw < 60 && !open.isEmpty()) {
+      cancelOrder(open.get(random.nextBoolean() ? open.size() - 1 : random.nextInt(open.size())));
+    } else if (draw < 70) {
+      sideIndex = 1 - sideIndex;
+    } else if (draw < 78 && !orders.isEmpty()) {
+      repeatKey(orders.get(random.nextInt(orders.size())));
+    } else if (draw < 82) {
+      restartProcess(Action.RESTART, false);
+    } else if (draw < 85) {
+      journal.takeBackup();
+    } else if (draw < 99 && losesJournals && open.stream().allMatch(Payer::isSaved)) {
+      restartProcess(Action.LOSE_JOURNAL, true);
+    } else if (draw == 99
+        && !losesJournals
+        && !hasRevoked()
+        && !cluster.getOptions().malicious().contains(bank)) {
+      restartProcess(Action.REVOKE, false);
+    }
+  }
+
+  private void createOrder() {
+    Order order =
+        new Order(
+            new Operation.Transfer(
+                Ids.createAccountId(bank, random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
+                Ids.createAccountId(
+                    random.nextInt(Consortium.TRADING_BANK_COUNT),
+                    random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
+                1 + random.nextInt(MAXIMUM_AMOUNT),
+                new UUID(-1, orders.size())),
+            gatewayId);
+    orders.add(order);
+    submitOrder(order);
+  }
+
+  private void submitOrder(Order order) {
+    order.state = Order.State.OPEN;
+    order.gatewayId = gatewayId;
+    order.submission = client.submit(order.toString(), order.transfer);
+    order.sequence = order.submission.getSequence();
+    cluster
+        .getTrace()
+        .record(Trace.Level.COMMITS, this, () -> "submitted " + order + " as #" + order.sequence);
+  }
+
+  private void cancelOrder(Order order) {
+    if (order.gatewayId == gatewayId) {
+      recordAction(Action.CANCEL, order);
+      order.submission = client.cancel(order.sequence);
+    }
+  }
+
+  /** Idempotency keys do not carry over to another gateway. */
+  private void repeatKey(Order order) {
+    if (order.gatewayId == gatewayId && order.state != Order.State.ABANDONED) {
+      recordAction(Action.REPEAT_KEY, order);
+      submitOrder(order);
+    }
+  }
+
+  private void followOrder(Order order) {
+    Submission submission = order.submission;
+    if (order.gatewayId != gatewayId || submission == null) {
+      followRevokedOrder(order);
+      return;
+    }
+    Receipt current = submission.getCurrentResult().receipt();
+    if (current != null
+        && !current.blockProof().isFinal()
+        && process.getRuntime().getHistory().classifyBlockProof(current.blockProof())
+            == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH
+        && current.getEpoch() < client.getStatus().epoch()) {
+      wrongAnswers.add(
+          "at %d ms, %s is %s by a saved receipt of closed epoch %d"
+              .formatted(process.getNowMillis(), order, current.outcome(), current.getEpoch()));
+    }
+    CompletableFuture<SubmissionResult> result = submission.getFinal();
+    if (result.state() == Future.State.SUCCESS) {
+      acceptFinalReceipt(order, Objects.requireNonNull(result.resultNow().receipt()));
+    } else if (result.isDone() && result.exceptionNow() instanceof SequenceConflictException) {
+      payAgain(order);
+    } else if (result.isDone()) {
+      submitOrder(order);
+    }
+  }
+
+  private void followRevokedOrder(Order order) {
+    Receipt receipt = readReceipt(process, order.gatewayId, order.sequence);
+    if (receipt != null && receipt.blockProof().isFinal()) {
+      acceptFinalReceipt(order, receipt);
+    } else if (receipt == null
+        && process.callBlocking(
+                () -> createQueries(process).proveUnused(order.gatewayId, order.sequence))
+            != null) {
+      recordAction(Action.PROVE_UNUSED, order);
+      payAgain(order);
+    }
+  }
+
+  private void acceptFinalReceipt(Order order, Receipt receipt) {
+    cluster
+        .getTrace()
+        .record(
+            Trace.Level.COMMITS,
+            this,
+            () ->
+                "%s is final as #%d: %s"
+                    .formatted(order, receipt.content().sequence(), receipt.outcome()));
+    order.finalReceipts.add(receipt);
+    if (receipt.outcome() == Outcome.APPLIED) {
+      order.state = Order.State.PAID;
+    } else if (isActive && random.nextInt(3) > 0) {
+      payAgain(order);
+    } else {
+      order.state = Order.State.UNPAID;
+    }
+  }
+
+  private void payAgain(Order order) {
+    order.attemptCount++;
+    recordAction(Action.PAY_AGAIN, order);
+    submitOrder(order);
+  }
+
+  /** No earlier order may be repeated afterwards. */
+  private void acknowledgeGap(JournalBehindException exception) {
+    orders.forEach(order -> order.state = Order.State.ABANDONED);
+    firstSequence = exception.getNextSequence();
+    restartProcess(Action.ACKNOWLEDGE_GAP, false);
+  }
+
+  private void restartProcess(Action action, boolean losesJournal) {
+    recordAction(action, "gateway " + Ids.formatGatewayId(gatewayId));
+    journal.loseQueuedWrites();
+    process.terminate();
+    client.close();
+    if (losesJournal) {
+      journal.restoreBackup();
+      listOpenOrders().forEach(order -> order.journalLossEpochs.add(client.getStatus().epoch()));
+    } else if (action == Action.REVOKE) {
+      journal.close();
+      journal = new JournalDirectory();
+      gatewayId = Consortium.getLibraryGatewayId(bank, 1);
+    }
+    process = new ClientProcess(network, () -> sideIndex);
+    try {
+      client = openClient();
+    } catch (UnavailableException exception) {
+      cluster.getTrace().recordEvent(this, "stopped: " + exception.getMessage());
+      return;
+    }
+    if (hasRevoked()) {
+      // Every attempt has the admin's first number, so it executes once.
+      GatewayClient.builder(
+              process.getRuntime(), ClientProcess.createCredentials(Ids.createAdminId(bank)))
+          .open()
+          .submit(new Operation.RevokeGateway(Consortium.getLibraryGatewayId(bank, 0)));
+    }
+    List<Order> repeated = new ArrayList<>(orders);
+    Collections.shuffle(repeated, random);
+    repeated.stream()
+        .filter(order -> order.state == Order.State.OPEN || (losesJournal && random.nextBoolean()))
+        .forEach(this::repeatKey);
+    scheduleTick();
+  }
+
+  private GatewayClient openClient() {
+    GatewayListener listener =
+        new GatewayListener() {
+          @Override
+          public void onReversal(Submission submission, ReversalProof proof) {
+            recordAction(
+                Action.RECEIVE_REVERSAL,
+                "#" + submission.getSequence() + " " + proof.getDisposition());
+          }
+        };
+    return GatewayClient.builder(process.getRuntime(), ClientProcess.createCredentials(gatewayId))
+        .setJournalDirectory(journal.getPath())
+        .setFirstSequence(firstSequence)
+        .setListener(listener)
+        .open();
+  }
+
+  private @Nullable Receipt readReceipt(ClientProcess reader, int senderId, long sequence) {
+    QueryClient.TransferReading reading =
+        reader.callBlocking(() -> createQueries(reader).getTransfer(senderId, sequence));
+    return reading == null ? null : reading.receipt();
+  }
+
+  private QueryClient createQueries(ClientProcess reader) {
+    return new QueryClient(reader.getRuntime(), ClientProcess.createCredentials(gatewayId));
+  }
+
+  private boolean hasRevoked() {
+    return gatewayId != Consortium.getLibraryGatewayId(bank, 0);
+  }
+
+  /** Stands for the time that the documentation allows for entries in flight. */
+  private static boolean isSaved(Order order) {
+    return order.submission != null && order.submission.getCurrentResult().receipt() != null;
+  }
+
+  private void recordAction(Action action, Object subject) {
+    actions.add(action);
+    cluster.getTrace().record(Trace.Level.COMMITS, this, () -> action + " " + subject);
+  }
+
+  @Override
+  public String toString() {
+    return "payer";
+  }
+}

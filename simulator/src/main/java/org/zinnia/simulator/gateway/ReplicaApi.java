@@ -1,0 +1,68 @@
+package org.zinnia.simulator.gateway;
+
+import io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.tls.AccessToken;
+import org.zinnia.consensus.Replica;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.node.gateway.common.Caller;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.gateway.feed.FeedSession;
+import org.zinnia.node.gateway.query.ReceiptAccounting;
+import org.zinnia.node.gateway.query.StateQueries;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.simulator.world.Host;
+
+/** The node's own query and feed logic on one replica process. */
+final class ReplicaApi {
+  final Replica replica;
+  final ReplicaHost host;
+  final ReplicaViews views;
+  final ChainAccess chain;
+  private final StateQueries queries;
+  private final ReceiptAccounting accounting;
+  private final FeedSession.Source feeds;
+
+  ReplicaApi(Host simulatedHost) {
+    replica = simulatedHost.getReplica();
+    host = new SimulatedReplicaHost(simulatedHost);
+    views = new ReplicaViews(host);
+    chain = new ChainAccess(host);
+    BranchRegistry branches = new BranchRegistry(chain);
+    queries = new StateQueries(host, views, chain, branches);
+    accounting = new ReceiptAccounting(host, views, chain, branches);
+    feeds = new FeedSession.Source(host, views, chain, branches);
+  }
+
+  /** Checks that the token's gateway has a key. Its signature and expiry are not simulated. */
+  Caller identifyCaller(@Nullable String authorization) {
+    int gatewayId = authorization == null ? -1 : AccessToken.parseHeader(authorization).gatewayId();
+    PublicKey key = authorization == null ? null : host.getGatewayKeys().getKey(gatewayId);
+    return key == null
+        ? new Caller(null, Status.UNAUTHENTICATED, null)
+        : new Caller(new Principal(gatewayId, key), Status.OK, null);
+  }
+
+  Object answerQuery(Object query, Caller caller) {
+    return switch (query) {
+      case Wire.GetStatusRequest request -> queries.getStatus(request);
+      case Wire.ListEpochsRequest request -> queries.listEpochs(request);
+      case Wire.GetTransferRequest request ->
+          queries.getTransfer(request, caller.requirePrincipal());
+      case Wire.GetGatewayRequest request -> queries.getGateway(request, caller.requirePrincipal());
+      case Wire.ResolveBlocksRequest request -> accounting.resolveBlocks(request);
+      case Wire.SubmitReceiptRequest request -> accounting.submitReceipt(request, caller);
+      default ->
+          throw new UnsupportedOperationException(
+              "query=" + query.getClass().getSimpleName() + " is not simulated");
+    };
+  }
+
+  FeedSession openFeed(Wire.WatchEventsRequest request, Caller caller, long nowMillis) {
+    return new FeedSession(feeds, request, caller.requirePrincipal(), nowMillis);
+  }
+}

@@ -1,0 +1,38 @@
+package org.zinnia.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.simulator.gateway.Bookkeeper;
+import org.zinnia.simulator.gateway.Payer;
+import org.zinnia.simulator.world.Trace;
+
+class ClientScenarioTest {
+  private static final int MAXIMUM_SEED = 2_000;
+
+  @Test
+  void reachesEveryActionOfThePayerAndEveryIncidentOfTheFeed() {
+    Set<String> remaining = new TreeSet<>();
+    Stream.of(Payer.Action.values()).map(Payer.Action::name).forEach(remaining::add);
+    Stream.of(
+            Bookkeeper.Incident.FAILOVER,
+            Bookkeeper.Incident.REVERSAL,
+            Bookkeeper.Incident.OMISSION)
+        .map(Bookkeeper.Incident::name)
+        .forEach(remaining::add);
+
+    for (long seed = 1_000; seed < MAXIMUM_SEED && !remaining.isEmpty(); seed++) {
+      var options = RandomScenario.createOptions(seed, 4, 2);
+      if (options.hasLibraryClients()) {
+        var result = RunResult.executeRun(options, Trace.Level.OFF, _ -> {});
+        assertThat(result.report()).as(result.formatCommand()).isEmpty();
+        remaining.removeAll(result.clientPaths());
+      }
+    }
+
+    assertThat(remaining).isEmpty();
+  }
+}
