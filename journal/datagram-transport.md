@@ -37,7 +37,7 @@ One run each. The real machines had stock socket limits and CUBIC. The runs with
 | Redirecting all gateways of the one bank without UDP, not a share | p99 4,407 ms | p99 788 ms |
 | A late replica assembles blocks from held proposals, and asks near peers | Fetched the blocks that it held | Fetches none of them, in the simulator. Not timed alone. |
 
-With all steps but the fourth, a replica that was paused for 30 s was `ACTIVE` 4 s after it resumed.
+A replica that was paused for 30 s, at 12,000 a second, was `ACTIVE` 3.7 s after it resumed. In a second run, with a load average of 70 on 32 cores, it took 6.7 s.
 
 **Why a late replica stayed late.** It fetched whole blocks whose batches were already on their way, from any continent, behind 4 MB in the kernel. Lanes remove the queue, and held proposals the copies.
 The same pattern existed for single batches: every holder was asked within 200 ms, and each queued its copy where no acknowledgement could cancel it.
