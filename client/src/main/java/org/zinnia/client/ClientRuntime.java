@@ -56,7 +56,7 @@ public final class ClientRuntime implements AutoCloseable {
   public ClientRuntime(EpochHistory anchor, ClientEnvironment environment, LinkShaper shaper) {
     this.environment = environment;
     this.shaper = shaper;
-    epochs = new EpochFollower(anchor);
+    epochs = new EpochFollower(anchor.withVerifier(new CachingVerifier(anchor.getVerifier().signatureVerifier())));
     blocks = new BlockCache(this::getNowMillis, environment.isDeterministic());
   }
 

@@ -152,6 +152,12 @@ public final class EpochHistory {
     return verifier.chainId();
   }
 
+  /** Returns the same history, which checks further signatures with {@code signatureVerifier}. */
+  public EpochHistory withVerifier(SignatureVerifier signatureVerifier) {
+    return new EpochHistory(
+        genesis, new CertificateVerifier(getChainId(), signatureVerifier), committees, records);
+  }
+
   public CertificateVerifier getVerifier() {
     return verifier;
   }

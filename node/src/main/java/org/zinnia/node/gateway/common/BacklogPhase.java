@@ -9,6 +9,9 @@ public final class BacklogPhase {
   /** Gateways send in round trips, so a queue that is empty for a shorter time may fill again. */
   static final long QUIET_MILLIS = 1_000;
 
+  /** Well above the latency of an unloaded cluster that spans the world. */
+  private static final long BUSY_LATENCY_MILLIS = 1_000;
+
   /** Below the 45 s after which the client library gives up a lookup. */
   static final long MAXIMUM_DRAIN_MILLIS = 30_000;
 
@@ -26,7 +29,7 @@ public final class BacklogPhase {
   private long outageStartMillis;
   private long resumeMillis;
   private long deadlineMillis;
-  private long lastQueuedMillis;
+  private long lastBusyMillis;
   private long batchLimit = Integer.MAX_VALUE;
   private volatile boolean isDeferringReads;
 
@@ -61,7 +64,7 @@ public final class BacklogPhase {
     if (state == State.OUTAGE) {
       state = State.DRAINING;
       resumeMillis = nowMillis;
-      lastQueuedMillis = nowMillis;
+      lastBusyMillis = nowMillis;
       deadlineMillis =
           nowMillis + Math.min(2 * (nowMillis - outageStartMillis), MAXIMUM_DRAIN_MILLIS);
       batchLimit = FIRST_BATCH_LIMIT;
@@ -70,11 +73,17 @@ public final class BacklogPhase {
     writableEpoch = epoch;
   }
 
-  /** Returns true if this ends the phase. No gateway can postpone that beyond the deadline. */
-  public boolean recordQueue(boolean hasQueuedEntries, long nowMillis) {
-    lastQueuedMillis = hasQueuedEntries ? nowMillis : lastQueuedMillis;
+  /**
+   * Returns true if this ends the phase. No gateway can postpone that beyond the deadline.
+   *
+   * @param latencyMillis that of recent receipts, which also shows the backlog of other replicas
+   */
+  public boolean recordLoad(boolean hasQueuedEntries, long latencyMillis, long nowMillis) {
+    if (hasQueuedEntries || latencyMillis > BUSY_LATENCY_MILLIS) {
+      lastBusyMillis = nowMillis;
+    }
     if (state != State.DRAINING
-        || nowMillis < Math.min(deadlineMillis, lastQueuedMillis + QUIET_MILLIS)) {
+        || nowMillis < Math.min(deadlineMillis, lastBusyMillis + QUIET_MILLIS)) {
       return false;
     }
     state = State.NONE;

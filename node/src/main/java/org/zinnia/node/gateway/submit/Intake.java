@@ -240,7 +240,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   private void updateBacklog() {
-    if (backlog.recordQueue(pending.hasQueuedEntries(), getTimeMillis())) {
+    if (backlog.recordLoad(pending.hasQueuedEntries(), getLatencyMillis(), getTimeMillis())) {
       lookup.resumeSweeps();
     }
   }

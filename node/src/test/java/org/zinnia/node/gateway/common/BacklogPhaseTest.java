@@ -11,26 +11,34 @@ class BacklogPhaseTest {
   void defersReadsUntilTheQueueHasBeenEmptyForASecond() {
     resumeAfter(4_000, 1);
 
-    assertThat(phase.recordQueue(true, 6_000)).isFalse();
-    assertThat(phase.recordQueue(false, 6_999)).isFalse();
+    assertThat(phase.recordLoad(true, 0, 6_000)).isFalse();
+    assertThat(phase.recordLoad(false, 0, 6_999)).isFalse();
     assertThat(phase.isDeferringReads()).isTrue();
-    assertThat(phase.recordQueue(false, 7_000)).isTrue();
+    assertThat(phase.recordLoad(false, 0, 7_000)).isTrue();
     assertThat(phase.isDeferringReads()).isFalse();
+  }
+
+  @Test
+  void defersReadsWhileTheBacklogOfOtherReplicasDelaysItsReceipts() {
+    resumeAfter(4_000, 1);
+
+    assertThat(phase.recordLoad(false, 1_300, 6_000)).isFalse();
+    assertThat(phase.recordLoad(false, 500, 7_000)).isTrue();
   }
 
   @Test
   void endsAfterTwiceTheOutageAlthoughAGatewayKeepsTheQueueFull() {
     resumeAfter(4_000, 1);
 
-    assertThat(phase.recordQueue(true, 11_999)).isFalse();
-    assertThat(phase.recordQueue(true, 12_000)).isTrue();
+    assertThat(phase.recordLoad(true, 0, 11_999)).isFalse();
+    assertThat(phase.recordLoad(true, 0, 12_000)).isTrue();
   }
 
   @Test
   void boundsThePhaseAfterALongOutage() {
     resumeAfter(3_600_000, 1);
 
-    assertThat(phase.recordQueue(true, 3_600_000 + BacklogPhase.MAXIMUM_DRAIN_MILLIS)).isTrue();
+    assertThat(phase.recordLoad(true, 0, 3_600_000 + BacklogPhase.MAXIMUM_DRAIN_MILLIS)).isTrue();
   }
 
   @Test

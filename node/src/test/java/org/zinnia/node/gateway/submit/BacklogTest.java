@@ -150,7 +150,7 @@ class BacklogTest {
     runTasks(tasks);
     assertThat(pending.listEntries(_ -> true)).containsExactly(displaced);
 
-    assertThat(phase.recordQueue(false, 6_000)).isTrue();
+    assertThat(phase.recordLoad(false, 0, 6_000)).isTrue();
     lookup.resumeSweeps();
     runTasks(tasks);
     assertThat(pending.listEntries(_ -> true)).isEmpty();
