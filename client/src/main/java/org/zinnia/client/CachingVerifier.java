@@ -51,7 +51,8 @@ final class CachingVerifier implements SignatureVerifier {
                     new Signed(
                         keys[index],
                         ByteString.copyFrom(messages, index * messageLength, messageLength),
-                        ByteString.copyFrom(signatures, index * Signature.LENGTH, Signature.LENGTH)))
+                        ByteString.copyFrom(
+                            signatures, index * Signature.LENGTH, Signature.LENGTH)))
             .toList();
     if (batch.stream().allMatch(signed -> validSignatures.getIfPresent(signed) != null)) {
       Arrays.fill(results, 0, count, true);

@@ -56,7 +56,9 @@ public final class ClientRuntime implements AutoCloseable {
   public ClientRuntime(EpochHistory anchor, ClientEnvironment environment, LinkShaper shaper) {
     this.environment = environment;
     this.shaper = shaper;
-    epochs = new EpochFollower(anchor.withVerifier(new CachingVerifier(anchor.getVerifier().signatureVerifier())));
+    epochs =
+        new EpochFollower(
+            anchor.withVerifier(new CachingVerifier(anchor.getVerifier().signatureVerifier())));
     blocks = new BlockCache(this::getNowMillis, environment.isDeterministic());
   }
 

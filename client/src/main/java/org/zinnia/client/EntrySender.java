@@ -128,7 +128,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     } else if (getSlowWaitMillis(current) > SLOW_WAIT_MILLIS) {
       selector.searchFaster(current.bank, () -> getSlowWaitMillis(current), nowMillis);
     } else {
-      selector.searchBetter(current.bank, nowMillis);
+      selector.searchBetter(current.bank, current.receiptHeight, nowMillis);
     }
   }
 
@@ -290,6 +290,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     outbox.requeueAll();
     if (stream != null) {
       stream.round++;
+      stream.receiptHeight = 0;
     }
   }
 

@@ -112,6 +112,7 @@ final class Outbox {
       if (queue == lookups) {
         stream.lookupSilenceStartMillis = nowMillis;
       } else if (submission.sentMillis != Submission.NOT_SENT) {
+        stream.receiptHeight = block.getId().height();
         stream.latency.recordSample(nowMillis - submission.sentMillis);
       }
       stream.interruptionCount = 0;

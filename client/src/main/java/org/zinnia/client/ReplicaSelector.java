@@ -43,6 +43,9 @@ final class ReplicaSelector {
   /** How long a replica may remain in an epoch change that another has finished. */
   private static final long STANDBY_GRACE_MILLIS = 600;
 
+  /** About half a second at the peak, which covers the age of a shared probe. */
+  private static final int MAXIMUM_LAG_BLOCK_COUNT = 8;
+
   private static final int COMPARISON_PROBE_COUNT = 5;
 
   /** No single replica's claim makes a client leave its own. */
@@ -137,8 +140,11 @@ final class ReplicaSelector {
     search.probeOther(cursor++);
   }
 
-  /** From time to time, probes the replicas that are preferred to the current one, or nearer. */
-  void searchBetter(int currentBank, long nowMillis) {
+  /**
+   * From time to time, probes the replicas that are preferred to the current one, or nearer. One
+   * that is still far below {@code receiptHeight} is writable, but would deliver its receipts late.
+   */
+  void searchBetter(int currentBank, long receiptHeight, long nowMillis) {
     if (currentBank == order.getFirst() || nowMillis < nextReturnMillis) {
       return;
     }
@@ -152,6 +158,10 @@ final class ReplicaSelector {
     Consumer<ProbeRound> selectBetter =
         probes ->
             probes.listAnswers(this::isUsable).stream()
+                .filter(
+                    answer ->
+                        answer.response().getView().getHeight()
+                            >= receiptHeight - MAXIMUM_LAG_BLOCK_COUNT)
                 .findFirst()
                 .ifPresent(answer -> handler.onReplicaFound(answer.bank()));
     startRound(better, selectBetter).probeBest(PARALLEL_PROBE_COUNT);

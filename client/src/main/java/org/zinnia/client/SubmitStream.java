@@ -31,6 +31,9 @@ final class SubmitStream {
   /** What the replica reported last; unverified. */
   boolean isFinalityDelayed;
 
+  /** The height of the last verified receipt of an entry. */
+  long receiptHeight;
+
   long lastReceiptMillis;
   long lookupSilenceStartMillis;
 

@@ -76,6 +76,21 @@ class FailoverTest {
   }
 
   @Test
+  void returnsHomeOnlyWhenThatReplicaHasCaughtUp() {
+    var client = openClient();
+    setState(0, Wire.ReplicaState.REPLICA_STATE_SYNCING);
+    process.awaitSaved(submitTransfers(client, 50).getLast());
+
+    cluster.replicas.getFirst().lagBlockCount = 40;
+    setState(0, Wire.ReplicaState.REPLICA_STATE_ACTIVE);
+    process.runFor(40_000);
+    assertThat(client.getStatus().bank()).isPositive();
+
+    cluster.replicas.getFirst().lagBlockCount = 0;
+    process.runUntil(() -> client.getStatus().bank() == 0);
+  }
+
+  @Test
   void sendsItsBacklogToAReplicaThatHoldsEntriesAndDoesNotRepeatIt() {
     var client = openClient();
     IntStream.range(0, 4).forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_CONFLICT));
