@@ -21,6 +21,7 @@ import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.document.Proposal;
 import org.zinnia.protocol.document.SeatDocument;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -110,6 +111,7 @@ final class ProposalCreateCommand extends BaseCommand {
       EpochHistory history = runtime.getHistory();
       List<SeatChange> seats = new ArrayList<>();
       Map<Integer, Signature> signatures = new TreeMap<>();
+      Map<Integer, MemberDocument> members = new TreeMap<>();
       for (Path file : seatFiles) {
         SeatDocument seat = Documents.read(file, SeatDocument.class);
         SignedFiles.verifyFile(file, () -> Documents.verify(seat, history.getGenesis()));
@@ -120,12 +122,14 @@ final class ProposalCreateCommand extends BaseCommand {
             seat.epoch(),
             history.getEpoch());
         Signature signature = seat.signature();
-        if (signature == null) {
+        MemberDocument member = seat.member();
+        if (signature == null || member == null) {
           throw new InvalidDataException(
               file
                   + " has no signature over its addresses and keys; run 'zinnia member ready' again");
         }
         signatures.put(seat.bank(), signature);
+        members.put(seat.bank(), member);
         seats.add(seat.toSeatChange());
       }
       Arrays.stream(requireSeats(retiredBanks, history).toArray())
@@ -135,7 +139,8 @@ final class ProposalCreateCommand extends BaseCommand {
           history.getEpoch(),
           number,
           seats,
-          signatures.isEmpty() ? null : List.copyOf(signatures.values()));
+          signatures.isEmpty() ? null : List.copyOf(signatures.values()),
+          members.isEmpty() ? null : List.copyOf(members.values()));
     }
   }
 

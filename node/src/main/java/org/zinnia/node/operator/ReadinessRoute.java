@@ -66,11 +66,12 @@ public final class ReadinessRoute {
             SeatChange.Occupant.createReadinessBytes(
                 history.getChainId(), history.getEpoch(), bank, checkpoint));
     return SeatDocument.sign(
-        history.getChainId(),
-        history.getEpoch(),
-        bank,
-        new SeatChange.Occupant(identity, request.isFresh, checkpoint, readiness),
-        key);
+            history.getChainId(),
+            history.getEpoch(),
+            bank,
+            new SeatChange.Occupant(identity, request.isFresh, checkpoint, readiness),
+            key)
+        .withMember(request.statement);
   }
 
   /** The limit on fresh seats protects saved transfers only if each seat is marked truthfully. */

@@ -1,11 +1,13 @@
 package org.zinnia.protocol.document;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Entry;
@@ -38,16 +40,19 @@ public sealed interface Proposal {
   /**
    * @param seatSignatures those of the seat files, one for each seat with an occupant. They show a
    *     signer that the coordinator altered no seat. Null in a file of an earlier version.
+   * @param members the member statements of the same seats. They show a signer that the coordinator
+   *     did not put in a machine of its own. Null likewise.
    */
   record ChangeSeats(
       int epoch,
       int number,
       List<SeatChange> seats,
-      @OmittedIfNull @Nullable List<Signature> seatSignatures)
+      @OmittedIfNull @Nullable List<Signature> seatSignatures,
+      @OmittedIfNull @Nullable List<MemberDocument> members)
       implements Proposal {
-    /** Returns whether a seat has an occupant whose fields nobody has signed. */
+    /** Returns whether a seat has an occupant that its bank or its replica key has not signed. */
     public boolean hasUnsignedSeat() {
-      return seatSignatures == null && !listOccupiedSeats().isEmpty();
+      return (seatSignatures == null || members == null) && !listOccupiedSeats().isEmpty();
     }
 
     public CommitteeChange toChange(List<AdminSignature> signatures) {
@@ -77,11 +82,33 @@ public sealed interface Proposal {
               .verifySignature(history.getVerifier(), epoch, seatSignatures.get(index));
         }
       }
+      if (members != null) {
+        verifyMembers(members, history);
+      }
     }
 
     @Override
     public BankSet getRequiredSigners() {
       return BankSet.of(seats.stream().mapToInt(SeatChange::bank).toArray());
+    }
+
+    private void verifyMembers(List<MemberDocument> statements, EpochHistory history) {
+      List<SeatChange> occupied = listOccupiedSeats();
+      InvalidDataException.require(
+          statements.size() == occupied.size(),
+          "%d member statements, expected %d",
+          statements.size(),
+          occupied.size());
+      for (int index = 0; index < occupied.size(); index++) {
+        SeatChange seat = occupied.get(index);
+        Member member = statements.get(index).member();
+        InvalidDataException.require(
+            member.adminKey().equals(history.getCommittee().getAdminKeys().get(seat.bank()))
+                && member.replica().equals(Objects.requireNonNull(seat.occupant()).identity()),
+            "the admin key of bank %d has not stated that the replica of its new seat is its own",
+            seat.bank());
+        statements.get(index).verifyBank(history);
+      }
     }
 
     private List<SeatChange> listOccupiedSeats() {

@@ -15,13 +15,15 @@ import org.zinnia.protocol.hash.Digest;
  *
  * @param signature by the new replica key, over all other fields; null in a file of an earlier
  *     version
+ * @param member the bank's statement that the occupant is its own machine; null likewise
  */
 public record SeatDocument(
     Digest chainId,
     int epoch,
     int bank,
     SeatChange.Occupant occupant,
-    @OmittedIfNull @Nullable Signature signature)
+    @OmittedIfNull @Nullable Signature signature,
+    @OmittedIfNull @Nullable MemberDocument member)
     implements Document {
   public static SeatDocument sign(
       Digest chainId, int epoch, int bank, SeatChange.Occupant occupant, SigningKey replicaKey) {
@@ -30,7 +32,12 @@ public record SeatDocument(
         epoch,
         bank,
         occupant,
-        replicaKey.sign(new SeatChange(bank, occupant).createSignedBytes(chainId, epoch)));
+        replicaKey.sign(new SeatChange(bank, occupant).createSignedBytes(chainId, epoch)),
+        null);
+  }
+
+  public SeatDocument withMember(MemberDocument statement) {
+    return new SeatDocument(chainId, epoch, bank, occupant, signature, statement);
   }
 
   public SeatChange toSeatChange() {
@@ -51,6 +58,12 @@ public record SeatDocument(
           readiness, "Unconfirmed: the transport key, the addresses and is_fresh are not signed.");
     }
     toSeatChange().verifySignature(anchor.getVerifier(), epoch, signature);
+    InvalidDataException.require(
+        member == null || member.member().replica().equals(occupant.identity()),
+        "the member statement is for another replica than the seat");
+    if (member != null) {
+      member.verifySignature(anchor.getVerifier().signatureVerifier());
+    }
     return List.of(readiness);
   }
 }
