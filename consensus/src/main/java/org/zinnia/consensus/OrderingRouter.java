@@ -1,5 +1,6 @@
 package org.zinnia.consensus;
 
+import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
@@ -66,7 +67,9 @@ final class OrderingRouter {
       return;
     }
     ConsensusInstance consensus = epochs.findConsensus(statement.epoch(), statement.instance());
-    if (consensus != null && statement.kind() != StatementKind.REPORT) {
+    if (consensus != null
+        && statement.kind() != StatementKind.REPORT
+        && admitVote(peer, vote, consensus)) {
       consensus.onVote(vote);
     }
   }
@@ -74,9 +77,17 @@ final class OrderingRouter {
   private void routeProposal(Peer peer, OrderingMessage.Proposal proposal) {
     Statement statement = proposal.leaderVote().statement();
     ConsensusInstance consensus = epochs.findConsensus(statement.epoch(), statement.instance());
-    if (acceptOwnVote(peer, proposal.leaderVote()) && consensus != null) {
+    if (acceptOwnVote(peer, proposal.leaderVote())
+        && consensus != null
+        && admitVote(peer, proposal.leaderVote(), consensus)) {
       consensus.onProposal(peer, proposal);
     }
+  }
+
+  /** A seat can sign any number of statements twice. */
+  private boolean admitVote(Peer peer, Vote vote, ConsensusInstance consensus) {
+    return !consensus.isReplacement(vote)
+        || context.admitWork(peer, new OrderingMessage.VoteMessage(vote), Budget.CERTIFICATES, 1);
   }
 
   private void routeNewView(Peer peer, OrderingMessage.NewView newView) {

@@ -190,6 +190,11 @@ public final class ConsensusInstance {
     }
   }
 
+  /** Returns whether {@code vote} has another signature than one that its seat sent before. */
+  public boolean isReplacement(Vote vote) {
+    return votes.isReplacement(vote);
+  }
+
   public void onNewView(int bank, OrderingMessage.NewView newView) {
     onCertificate(newView.viewEntry());
     if (newView.highestPrepare() != null) {

@@ -52,6 +52,12 @@ public final class VotePool {
     return entry.tally.addVote(vote.bank(), vote.signature(), rule);
   }
 
+  /** Returns whether adding {@code vote} costs a signature check of its own. */
+  public boolean isReplacement(Vote vote) {
+    Entry entry = entries.get(vote.statement());
+    return entry != null && entry.tally.isReplacement(vote.bank(), vote.signature());
+  }
+
   /** Returns the certificates that became complete because {@code rule} requires fewer signers. */
   public List<VerifiedCertificate> completeTallies(SignerRule rule) {
     return entries.values().stream()

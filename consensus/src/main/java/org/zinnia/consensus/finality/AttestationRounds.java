@@ -73,8 +73,9 @@ final class AttestationRounds {
 
   /** {@code vote} is an ATTEST or CONFIRM vote from its signer's link. */
   void onVote(Vote vote) {
+    // A seat has two machines only in an epoch change, so its first signature stands.
     VerifiedCertificate certificate =
-        isNew(vote.statement())
+        isNew(vote.statement()) && !votes.isReplacement(vote)
             ? votes.addVote(vote, context.getCommittee().getCheckpointRule())
             : null;
     if (certificate != null) {

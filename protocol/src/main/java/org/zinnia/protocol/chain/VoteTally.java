@@ -29,6 +29,14 @@ public final class VoteTally {
     return signers;
   }
 
+  /** Returns whether {@link #addVote} would verify the signature in order to replace another. */
+  public boolean isReplacement(int bank, Signature signature) {
+    return !isComplete
+        && !verifiedSigners.contains(bank)
+        && signatures[bank] != null
+        && !signature.equals(signatures[bank]);
+  }
+
   /**
    * Returns the certificate that the signature completes, or null. Throws if the signature is
    * checked and is invalid.

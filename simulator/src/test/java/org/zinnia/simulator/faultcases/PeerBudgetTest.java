@@ -16,15 +16,18 @@ import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.FakeSignatures;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.Trace;
 
@@ -92,6 +95,37 @@ class PeerBudgetTest {
     assertThat(script.getRejections())
         .allMatch(line -> line.contains("budget CERTIFICATES"))
         .hasSizeBetween(900, 1_000);
+  }
+
+  /** A second signature for a statement is verified at once, and this one is valid. */
+  @Test
+  void limitsTheChecksOfVotesThatReplaceOthers() {
+    script.runUnderLoad(2);
+
+    for (long view = 1_000; view < 3_000; view++) {
+      Vote vote = script.simulation.signVote(SENDER, Statement.forTimeout(0, Instance.MAIN, view));
+      Signature other = FakeSignatures.createSecondSignature(vote.signature());
+      deliverMessage(new OrderingMessage.VoteMessage(new Vote(vote.statement(), SENDER, other)));
+      deliverMessage(new OrderingMessage.VoteMessage(vote));
+    }
+
+    assertThat(script.getRejections())
+        .allMatch(line -> line.contains("budget CERTIFICATES"))
+        .hasSizeBetween(900, 1_000);
+  }
+
+  /** A check would reject the second signature. */
+  @Test
+  void checksNoSecondSignatureOfAnAttestation() {
+    script.runUnderLoad(2);
+    Statement statement = Statement.forAttestation(0, new BlockId(1_000, Digest.ZERO), Digest.ZERO);
+
+    for (int signer : new int[] {SENDER, TARGET}) {
+      Signature signature = script.simulation.signVote(signer, statement).signature();
+      deliverMessage(new OrderingMessage.VoteMessage(new Vote(statement, SENDER, signature)));
+    }
+
+    assertThat(script.getRejections()).isEmpty();
   }
 
   @Test
