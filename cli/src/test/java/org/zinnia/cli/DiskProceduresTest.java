@@ -46,7 +46,7 @@ class DiskProceduresTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true", "false, false"})
+  @CsvSource({"true, true", "true, false", "false, false"})
   void replacesALostDisk(boolean hasBackup, boolean keepsSignerState) throws IOException {
     Files.writeString(
         directory.resolve("bank3/node.toml"),
