@@ -251,7 +251,8 @@ final class Pacemaker {
         Math.max(chain.pollWaitStartMillis(), Math.max(termStartMillis, readyMillis));
     long waitMillis = nowMillis - Math.min(nowMillis, startMillis);
     backoff.recordWait(waitMillis, timeouts, nowMillis);
-    if (waitMillis > timeouts.getSlowWaitMillis()) {
+    // Without the backoff, which a slow leader keeps raised.
+    if (waitMillis > context.getTimeouts().getSlowWaitMillis()) {
       slowUntilMillis = nowMillis + timeouts.viewMillis();
     }
     return waitMillis > timeouts.getDeadlineMillis(0)

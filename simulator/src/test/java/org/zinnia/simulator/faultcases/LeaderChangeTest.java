@@ -219,6 +219,25 @@ class LeaderChangeTest {
     assertNoHonestTimeout();
   }
 
+  /** Waits of two to three raised units keep the backoff, and the leader, for good. */
+  @Test
+  void namesASlowLeaderWhileTheBackoffIsRaised() {
+    script.hideDistances();
+    script.runUnderLoad(5);
+    script.dropMessages((_, _, message) -> message instanceof OrderingMessage.Proposal);
+    script.runUntilAll(script.getBanks(), status -> status.leader() == LEADERS[3]);
+    script.removeFilters();
+    script.hideDistances();
+    script.delayMessages(
+        1_250,
+        (_, _, message) ->
+            ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.COMMIT));
+
+    script.simulation.runFor(20_000);
+
+    assertThat(script.getStatus(WITNESS).reason()).contains("the leader, bank " + LEADERS[3]);
+  }
+
   @Test
   void votesForProposalsThatTheLeaderSendsOnlyToOthers() {
     script.runUnderLoad(5);
