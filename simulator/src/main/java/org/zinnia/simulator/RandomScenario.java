@@ -182,7 +182,11 @@ public final class RandomScenario {
       case 0 -> timed.checkDuring(() -> runAdaptiveAttack(durationMillis));
       case 1 -> {
         recordAttack("selective");
-        timed.checkDuring(() -> new SelectiveAttacker(simulation).attackFor(durationMillis));
+        SelectiveAttacker attacker = new SelectiveAttacker(simulation);
+        if (cluster.getOptions().replicaCount() < 31 && random.nextBoolean()) {
+          attacker.sendDecoyBatches();
+        }
+        timed.checkDuring(() -> attacker.attackFor(durationMillis));
       }
       default -> {
         recordAttack(mode.getName());

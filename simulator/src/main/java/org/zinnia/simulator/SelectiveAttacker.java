@@ -27,6 +27,7 @@ import org.zinnia.simulator.world.MessageFilter;
 public final class SelectiveAttacker implements MessageFilter {
   private static final int STEP_MILLIS = 80;
   private static final int STAGGER_MILLIS = 700;
+  private static final int DECOYS_PER_HOLDER = 600;
 
   /** Which honest replicas get a batch, and which get the malicious acknowledgements of it. */
   private enum Tactic {
@@ -73,6 +74,23 @@ public final class SelectiveAttacker implements MessageFilter {
       simulation.runFor(STEP_MILLIS);
     }
     isRunning = false;
+  }
+
+  /**
+   * Fills the leader's quota for one origin with batches that each have one honest holder, and too
+   * few acknowledgements to become due.
+   */
+  void sendDecoyBatches() {
+    int origin = malicious.toArray()[0];
+    BankSet leader =
+        BankSet.of(cluster.getHonestHosts().getFirst().getReplica().getStatus().leader());
+    for (int holder : cluster.getHonestBanks().subtract(leader).toArray()) {
+      for (int count = 0; count < DECOYS_PER_HOLDER; count++) {
+        Batch decoy = Forgery.createJunkBatch(0, origin, 1, nonce++);
+        injectMessage(origin, BankSet.of(holder), new BatchMessage(decoy));
+        acknowledgeBatch(decoy, leader);
+      }
+    }
   }
 
   @Override
@@ -125,6 +143,10 @@ public final class SelectiveAttacker implements MessageFilter {
 
   private void deliverBatch(Batch batch, BankSet holders, BankSet informed) {
     injectMessage(batch.getOrigin(), holders.union(malicious), new BatchMessage(batch));
+    acknowledgeBatch(batch, informed);
+  }
+
+  private void acknowledgeBatch(Batch batch, BankSet informed) {
     // A round trip of 0 tells each leader that it is distant.
     Heartbeat.State state = new Heartbeat.State(0, Instance.MAIN, false, true, 0, 0);
     var acknowledgement = new Heartbeat.Acknowledgement(batch.getDigest(), Integer.MAX_VALUE);
