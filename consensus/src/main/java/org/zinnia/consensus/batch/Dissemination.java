@@ -1,7 +1,6 @@
 package org.zinnia.consensus.batch;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -36,7 +35,7 @@ public final class Dissemination {
 
   private final ProposedDigests proposed = new ProposedDigests();
   private final Map<Peer, Session> sessions = new WeakHashMap<>();
-  private final Map<Integer, Long> lateArrivalMillisByOrigin = new HashMap<>();
+  private final LateArrivals lateArrivals = new LateArrivals();
   private long nextExpiryMillis = Long.MIN_VALUE;
   private boolean isCatchingUp;
 
@@ -66,8 +65,9 @@ public final class Dissemination {
       return;
     }
     boolean isFromOrigin = batch.getOrigin() == peer.getBank();
-    // A copy or a fetched block that has overtaken the batch shows a backlog too.
-    boolean isLate = pool.isKnown(batch.getDigest());
+    if (isFromOrigin && pool.isKnown(batch.getDigest())) {
+      recordOvertakenBatch(batch);
+    }
     PooledBatch pooled =
         isFromOrigin ? addFromOrigin(batch, BatchQuotas.Reason.SENT_BY_ORIGIN) : null;
     if (pooled != null) {
@@ -75,10 +75,10 @@ public final class Dissemination {
     }
     if (pooled != null || addRequested(batch)) {
       proposed.removeDigest(batch.getDigest());
-      isLate |= fetcher.removeItem(batch.getDigest());
-    }
-    if (isLate && isFromOrigin) {
-      lateArrivalMillisByOrigin.put(peer.getBank(), context.getTimeMillis());
+      long delayMillis = fetcher.removeItem(batch.getDigest());
+      if (delayMillis > 0 && isFromOrigin) {
+        lateArrivals.recordArrival(peer.getBank(), context.getTimeMillis(), delayMillis);
+      }
     }
   }
 
@@ -137,16 +137,27 @@ public final class Dissemination {
     }
   }
 
+  /** A copy or a fetched block that has overtaken the origin's own message shows a backlog too. */
+  private void recordOvertakenBatch(Batch batch) {
+    PooledBatch held = pool.findServedBatch(batch.getDigest());
+    long nowMillis = context.getTimeMillis();
+    lateArrivals.recordArrival(
+        batch.getOrigin(),
+        nowMillis,
+        held == null ? context.getTimeouts().getDeadlineMillis(0) : nowMillis - held.arrivalMillis);
+  }
+
   /**
-   * Returns whether this replica is behind in reading its links: many batches are missing, and
-   * those of most origins are arriving late. Faulty origins alone are too few to feign that.
+   * Returns for how long a missing batch may be waiting on this replica's links, or 0 unless many
+   * are missing and those of most origins arrive late. Faulty seats can add missing batches, so a
+   * batch that is far later than the others is fetched as usual.
    */
-  private boolean isBacklogged() {
+  private long computeBacklogMillis() {
     int seatCount = context.getCommittee().getSize();
     long sinceMillis = context.getTimeMillis() - context.getTimeouts().unitMillis();
     return fetcher.getItemCount() > 2 * seatCount
-        && lateArrivalMillisByOrigin.values().stream().filter(time -> time > sinceMillis).count()
-            > seatCount / 2;
+        ? 2 * lateArrivals.computeDelayMillis(sinceMillis, seatCount)
+        : 0;
   }
 
   /**
@@ -161,8 +172,9 @@ public final class Dissemination {
       pool.removeExpired();
       resendOwnBatches();
     }
-    context.setBacklogged(isChainReady && isBacklogged());
-    return Math.min(fetcher.sendRequests(context.isBacklogged()), server.sendBatches(leader));
+    long backlogMillis = isChainReady ? computeBacklogMillis() : 0;
+    context.setBacklogged(backlogMillis > 0);
+    return Math.min(fetcher.sendRequests(backlogMillis), server.sendBatches(leader));
   }
 
   private @Nullable PooledBatch addFromOrigin(Batch batch, BatchQuotas.Reason reason) {

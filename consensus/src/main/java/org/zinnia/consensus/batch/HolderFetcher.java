@@ -67,10 +67,10 @@ public final class HolderFetcher<K> {
     }
   }
 
-  /** Returns whether the item was missing for longer than the delay before a request. */
-  public boolean removeItem(K key) {
+  /** Returns for how long the item was missing beyond the delay before a request, or 0. */
+  public long removeItem(K key) {
     Item<K> item = items.remove(key);
-    return item != null && context.getTimeMillis() >= item.firstRequestMillis;
+    return item == null ? 0 : Math.max(0, context.getTimeMillis() - item.firstRequestMillis);
   }
 
   public int getItemCount() {
@@ -80,31 +80,33 @@ public final class HolderFetcher<K> {
   /**
    * Sends the requests that are due, and returns when the next are.
    *
-   * @param isBacklogged whether most items are waiting to be read from this replica's links. Copies
-   *     would only add to that backlog, so one item is requested in each step.
+   * @param backlogMillis for how long an item may be waiting to be read from this replica's links,
+   *     or 0. Copies would only add to that backlog, so one younger item is requested in each step.
    */
-  public long sendRequests(boolean isBacklogged) {
+  public long sendRequests(long backlogMillis) {
     long nowMillis = context.getTimeMillis();
     if (!steps.isEmpty() && nowMillis >= Math.max(nextPassMillis, steps.element().stepMillis)) {
       nextPassMillis =
-          nowMillis + (isBacklogged ? context.getTimeouts().getFetchStepMillis() : GROUPING_MILLIS);
+          nowMillis
+              + (backlogMillis > 0 ? context.getTimeouts().getFetchStepMillis() : GROUPING_MILLIS);
       Map<Peer, List<K>> requests = new LinkedHashMap<>();
       while (!steps.isEmpty() && steps.element().stepMillis <= nowMillis) {
-        runStep(steps.remove(), isBacklogged, requests);
+        runStep(steps.remove(), backlogMillis, requests);
       }
       requests.forEach(sendRequest);
     }
     return steps.isEmpty() ? Long.MAX_VALUE : Math.max(nextPassMillis, steps.element().stepMillis);
   }
 
-  private void runStep(Item<K> item, boolean isBacklogged, Map<Peer, List<K>> requests) {
+  private void runStep(Item<K> item, long backlogMillis, Map<Peer, List<K>> requests) {
     if (!item.equals(items.get(item.key))) {
       return;
     }
     long nowMillis = context.getTimeMillis();
     Timeouts timeouts = context.getTimeouts();
     BankSet holders = findHolders.apply(item.key);
-    if (isBacklogged && !item.equals(items.firstEntry().getValue())) {
+    if (nowMillis - item.firstRequestMillis < backlogMillis
+        && !item.equals(items.firstEntry().getValue())) {
       item.lastRequestMillis = nowMillis;
     } else {
       BankSet unasked = holders.subtract(item.askedSeats);

@@ -60,7 +60,7 @@ final class ProposalFetcher {
 
   /** Returns when more requests are due. */
   long runTasks() {
-    return fetcher.sendRequests(false);
+    return fetcher.sendRequests(0);
   }
 
   private BankSet findVoters(Statement statement) {

@@ -3,7 +3,8 @@ package org.zinnia.simulator.faultcases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.protocol.committee.BankSet;
@@ -16,8 +17,9 @@ class BacklogTest {
   private static final int LATE_BANK = LEADERS[6];
   private static final int ROUND_COUNT = 150;
 
-  @Test
-  void fetchesFewCopiesOfWhatIsAlreadyOnItsLinks() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fetchesFewCopiesOfWhatIsAlreadyOnItsLinks(boolean areCopiesDelayed) {
     var script =
         new ScriptedCluster(
             ScriptedCluster.createOptions(7, BankSet.EMPTY).withConfig(ReplicaConfig.DEFAULT));
@@ -30,7 +32,7 @@ class BacklogTest {
             return false;
           }
           copyCount.addAndGet(sent.isRequested() ? 1 : 0);
-          return true;
+          return areCopiesDelayed || !sent.isRequested();
         });
     submitBatches(script, 0);
     copyCount.set(0);

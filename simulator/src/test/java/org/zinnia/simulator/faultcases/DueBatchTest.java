@@ -101,6 +101,31 @@ class DueBatchTest {
     assertThat(countCommits(batch)).isOne();
   }
 
+  /** The delay makes most origins' batches arrive after their acknowledgements, as in a backlog. */
+  @Test
+  void fetchesADueBatchAlthoughUnknownBatchesSuggestABacklog() {
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.isMalicious() && message instanceof DisseminationMessage.BatchRequest);
+    script.delayMessages(
+        120,
+        (_, receiver, message) ->
+            receiver.getBank() == LEADER
+                && message instanceof BatchMessage sent
+                && !sent.isRequested());
+    for (int step = 0; step < 70; step++) {
+      script.cluster.getScheduler().scheduleAfter(50L * step, this::submitBatchesOfVoters);
+    }
+    simulation.runFor(400);
+    sendLateProposals(5);
+    Batch batch = sendBatchToVoters();
+    simulation.runFor(3_000);
+
+    assertLeaderIsKept();
+    assertThat(countCommits(batch)).isOne();
+  }
+
+  /** Each step sends four proposals for the previous view that name 512 unknown batches each. */
   private void sendLateProposals(long durationMillis) {
     Host host = script.getHost(LEADER);
     BlockHeader template =
@@ -119,6 +144,13 @@ class DueBatchTest {
             replica -> replica.onMessage(Consortium.getTransportKey(ORIGIN), proposal));
       }
       simulation.runFor(5);
+    }
+  }
+
+  private void submitBatchesOfVoters() {
+    for (Host host : script.cluster.getHosts(voters)) {
+      host.callReplica(
+          replica -> replica.submitBatch(Forgery.createJunkBatch(0, host.getBank(), 1, nonce++)));
     }
   }
 
