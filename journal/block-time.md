@@ -24,4 +24,4 @@ Those blocks date no entry, so they are no longer judged.
 
 ## What remains
 
-If a quorum dates a block in the future, time stands still until the clocks reach it. A block of version 0.1.0 sets no such bound.
+If a quorum dates a block in the future, time stands still until the clocks reach it or [the epoch ends](consensus-review.md). A block of version 0.1.0 sets no such bound.

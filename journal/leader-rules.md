@@ -68,5 +68,4 @@ Seven real processes on one machine, with the reference delays and two liars in 
 
 - A faulty leader that stays inside the deadline keeps the lead, and keeps a raised backoff raised.
 - The junk modes send entries that are skipped without a signature check. Junk that needs checks can offer each replica more than it can verify, and is not tested.
-- Faulty origins that fill every replica's quota with different batches may keep a batch that is due elsewhere from becoming due at the leader.
-- A leader that withholds the certificate of a last block can use it to take the lead back once, if enough replicas voted for that block just before they saw the timeouts.
+- [The review](consensus-review.md) found and closed further ways to remove an honest leader.
