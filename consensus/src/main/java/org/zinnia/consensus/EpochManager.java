@@ -208,6 +208,7 @@ final class EpochManager {
       change.refreshRule();
     } else if (hasFreezeCause()) {
       main.stop();
+      parts.fetcher.beginEpochChange();
       change =
           new EpochChange(parts.getEpochChangeDependencies(), parts.rejoin::observeCertificate);
       int epoch = context.getEpoch();

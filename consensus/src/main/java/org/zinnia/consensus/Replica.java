@@ -41,6 +41,7 @@ public final class Replica {
   private final Heartbeats heartbeats;
   private final MessageRouter router;
   private final StatusTracker statusTracker;
+  private final RecoveryTimeline timeline;
   private final GatewayKeys gatewayKeys;
   private volatile ChainHead head;
   private long nextTickMillis;
@@ -54,6 +55,7 @@ public final class Replica {
     heartbeats = new Heartbeats(parts, epochs);
     router = new MessageRouter(parts, epochs, gossip, heartbeats);
     statusTracker = new StatusTracker(parts, epochs);
+    timeline = new RecoveryTimeline(parts, epochs);
     gatewayKeys = parts.executor.getLedger().getGatewayKeys();
     head = createHead();
     nextTickMillis = context.getTimeMillis();
@@ -132,6 +134,7 @@ public final class Replica {
     }
     epochs.applyPendingChanges();
     gossip.announceFreeze();
+    parts.fetcher.setRecovering(statusTracker.isStale());
     boolean hasMoreWork = runCommitter();
     long proposalMillis = runConsensus();
     // A commit certificate can have been waiting for the proposal that was just validated.
@@ -143,6 +146,7 @@ public final class Replica {
     long batchMillis = parts.dissemination.runTasks(main.getLeader(), main.isChainReady());
     long dueMillis = Math.min(Math.min(proposalMillis, batchMillis), heartbeats.runTasks());
     parts.signer.flush();
+    timeline.reportSteps();
     publishChanges(isTick);
     return hasMoreWork ? nowMillis : Math.min(nextTickMillis, dueMillis);
   }
@@ -293,6 +297,7 @@ public final class Replica {
     if (change == null) {
       return epochs.getMain().runTasks();
     }
+    change.prefetchBranch(epochs.getConflict());
     EpochRecord record = change.runTasks();
     if (record == null) {
       return Long.MAX_VALUE;

@@ -114,6 +114,7 @@ final class StatusTracker {
         findProvenBanks(),
         recovery,
         context.getStore().getLowestHeight(),
+        parts.fetcher.getSignatureGap().findLowestHeight(),
         parts.fetcher.getFetchedBytes());
   }
 

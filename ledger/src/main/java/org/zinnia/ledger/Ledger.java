@@ -6,6 +6,7 @@ import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.AdminExecutor;
 import org.zinnia.ledger.execution.BlockExecutor;
@@ -41,7 +42,7 @@ public final class Ledger {
 
   private final Digest chainId;
   private final LedgerState state;
-  private final GatewayKeys keys;
+  private GatewayKeys keys;
   private final AdminExecutor adminExecutor;
   private final BlockExecutor executor;
   private final ReplayQueue replayQueue;
@@ -150,16 +151,21 @@ public final class Ledger {
    * is not there.
    */
   public void beginEpoch(EpochRecord record, BlockSource blocks) {
-    beginEpoch(record.decision(), RuleVersion.of(record.blockProof().header()), blocks);
+    beginEpoch(ReplayPlan.of(record), blocks);
   }
 
   /** {@code rules} are those of the epoch change's block at height 1. */
   void beginEpoch(Decision decision, RuleVersion rules, BlockSource blocks) {
-    if (decision.winner().height() != height) {
+    beginEpoch(ReplayPlan.of(decision, rules), blocks);
+  }
+
+  /** Like {@link #beginEpoch(EpochRecord, BlockSource)}, for a plan that may not be decided yet. */
+  public void beginEpoch(ReplayPlan plan, BlockSource blocks) {
+    if (plan.winner().height() != height) {
       throw new IllegalStateException(
-          "height=" + height + " is not the winner's height " + decision.winner().height());
+          "height=" + height + " is not the winner's height " + plan.winner().height());
     }
-    replayQueue.beginEpoch(decision, rules, blocks);
+    replayQueue.beginEpoch(plan, blocks);
     epoch++;
     lowestHeight = height;
   }
@@ -221,6 +227,13 @@ public final class Ledger {
 
   public GatewayKeys getGatewayKeys() {
     return keys;
+  }
+
+  /** Continues with {@code nextKeys}, which an earlier ledger must no longer write. */
+  public void moveGatewayKeys(GatewayKeys nextKeys) {
+    keys = nextKeys;
+    adminExecutor.setKeys(nextKeys);
+    keys.replaceKeys(state.collectValidKeys(), state.getBanks().size());
   }
 
   /** Shares the account pages with the result and hashes nothing. Not allowed during a replay. */

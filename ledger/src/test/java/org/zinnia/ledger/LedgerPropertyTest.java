@@ -16,6 +16,7 @@ import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.DisplacedSegment;
@@ -45,7 +46,16 @@ class LedgerPropertyTest {
       model.replayBranch(displacedResults, forkAuthority, isCommitted ? attestedAuthority : null);
       for (var result : listResultsAbove(chain, winnerHeight)) {
         var content = result.entry().content();
-        assertThat(result).isEqualTo(model.getResults(content.gatewayId()).get(content.sequence()));
+        var expected = model.getResults(content.gatewayId()).get(content.sequence());
+        assertThat(result.outcome()).isEqualTo(expected.outcome());
+        assertThat(result.entry())
+            .isEqualTo(
+                rules == RuleVersion.ORIGINAL
+                    ? expected.entry()
+                    : new Entry(
+                        epoch + 1,
+                        expected.entry().content(),
+                        Signature.of(new byte[Signature.LENGTH])));
       }
       assertSameState(chain.ledger, model);
     }

@@ -91,7 +91,12 @@ final class TestChain implements BlockSource {
             rules == RuleVersion.CURRENT ? BlockHeader.RULES_V2 : 0,
             0);
     var block =
-        new FullBlock(new Block(header, new EntryPayload(List.of(), outcomes), null), batches);
+        new FullBlock(
+            new Block(
+                header,
+                new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes),
+                null),
+            batches);
     blocks.put(header.computeId(), block);
     chain.add(block);
   }

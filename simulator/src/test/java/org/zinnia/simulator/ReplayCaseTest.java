@@ -11,7 +11,7 @@ import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.GossipMessage;
-import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
@@ -45,28 +45,23 @@ class ReplayCaseTest {
     BlockId displacedId = commitRejectedTransfer(2);
     simulation.runFor(6_000);
     healFork();
-    // Without the other replicas' proposals, replica 1 begins the replay but cannot finish it.
-    simulation
-        .getNetwork()
-        .addFilter(
-            (_, _, message) ->
-                message instanceof OrderingMessage.Proposal proposal
-                        && proposal.block().header().epoch() > 0
-                    ? Verdict.HOLD
-                    : Verdict.DELIVER);
     var disk = simulation.getHost(1).getDisk();
-    // A replay reads the winner as its first step. No peer asks for it after replica 2 has it.
-    if (isWinnerBlock) {
-      simulation.runUntil(() -> simulation.getHost(2).getDisk().hasBlock(winnerId), 30_000);
-      assertThat(simulation.getStatus(1).epoch()).isZero();
-      disk.corruptBlock(winnerId);
-    }
-    simulation.runUntil(() -> isReplaying(1), 30_000);
-    assertThat(simulation.getStatus(1).leader()).isNotEqualTo(1);
     BlockId corruptId = isWinnerBlock ? winnerId : displacedId;
-    if (!isWinnerBlock) {
-      disk.corruptBlock(displacedId);
+    // The replay is derived as soon as both branches are stored. No peer asks for the winner then.
+    if (isWinnerBlock) {
+      holdRequests(1, displacedId);
+      simulation.runUntil(() -> simulation.getHost(2).getDisk().hasBlock(winnerId), 30_000);
+      disk.corruptBlock(winnerId);
+      healFork();
+    } else {
+      simulation.runUntil(() -> disk.hasBlock(displacedId), 30_000);
+      disk.damageRecord(displacedId);
     }
+    assertThat(simulation.getStatus(1).epoch()).isZero();
+    holdRequests(1, corruptId);
+    simulation.runUntil(() -> simulation.getStatus(1).epoch() == 1, 30_000);
+    simulation.runFor(3_000);
+    assertThat(simulation.getStatus(1).isStale()).isTrue();
     assertThat(disk.hasBlock(corruptId)).isFalse();
     simulation.healNetwork();
 
@@ -83,11 +78,11 @@ class ReplayCaseTest {
         () -> simulation.getStatus(1).checkpointHeight() > winnerId.height(), 30_000);
     var host = simulation.getHost(0);
     host.replaceDisk(new MemoryDisk(host.getDisk().getSignerState()));
-    holdBackfill(winnerId);
+    holdRequests(0, winnerId);
     host.startReplica();
     simulation.runUntil(() -> host.getDisk().getLowestHeight() > winnerId.height(), 30_000);
     healFork();
-    holdBackfill(winnerId);
+    holdRequests(0, winnerId);
 
     simulation.runUntil(() -> isReplaying(0), 30_000);
     simulation.runFor(10_000);
@@ -153,16 +148,22 @@ class ReplayCaseTest {
                     : Verdict.DELIVER);
   }
 
-  private void holdBackfill(BlockId id) {
+  private void holdRequests(int bank, BlockId id) {
     simulation
         .getNetwork()
         .addFilter(
             (sender, _, message) ->
-                sender.getBank() == 0
-                        && message instanceof SyncMessage.BlockRequest request
-                        && request.ids().contains(id)
+                sender.getBank() == bank && listRequestedIds(message).contains(id)
                     ? Verdict.DROP
                     : Verdict.DELIVER);
+  }
+
+  private static List<BlockId> listRequestedIds(Message message) {
+    return switch (message) {
+      case SyncMessage.BlockRequest request -> request.ids();
+      case SyncMessage.ContentRequest request -> request.ids();
+      default -> List.of();
+    };
   }
 
   private boolean isReplaying(int bank) {

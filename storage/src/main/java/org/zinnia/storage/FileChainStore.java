@@ -15,6 +15,7 @@ import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -183,11 +184,32 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   @Override
   public void putBlock(BlockId id, FullBlock block) {
+    if (block.isContentOnly() || block.getHeader().hasFlag(BlockHeader.REPLAY)) {
+      appendBlock(
+          id,
+          block,
+          LogRecord.Type.COMPACT_BLOCK,
+          payload -> payload.write(CompactBlock.encodeLossless(block)));
+    } else {
+      appendBlock(id, block, LogRecord.Type.BLOCK, block);
+    }
+  }
+
+  @Override
+  public void putBlock(BlockId id, FullBlock block, CompactBlock encoded) {
+    appendBlock(id, block, LogRecord.Type.COMPACT_BLOCK, encoded);
+  }
+
+  @Override
+  public boolean hasWholeBlock(BlockId id) {
+    return blocks.hasWholeBlock(id);
+  }
+
+  private void appendBlock(BlockId id, FullBlock block, LogRecord.Type type, Encodable encoded) {
     StoreWriter output = getWriter();
-    if (blocks.findBlock(id) == null) {
+    if (!(block.isContentOnly() || blocks.hasWholeBlock(id)) || blocks.findBlock(id) == null) {
       int damagedSegment = blocks.findDamagedSegment(id);
-      LogRecord record =
-          output.appendRecord(LogRecord.Type.BLOCK, payload -> payload.write(id).write(block));
+      LogRecord record = output.appendRecord(type, payload -> payload.write(id).write(encoded));
       blocks.addBlock(id, block, record);
       updateIndex(() -> chain.restoreEntries(id, block));
       if (damagedSegment >= 0) {

@@ -148,9 +148,9 @@ final class LogRecovery {
                   + " has another chain id or format version");
         }
       }
-      case BLOCK -> {
+      case BLOCK, COMPACT_BLOCK -> {
         BlockId id = BlockId.read(reader);
-        FullBlock block = FullBlock.read(reader);
+        FullBlock block = record.readBlock(reader);
         blocks.addBlock(id, block, record);
         chain.restoreEntries(id, block);
       }

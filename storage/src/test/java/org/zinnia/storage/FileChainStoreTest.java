@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -254,6 +255,30 @@ class FileChainStoreTest {
     }
     openStore().close();
     assertThat(directory.resolve("reserve")).doesNotExist();
+  }
+
+  @Test
+  void replacesAContentOnlyBlockByTheWholeOneButNeverTheReverse() throws IOException {
+    FullBlock whole = TestData.createBlock(0);
+    BlockId id = TestData.computeId(whole);
+    try (FileChainStore store = openStore()) {
+      store.putBlock(id, whole.retainResults());
+      store.commitBlock(id, whole.retainResults());
+    }
+    try (FileChainStore store = openStore()) {
+      assertThat(store.hasBlock(id)).isTrue();
+      assertThat(store.hasWholeBlock(id)).isFalse();
+      assertThat(store.getBlock(id).isContentOnly()).isTrue();
+      assertThat(store.findEntryHeight(TestData.GATEWAY_ID, 0)).isZero();
+      store.sealSegment();
+      store.putBlock(id, whole);
+      store.putBlock(id, whole.retainResults());
+      assertThat(store.getBlock(id).encode()).isEqualTo(whole.encode());
+    }
+    try (FileChainStore store = openStore()) {
+      assertThat(store.hasWholeBlock(id)).isTrue();
+      assertThat(store.getBlock(id).encode()).isEqualTo(whole.encode());
+    }
   }
 
   private FileChainStore openStore() throws IOException {

@@ -3,14 +3,18 @@ package org.zinnia.cli.audit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.ThrottledProgress;
 import org.zinnia.cli.option.LogOptions;
 import org.zinnia.cli.option.OperatorOptions;
+import org.zinnia.consensus.sync.SignatureGap;
 import org.zinnia.history.audit.BundleExporter;
 import org.zinnia.history.audit.StoredChain;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.RecordMapper;
@@ -95,6 +99,8 @@ public final class IncidentCommand extends BaseCommand {
       },
       footer = "  zinnia incident export 0 incident-0.bundle --config bank0/node.toml")
   static final class Export extends BaseCommand {
+    private static final int SIGNATURE_POLL_COUNT = 60;
+    private static final Duration SIGNATURE_POLL_INTERVAL = Duration.ofSeconds(2);
     private static final String EXCLUDED_ADVICE =
         "ask any other bank for the bundle, which 'zinnia verify' checks without trusting it, or export it from the clean machine that you prepare for the readmission";
 
@@ -107,7 +113,8 @@ public final class IncidentCommand extends BaseCommand {
     @Mixin private LogOptions log;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
+      waitForSignatures();
       try (StoredChain chain = log.openChain();
           PendingFile output = new PendingFile(file)) {
         BundleExporter.Result result = writeBundle(chain, output);
@@ -125,6 +132,22 @@ public final class IncidentCommand extends BaseCommand {
                 + file
                 + " --genesis genesis.json --reversals-dir reversals");
         return ExitCodes.SUCCESS;
+      }
+    }
+
+    /** Waits while the log grows, because only a running node backfills. */
+    private void waitForSignatures() throws IOException, InterruptedException {
+      BlockId previousTip = null;
+      for (int pollCount = 0; pollCount < SIGNATURE_POLL_COUNT; pollCount++) {
+        try (StoredChain chain = log.openChain()) {
+          BlockId tip = chain.store().getCommittedTip();
+          if (!new SignatureGap(chain.store()).isOpen() || Objects.equals(tip, previousTip)) {
+            return;
+          }
+          previousTip = tip;
+        }
+        printProgress("Waiting for the node to fetch the signatures of the other branch");
+        Thread.sleep(SIGNATURE_POLL_INTERVAL);
       }
     }
 

@@ -156,10 +156,16 @@ public final class LogCommand extends BaseCommand {
                 .put("epoch", result.epoch())
                 .put("entry_count", result.entryCount())
                 .put("checkpoint_height", result.checkpointHeight())
+                .put("content_only_block_count", result.contentOnlyCount())
                 .put("final_height", result.finality().finalHeight())
                 .put("finality", result.finality().getVerdict(result.tip().height()).name()),
-            "VALID log: %d entries up to height %d in epoch %d, block %s."
+            "VALID log%s: %d entries up to height %d in epoch %d, block %s."
                 .formatted(
+                    result.contentOnlyCount() == 0
+                        ? ""
+                        : ", EXCEPT the entries' signatures of "
+                            + result.contentOnlyCount()
+                            + " blocks, which are not backfilled yet",
                     result.entryCount(),
                     result.tip().height(),
                     result.epoch(),

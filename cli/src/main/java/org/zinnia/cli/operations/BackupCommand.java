@@ -47,6 +47,7 @@ public final class BackupCommand extends BaseCommand {
               .put("bytes", summary.byteCount())
               .put("complete", coverage.isComplete())
               .put("lowest_height", coverage.lowestHeight())
+              .put("signature_gap_height", coverage.signatureGapHeight())
               .put("height", coverage.tipHeight())
               .put("incomplete_displaced_branch_count", coverage.incompleteBranchCount()),
           "%s %s: %d files, %d bytes. %s%s"

@@ -2,7 +2,9 @@ package org.zinnia.cli.operations;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.sync.SignatureGap;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
@@ -14,8 +16,13 @@ import org.zinnia.storage.FileChainStore;
  * background.
  *
  * @param incompleteBranchCount the displaced segments of the epoch records that lack a block
+ * @param signatureGapHeight the lowest height at which blocks may be content-only, or null
  */
-record BackupCoverage(long lowestHeight, long tipHeight, long incompleteBranchCount) {
+record BackupCoverage(
+    long lowestHeight,
+    long tipHeight,
+    long incompleteBranchCount,
+    @Nullable Long signatureGapHeight) {
   static BackupCoverage read(Path directory) throws IOException {
     try (FileChainStore store = FileChainStore.openReadOnly(directory)) {
       BlockId tip = store.getCommittedTip();
@@ -25,17 +32,24 @@ record BackupCoverage(long lowestHeight, long tipHeight, long incompleteBranchCo
               .filter(segment -> !isStored(store, segment))
               .count();
       return new BackupCoverage(
-          store.getLowestHeight(), tip == null ? 0 : tip.height(), incompleteBranchCount);
+          store.getLowestHeight(),
+          tip == null ? 0 : tip.height(),
+          incompleteBranchCount,
+          new SignatureGap(store).findLowestHeight());
     }
   }
 
   boolean isComplete() {
-    return lowestHeight == 0 && incompleteBranchCount == 0;
+    return lowestHeight == 0 && incompleteBranchCount == 0 && signatureGapHeight == null;
   }
 
   String describe() {
     if (isComplete()) {
       return "It has the blocks up to height " + tipHeight + ".";
+    }
+    if (lowestHeight == 0 && incompleteBranchCount == 0) {
+      return "It is INCOMPLETE: it has every result up to height %d, but blocks from height %d on may lack their entries' signatures. A restored node fetches them from its peers."
+          .formatted(tipHeight, signatureGapHeight);
     }
     return "It is INCOMPLETE: it has the blocks of heights %d to %d, and lacks blocks of %d displaced branches. A restored node fetches the rest from its peers."
         .formatted(lowestHeight, tipHeight, incompleteBranchCount);

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
@@ -21,8 +22,19 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  * is ever deleted.
  */
 public interface ChainStore extends BlockSource {
-  /** Stores a block of any branch. Does nothing if it is already stored and intact. */
+  /**
+   * Stores a block of any branch. Does nothing if it is already stored and intact, unless a whole
+   * block replaces a content-only one.
+   */
   void putBlock(BlockId id, FullBlock block);
+
+  /** Like {@link #putBlock}, for a caller that has {@code block} as {@code encoded} too. */
+  default void putBlock(BlockId id, FullBlock block, CompactBlock encoded) {
+    putBlock(id, block);
+  }
+
+  /** Like {@link #hasBlock}, but false for a content-only block. */
+  boolean hasWholeBlock(BlockId id);
 
   /**
    * Returns whether the block is stored and no read has found it damaged. It reads only the index.

@@ -30,6 +30,9 @@ public interface ReplicaListener {
   /** The state, epoch, recovery phase, signing flag or delay of finality has changed. */
   default void onStatusChanged(ReplicaStatus status) {}
 
+  /** A recovery has reached a step, for the first time since the start of this process. */
+  default void onRecoveryStep(RecoveryStep step) {}
+
   /** A peer's message failed verification or exceeded a budget. This is never evidence. */
   default void onMessageRejected(PublicKey peer, String messageType, String reason) {}
 }

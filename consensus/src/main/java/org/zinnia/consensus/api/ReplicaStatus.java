@@ -16,6 +16,8 @@ import org.zinnia.protocol.committee.Committee;
  * @param checkpointMillis the time of the checkpoint's block, or 0
  * @param provenFaulty the banks with a proven key in any epoch and no seat under a newer key
  * @param lowestHeight the lowest stored height; above 0 during a backfill
+ * @param signatureGapHeight the lowest height at which a block may lack its entries' signatures,
+ *     which are backfilled after a recovery; null if none does
  * @param fetchedBytes the bytes of blocks and state fetched since the start
  */
 public record ReplicaStatus(
@@ -39,6 +41,7 @@ public record ReplicaStatus(
     BankSet provenFaulty,
     @Nullable Recovery recovery,
     long lowestHeight,
+    @Nullable Long signatureGapHeight,
     long fetchedBytes) {
 
   public enum Phase {

@@ -237,7 +237,9 @@ public final class BatchPool {
 
   private List<Batch> listPooledBatches(FullBlock block) {
     BlockHeader header = block.getHeader();
-    return header.epoch() == context.getEpoch() && !header.hasFlag(BlockHeader.REPLAY)
+    return header.epoch() == context.getEpoch()
+            && !header.hasFlag(BlockHeader.REPLAY)
+            && !block.isContentOnly()
         ? block.batches()
         : List.of();
   }

@@ -13,7 +13,10 @@ import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.BranchDownload;
+import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -72,6 +75,7 @@ public final class Committer {
   private final Executor executor;
   private final BlockFetcher fetcher;
   private final Listener listener;
+  private final RecoveryPreview preview;
 
   /** Targets that a higher one replaced. Each is compared with the chain when that reaches it. */
   private final Set<Certificate> skippedTargets = BoundedMap.createSet(SKIPPED_TARGET_COUNT);
@@ -88,6 +92,7 @@ public final class Committer {
     this.executor = executor;
     this.fetcher = fetcher;
     this.listener = listener;
+    preview = new RecoveryPreview(context, executor, fetcher, listener::getCheckpoint);
     store = context.getStore();
   }
 
@@ -146,6 +151,7 @@ public final class Committer {
     BlockId id = block.getHeader().computeId();
     releaseCertificate();
     skippedTargets.clear();
+    preview.cancel();
     store.putBlock(id, block);
     store.resetToCheckpoint(id, block, history);
     executor.loadSnapshot(snapshot, block.getHeader());
@@ -162,6 +168,14 @@ public final class Committer {
     target = null;
     highestTarget = null;
     winnerDownload = null;
+    preview.onRecord(context.getHistory().getRecords().getLast());
+  }
+
+  /** Starts in the background on what the running epoch change is expected to decide. */
+  public void expectPlan(ReplayPlan plan) {
+    if (isReconciled()) {
+      preview.expectPlan(plan);
+    }
   }
 
   /** Returns the highest commit certificate whose block is committed. */
@@ -220,6 +234,10 @@ public final class Committer {
       highestTarget = current.equals(highestTarget) ? null : highestTarget;
     }
     skippedTargets.removeIf(this::compareSkippedTarget);
+    if (isReconciled() && !isFrozen && executor.deriveReplayBlock()) {
+      remainingWork = 0;
+    }
+    preview.runTasks();
     return remainingWork <= 0;
   }
 
@@ -290,9 +308,9 @@ public final class Committer {
 
   private void reconcile() {
     if (winnerDownload == null) {
-      winnerDownload =
-          fetcher.getDownload(
-              context.getHistory().getStartHeader(context.getEpoch()).computeId(), BankSet.EMPTY);
+      Decision decision = context.getHistory().getRecords().getLast().decision();
+      BlockId winnerId = decision.winner().computeId();
+      winnerDownload = fetcher.getDownload(winnerId, decision.findSigners(winnerId));
     }
     BranchDownload download = winnerDownload;
     Branch branch = download.pollHeaders();
@@ -300,7 +318,7 @@ public final class Committer {
       return;
     }
     if (branch.contains(executor.getCommittedId())
-        || (download.pollBlocks() != null && rollBack(branch.forkHeight()))) {
+        || (download.pollBlocks() != null && leaveBranch(branch))) {
       if (commitBranch(download, branch) && beginEpochs()) {
         winnerDownload = null;
         listener.onCommitCertified();
@@ -320,7 +338,7 @@ public final class Committer {
           branch.getHeight() - id.height() < SNAPSHOT_DISTANCE || listener.isHighestCheckpoint(id);
       if (!executor.isExecuted(id) && !executor.executeStoredBlock(id, needsSnapshot)) {
         if (!context.isBacklogged()) {
-          fetcher.requestBlocks(List.of(id), BankSet.EMPTY);
+          fetcher.requestContent(List.of(id), BankSet.EMPTY);
         }
         return false;
       }
@@ -334,6 +352,33 @@ public final class Committer {
     store.commitBlock(executed.id(), executed.block());
     remainingWork -= BLOCK_COST + executed.block().getOutcomes().length;
     listener.onBlockCommitted(executed);
+  }
+
+  /** Returns true once the committed tip is on {@code winner}. */
+  private boolean leaveBranch(Branch winner) {
+    BlockHeader fork = winner.getHeader(winner.forkHeight());
+    // The preview keeps no state of a checkpoint, and the winner can have a certified one.
+    if (fork == null
+        || context.getHistory().getRecords().getLast().decision().findAttestedHeight()
+            > fork.height()) {
+      preview.cancel();
+    }
+    if (fork == null || !preview.isExecutingWinner()) {
+      return rollBack(winner.forkHeight());
+    }
+    Ledger ledger = preview.takeWinnerLedger();
+    if (ledger != null) {
+      executor.adoptWinner(ledger, winner, fork);
+      cutChain(fork.height());
+    }
+    return ledger != null;
+  }
+
+  private void cutChain(long height) {
+    releaseCertificate();
+    store.rollBack(height);
+    fetcher.resetDownloads();
+    listener.onRolledBack(height);
   }
 
   /** Undoes committed blocks from the log; returns true once {@code height} is the tip. */
@@ -367,10 +412,7 @@ public final class Committer {
     }
     long newHeight = executor.getCommittedId().height();
     if (newHeight < oldHeight) {
-      releaseCertificate();
-      store.rollBack(newHeight);
-      fetcher.resetDownloads();
-      listener.onRolledBack(newHeight);
+      cutChain(newHeight);
     }
     return newHeight == height;
   }
@@ -386,15 +428,30 @@ public final class Committer {
       if (!decision.winner().equals(executor.getCommittedHeader())) {
         return true;
       }
+      RuleVersion rules = RuleVersion.of(record.blockProof().header());
       boolean isComplete = true;
       for (DisplacedSegment segment : decision.displaced()) {
-        isComplete &= fetcher.getDownload(segment.tip(), BankSet.EMPTY).pollBlocks() != null;
+        Branch branch =
+            fetcher.getDownload(segment.tip(), decision.findSigners(segment.tip())).pollBlocks();
+        isComplete &= branch != null && (rules == RuleVersion.CURRENT || pollWholeBlocks(branch));
       }
-      if (!isComplete || !executor.tryBeginEpoch(record)) {
+      if (!isComplete || preview.isReplayBusy()) {
+        return false;
+      }
+      ReplayCopy replay = preview.takeReplay();
+      if (replay != null) {
+        executor.beginEpoch(replay);
+      } else if (!executor.tryBeginEpoch(record)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean pollWholeBlocks(Branch branch) {
+    List<BlockId> ids = branch.suffix().stream().filter(id -> !store.hasWholeBlock(id)).toList();
+    fetcher.requestWholeBlocks(ids, BankSet.EMPTY);
+    return ids.isEmpty();
   }
 
   private void resetToGenesis() {

@@ -12,6 +12,7 @@ import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
@@ -25,10 +26,13 @@ import org.zinnia.protocol.hash.MerkleTree;
 /**
  * Keeps the ledger at the head of one chain: the committed chain and then a stack of speculative
  * blocks. Switching branches undoes the stack down to the shared block.
+ *
+ * <p>In a recovery the ledger can be ahead of the head: by derived replay blocks, or by a winner
+ * that a {@link RecoveryPreview} has executed.
  */
 public final class Executor {
   /** A rewind holds its blocks in memory and executes them in one step: about 70 MB and 0.4 s. */
-  private static final int REWIND_ENTRY_COUNT = 600_000;
+  static final int REWIND_ENTRY_COUNT = 600_000;
 
   private static final int REWIND_BLOCK_COUNT = 1_024;
 
@@ -37,6 +41,10 @@ public final class Executor {
   private final BatchPool pool;
   private final BlockFetcher fetcher;
   private final ArrayDeque<ExecutedBlock> speculativeBlocks = new ArrayDeque<>();
+
+  /** The replay blocks that the ledger has executed above the head. */
+  private final ArrayDeque<DerivedBlock> derivedBlocks = new ArrayDeque<>();
+
   private final LedgerSnapshot genesisSnapshot;
   private Ledger ledger;
   private ReplayGuard replayGuard;
@@ -45,6 +53,9 @@ public final class Executor {
   private MerkleFrontier committedHistory;
   private long snapshotHeight;
   private @Nullable String divergence;
+
+  /** The winner whose state the ledger has, until its last block is pushed. */
+  private @Nullable Branch executedWinner;
 
   /** Starts at the genesis block, without touching the store. */
   public Executor(ReplicaContext context, BatchPool pool, BlockFetcher fetcher) {
@@ -92,9 +103,14 @@ public final class Executor {
 
   /** Returns whether the replay queue is not empty as of the committed tip. */
   public boolean isReplaying() {
-    return ledger.isReplaying()
+    return isReplayingAtHead()
         || (!speculativeBlocks.isEmpty()
             && speculativeBlocks.getFirst().block().getHeader().hasFlag(BlockHeader.REPLAY));
+  }
+
+  /** Returns whether the next block on the head is a replay block. */
+  public boolean isReplayingAtHead() {
+    return !derivedBlocks.isEmpty() || ledger.isReplaying();
   }
 
   BlockId getHeadId() {
@@ -133,6 +149,8 @@ public final class Executor {
   void loadSnapshot(LedgerSnapshot snapshot, BlockHeader header) {
     ledger = Ledger.fromSnapshot(snapshot, context.getVerifier(), ledger.getGatewayKeys());
     replayGuard = new ReplayGuard(store, fetcher);
+    derivedBlocks.clear();
+    executedWinner = null;
     speculativeBlocks.clear();
     snapshotHeight = header.height();
     divergence = null;
@@ -144,8 +162,52 @@ public final class Executor {
    * while a block that the replay needs is being fetched.
    */
   boolean tryBeginEpoch(EpochRecord record) {
-    undoAbove(committedId.height());
+    undoUncommittedBlocks();
     return replayGuard.tryRunStep(() -> ledger.beginEpoch(record, store));
+  }
+
+  /** Starts the epoch after the committed tip with the replay that was prepared for its record. */
+  void beginEpoch(ReplayCopy replay) {
+    replaceLedger(replay.getLedger());
+    replay.pollNewBlocks().forEach(this::hashInBackground);
+    derivedBlocks.addAll(replay.getBlocks());
+  }
+
+  /**
+   * Makes {@code fork} the committed tip, and takes the state after {@code winner}. The blocks
+   * between them are then pushed without being executed.
+   */
+  void adoptWinner(Ledger winnerLedger, Branch winner, BlockHeader fork) {
+    replaceLedger(winnerLedger);
+    executedWinner = winner.getHeight() > fork.height() ? winner : null;
+    snapshotHeight = winner.getHeight();
+    setCommittedHeader(fork);
+  }
+
+  /** Executes one more replay block ahead of the proposals. Returns false if none is due. */
+  boolean deriveReplayBlock() {
+    if (divergence != null
+        || !ledger.isReplaying()
+        || !ledger.isReplayPrepared()
+        || speculativeBlocks.size() + derivedBlocks.size() >= ReplayWait.WINDOW_BLOCK_COUNT
+        || !replayGuard.tryRunStep(ledger::getReplayBatches)) {
+      return false;
+    }
+    derivedBlocks.addLast(DerivedBlock.execute(ledger));
+    hashInBackground(derivedBlocks.getLast());
+    return true;
+  }
+
+  /** Returns the replay block that follows the head. {@link #prepareNextBlock} has succeeded. */
+  DerivedBlock getNextReplayBlock() {
+    if (derivedBlocks.isEmpty()) {
+      derivedBlocks.addLast(DerivedBlock.execute(ledger));
+    }
+    return derivedBlocks.getFirst();
+  }
+
+  void hashInBackground(DerivedBlock block) {
+    context.getEnvironment().runInBackground(block::getSummary, _ -> {});
   }
 
   /**
@@ -153,7 +215,9 @@ public final class Executor {
    * replay needs is being fetched.
    */
   boolean prepareNextBlock() {
-    return !ledger.isReplaying() || replayGuard.tryRunStep(ledger::getReplayBatches);
+    return !derivedBlocks.isEmpty()
+        || !ledger.isReplaying()
+        || replayGuard.tryRunStep(ledger::getReplayBatches);
   }
 
   /** Returns whether it took a step of {@link Ledger#prepareReplay}. */
@@ -165,6 +229,7 @@ public final class Executor {
   /** Undoes the speculative blocks above {@code height}. */
   void undoAbove(long height) {
     while (!speculativeBlocks.isEmpty() && getHeadId().height() > height) {
+      undoDerivedBlocks();
       FullBlock block = speculativeBlocks.removeLast().block();
       ledger.undo(block.batches(), block.getOutcomes());
       pool.onBlockUndone(block);
@@ -189,18 +254,18 @@ public final class Executor {
       divergence = "the certified block at height " + id.height() + " has a wrong history root";
       return false;
     }
-    byte[] outcomes = ledger.executeCertified(block);
-    if (!Arrays.equals(outcomes, block.getOutcomes())) {
-      ledger.undo(block.batches(), outcomes);
+    boolean isAhead = executedWinner != null;
+    if (!tryApplyBlock(id, block)) {
       divergence = "local execution disagrees with the certified block at height " + id.height();
       return false;
     }
-    pushBlock(id, block, null, needsSnapshot);
+    pushBlock(id, block, null, needsSnapshot && !isAhead);
     return true;
   }
 
-  /** Records a block that the ledger has just executed on top of the head. */
+  /** Records the block that follows the head, which the ledger has executed. */
   void pushBlock(BlockId id, FullBlock block, @Nullable MerkleTree results, boolean needsSnapshot) {
+    derivedBlocks.pollFirst();
     LedgerSnapshot snapshot =
         needsSnapshot && block.getHeader().isCheckpoint() ? ledger.takeSnapshot() : null;
     speculativeBlocks.addLast(
@@ -221,7 +286,7 @@ public final class Executor {
 
   /** Undoes the committed tip, which is {@code block}. */
   void undoCommittedBlock(FullBlock block, BlockHeader parent) {
-    undoAbove(committedId.height());
+    undoUncommittedBlocks();
     ledger.undo(block.batches(), block.getOutcomes());
     setCommittedHeader(parent);
   }
@@ -256,6 +321,42 @@ public final class Executor {
     loadSnapshot(checkpoint.snapshot(), target);
     blocks.forEach(block -> ledger.executeCertified(block));
     snapshotHeight = start.height();
+  }
+
+  /** Returns false, and leaves the ledger as it is, unless it gives the block's outcomes. */
+  private boolean tryApplyBlock(BlockId id, FullBlock block) {
+    Branch winner = executedWinner;
+    if (winner != null) {
+      executedWinner = id.height() < winner.getHeight() ? winner : null;
+      return winner.contains(id);
+    }
+    if (!derivedBlocks.isEmpty()) {
+      return derivedBlocks.getFirst().getSummary().payload().equals(block.block().payload());
+    }
+    byte[] outcomes = ledger.executeCertified(block);
+    boolean isEqual = Arrays.equals(outcomes, block.getOutcomes());
+    if (!isEqual) {
+      ledger.undo(block.batches(), outcomes);
+    }
+    return isEqual;
+  }
+
+  private void replaceLedger(Ledger nextLedger) {
+    undoUncommittedBlocks();
+    nextLedger.moveGatewayKeys(ledger.getGatewayKeys());
+    ledger = nextLedger;
+    replayGuard = new ReplayGuard(store, fetcher);
+  }
+
+  private void undoUncommittedBlocks() {
+    undoDerivedBlocks();
+    undoAbove(committedId.height());
+  }
+
+  private void undoDerivedBlocks() {
+    while (!derivedBlocks.isEmpty()) {
+      derivedBlocks.removeLast().undo(ledger);
+    }
   }
 
   private void setCommittedHeader(BlockHeader header) {

@@ -18,8 +18,8 @@ import org.zinnia.consensus.engine.InstanceChain;
 import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.BranchDownload;
-import org.zinnia.ledger.Ledger;
 import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -27,6 +27,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -44,7 +45,11 @@ public final class MainChain implements InstanceChain {
   /** Beyond this many uncommitted blocks a leader adds only an empty one to start its view. */
   private static final int UNCOMMITTED_BLOCK_LIMIT = 4 * BlockSlot.PIPELINE_WINDOW;
 
-  private record BuiltBlock(FullBlock block, MerkleTree results) {}
+  /**
+   * A replay block has no {@code results}, which would double its memory, and is {@code encoded}.
+   */
+  private record BuiltBlock(
+      FullBlock block, @Nullable MerkleTree results, @Nullable CompactBlock encoded) {}
 
   private final ReplicaContext context;
   private final Executor executor;
@@ -128,7 +133,7 @@ public final class MainChain implements InstanceChain {
 
   @Override
   public boolean hasBacklog() {
-    return executor.getLedger().isReplaying() || selector.isLastBlockFull();
+    return executor.isReplayingAtHead() || selector.isLastBlockFull();
   }
 
   @Override
@@ -167,7 +172,7 @@ public final class MainChain implements InstanceChain {
     if (!isReady()) {
       return Validity.PENDING;
     }
-    if (context.getStore().hasBlock(id)) {
+    if (context.getStore().hasWholeBlock(id)) {
       return moveHead(id, block.justify());
     }
     Validity parentValidity = moveHead(header.getParentId(), block.justify());
@@ -213,12 +218,13 @@ public final class MainChain implements InstanceChain {
     if (isOverLimit && !startsView(slot)) {
       return null;
     }
-    Ledger ledger = executor.getLedger();
-    List<Batch> batches =
-        ledger.isReplaying()
-            ? ledger.getReplayBatches()
-            : isOverLimit ? List.of() : selectBatches(slot);
-    if (batches.isEmpty() && !isDue && !ledger.isReplaying()) {
+    if (executor.isReplayingAtHead()) {
+      BuiltBlock built = buildReplayBlock(slot);
+      storeBlock(built.block.getHeader().computeId(), built);
+      return built.block.block().omitPayload();
+    }
+    List<Batch> batches = isOverLimit ? List.of() : selectBatches(slot);
+    if (batches.isEmpty() && !isDue) {
       return null;
     }
     boolean isCheckpointDue =
@@ -281,7 +287,8 @@ public final class MainChain implements InstanceChain {
   /** Returns false while the block or what its replay needs is unreadable. */
   private boolean validateStoredBlock(BlockId id) {
     FullBlock stored = context.getStore().getBlock(id);
-    if (stored == null) {
+    if (stored == null || stored.isContentOnly()) {
+      fetcher.requestWholeBlocks(List.of(id), BankSet.EMPTY);
       return false;
     }
     executor.undoAbove(id.height() - 1);
@@ -304,7 +311,7 @@ public final class MainChain implements InstanceChain {
         context.getEpoch());
     BlockSlot slot = BlockSlot.of(block);
     slot.verifyPosition(executor.getHeadHeader(), this);
-    boolean isReplay = executor.getLedger().isReplaying();
+    boolean isReplay = executor.isReplayingAtHead();
     if (!isReplay) {
       pool.verifyPayload(block.getEntryPayload(), id.height());
     }
@@ -313,16 +320,19 @@ public final class MainChain implements InstanceChain {
     if ((isOverUncommittedLimit() && !isExempt) || !executor.prepareNextBlock()) {
       return Validity.PENDING;
     }
-    List<Batch> batches = isReplay ? executor.getLedger().getReplayBatches() : batchSource.get();
+    List<Batch> batches = isReplay ? List.of() : batchSource.get();
     if (batches == null) {
       return Validity.PENDING;
     }
     if (!isReplay && !refresher.pollVerdicts(batches)) {
       return Validity.VERIFYING;
     }
-    BuiltBlock built = executeBlock(slot, batches, header.isCheckpoint());
+    BuiltBlock built =
+        isReplay ? buildReplayBlock(slot) : executeBlock(slot, batches, header.isCheckpoint());
     if (!built.block.getHeader().equals(header)) {
-      executor.getLedger().undo(batches, built.block.getOutcomes());
+      if (!isReplay) {
+        executor.getLedger().undo(batches, built.block.getOutcomes());
+      }
       throw new InvalidDataException(
           "the header at height " + id.height() + " differs from the recomputed one");
     }
@@ -336,9 +346,7 @@ public final class MainChain implements InstanceChain {
 
   private boolean isOverUncommittedLimit() {
     return executor.getHeadHeader().height() - getCommittedHeight()
-        >= (executor.getLedger().isReplaying()
-            ? ReplayWait.WINDOW_BLOCK_COUNT
-            : UNCOMMITTED_BLOCK_LIMIT);
+        >= (executor.isReplayingAtHead() ? ReplayWait.WINDOW_BLOCK_COUNT : UNCOMMITTED_BLOCK_LIMIT);
   }
 
   private List<Batch> selectBatches(BlockSlot slot) {
@@ -378,16 +386,12 @@ public final class MainChain implements InstanceChain {
   private BuiltBlock executeBlock(
       BlockSlot slot, List<Batch> batches, boolean isCheckpointRequested) {
     BlockHeader parent = executor.getHeadHeader();
-    boolean isReplay = executor.getLedger().isReplaying();
     byte[] outcomes = executor.getLedger().execute(batches);
     MerkleTree results = ResultsTree.build(batches, outcomes);
     boolean isCheckpoint =
-        !isReplay
-            && (isCheckpointRequested
-                || parent.height() + 1 - parent.checkpointHeight() >= CHECKPOINT_DISTANCE);
-    int flags =
-        (isReplay ? BlockHeader.REPLAY : 0)
-            | (rotatesAdminKey(batches, outcomes) ? BlockHeader.ROTATES_ADMIN_KEY : 0);
+        isCheckpointRequested
+            || parent.height() + 1 - parent.checkpointHeight() >= CHECKPOINT_DISTANCE;
+    int flags = computeFlags(batches, outcomes);
     EntryPayload payload =
         new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
     BlockSlot.Content content =
@@ -395,30 +399,45 @@ public final class MainChain implements InstanceChain {
             payload, results.getRoot(), results.getLeafCount(), isCheckpoint, flags);
     return new BuiltBlock(
         new FullBlock(slot.createBlock(parent, executor.getHeadHistory(), this, content), batches),
-        results);
+        results,
+        null);
   }
 
-  private static boolean rotatesAdminKey(List<Batch> batches, byte[] outcomes) {
+  private BuiltBlock buildReplayBlock(BlockSlot slot) {
+    DerivedBlock derived = executor.getNextReplayBlock();
+    DerivedBlock.Summary summary = derived.getSummary();
+    int flags =
+        BlockHeader.REPLAY | computeFlags(derived.getBatches(), summary.payload().outcomes());
+    BlockSlot.Content content =
+        new BlockSlot.Content(
+            summary.payload(), summary.resultsRoot(), summary.resultCount(), false, flags);
+    Block block =
+        slot.createBlock(executor.getHeadHeader(), executor.getHeadHistory(), this, content);
+    return new BuiltBlock(
+        new FullBlock(block, derived.getBatches()), null, summary.encoder().apply(block));
+  }
+
+  private static int computeFlags(List<Batch> batches, byte[] outcomes) {
     int position = 0;
     for (Batch batch : batches) {
       for (int index = 0; index < batch.getEntryCount(); index++, position++) {
         if (batch.getOperationKind(index) == Operation.ROTATE_ADMIN_KEY
             && outcomes[position] == Outcome.APPLIED.getCode()) {
-          return true;
+          return BlockHeader.ROTATES_ADMIN_KEY;
         }
       }
     }
-    return false;
+    return 0;
   }
 
   private void storeBlock(BlockId id, BuiltBlock built) {
     BlockHeader header = built.block.getHeader();
-    context.getStore().putBlock(id, built.block);
-    executor.pushBlock(
-        id,
-        built.block,
-        built.results,
-        checkpointFilter.admitBlock(header, context.getTimeMillis()));
+    if (built.encoded == null) {
+      context.getStore().putBlock(id, built.block);
+    } else {
+      context.getStore().putBlock(id, built.block, built.encoded);
+    }
+    executor.pushBlock(id, built.block, built.results, checkpointFilter.admitBlock(header, context.getTimeMillis()));
     if (header.isCheckpoint()) {
       lastCheckpointMillis = context.getTimeMillis();
     }

@@ -46,7 +46,8 @@ final class ReplayGuard {
     BlockId id = missingBlock.findBlockId(store);
     // Without an id the block is below the lowest stored height, and the backfill brings it.
     if (id != null) {
-      fetcher.requestBlocks(List.of(id), BankSet.EMPTY);
+      // A replay under the original rules also lacks a block that is content-only.
+      fetcher.requestWholeBlocks(List.of(id), BankSet.EMPTY);
     }
     return id != null && store.hasBlock(id);
   }

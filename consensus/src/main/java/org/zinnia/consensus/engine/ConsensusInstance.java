@@ -266,7 +266,7 @@ public final class ConsensusInstance {
 
   /** Returns the block with a verified justify certificate, which is also applied. */
   private Block verifyBlock(Block block) {
-    block.verifyStructure();
+    block.verifyProposal();
     Certificate justify =
         block.justify() == null ? null : verifyAndApply(block.justify()).certificate();
     return new Block(block.header(), block.payload(), justify);

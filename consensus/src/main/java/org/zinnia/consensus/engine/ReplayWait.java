@@ -15,8 +15,8 @@ import org.zinnia.protocol.committee.Committee;
  * reconcile, and cannot pace the replay at one block for each deadline.
  */
 public final class ReplayWait {
-  /** The most uncommitted replay blocks. Each replica holds 6 MB for one until it commits. */
-  public static final int WINDOW_BLOCK_COUNT = 16;
+  /** The most uncommitted replay blocks. Each replica holds up to 5 MB for one until it commits. */
+  public static final int WINDOW_BLOCK_COUNT = 48;
 
   private final ReplicaContext context;
 

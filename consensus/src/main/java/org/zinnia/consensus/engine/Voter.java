@@ -163,7 +163,8 @@ final class Voter {
     if (validity == InstanceChain.Validity.VALID) {
       ownTime.recordExecution(block, startMillis);
       fetcher.retainBlock(id, block);
-      remainingEntryCount -= block.getEntryPayload().outcomes().length;
+      remainingEntryCount -=
+          Math.max(header.resultCount(), block.getEntryPayload().outcomes().length);
       if (!header.hasFlag(BlockHeader.LAST_IN_VIEW) || pacemaker.permitsLastBlock()) {
         signer.signPrepare(header, chain, publishVote);
       }

@@ -1,6 +1,7 @@
 package org.zinnia.consensus.message;
 
 import java.util.List;
+import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -31,7 +32,9 @@ public sealed interface SyncMessage extends Message {
         new MessageType(20, ChunkRequest.class, ChunkRequest::read),
         new MessageType(21, ChunkResponse.class, ChunkResponse::read),
         new MessageType(22, AncestorRequest.class, AncestorRequest::read),
-        new MessageType(23, AncestorResponse.class, AncestorResponse::read));
+        new MessageType(23, AncestorResponse.class, AncestorResponse::read),
+        new MessageType(80, ContentRequest.class, ContentRequest::read),
+        new MessageType(81, ContentResponse.class, ContentResponse::read));
   }
 
   /** Asks for the header of {@code tip} and those of its ancestors, {@code count} in all. */
@@ -91,6 +94,45 @@ public sealed interface SyncMessage extends Message {
     @Override
     public boolean isBulk() {
       return true;
+    }
+  }
+
+  /** Asks for main-chain blocks. Those of epochs below {@code wholeEpoch} may be content-only. */
+  record ContentRequest(List<BlockId> ids, int wholeEpoch) implements SyncMessage {
+    static ContentRequest read(ByteReader reader) {
+      return new ContentRequest(
+          reader.readList("ids", MAXIMUM_BLOCK_COUNT, BlockId::read), reader.readEpoch());
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeList(ids).writeInt(wholeEpoch);
+    }
+  }
+
+  /**
+   * Like {@link BlockResponse}. It also answers a {@link BlockRequest} whose first block the sender
+   * holds content-only.
+   */
+  record ContentResponse(BlockId firstId, List<CompactBlock> blocks) implements SyncMessage {
+    static ContentResponse read(ByteReader reader) {
+      return new ContentResponse(
+          BlockId.read(reader), reader.readList("blocks", MAXIMUM_BLOCK_COUNT, CompactBlock::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(firstId).writeList(blocks);
+    }
+
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+
+    @Override
+    public Priority getPriority() {
+      return Priority.REQUIRED;
     }
   }
 

@@ -12,6 +12,8 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.evidence.ProofExtractor;
 import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -36,6 +38,9 @@ final class DecisionRules {
   private final Governance governance;
   private final ReportPool reports;
   private long sufficientSinceMillis = Long.MAX_VALUE;
+  private List<Report> predictingReports = List.of();
+  private @Nullable Decision expectedDecision;
+  private boolean hasValidDecision;
 
   DecisionRules(
       ReplicaContext context,
@@ -63,6 +68,32 @@ final class DecisionRules {
       sufficientSinceMillis = Math.min(sufficientSinceMillis, context.getTimeMillis());
     }
     return isSufficient;
+  }
+
+  /**
+   * Returns the plan of the last valid decision, or else of one over all reports that are expected
+   * to become usable. It is only a hint.
+   */
+  @Nullable ReplayPlan predictPlan() {
+    List<Report> linked =
+        hasValidDecision ? predictingReports : reports.pollLinkedReports(proofs.getProvenSeats());
+    if (!linked.equals(predictingReports)) {
+      predictingReports = linked;
+      BranchSelection selection = reports.selectBranch(linked);
+      expectedDecision =
+          new Decision(
+              linked,
+              List.of(),
+              null,
+              selection.getWinner(),
+              selection.findDisplacedSegments(),
+              List.of());
+    }
+    return expectedDecision == null ? null : ReplayPlan.of(expectedDecision, RuleVersion.CURRENT);
+  }
+
+  boolean hasHadSufficientReports() {
+    return sufficientSinceMillis != Long.MAX_VALUE;
   }
 
   /** Returns null while reports, blocks or proofs are missing. */
@@ -93,7 +124,10 @@ final class DecisionRules {
       }
     }
     List<Proof> selectedProofs = proofs.selectCurrentProofs();
-    return deriveDecision(usable, selectedProofs, selectChange(usable, selectedProofs), selection);
+    Decision decision =
+        deriveDecision(usable, selectedProofs, selectChange(usable, selectedProofs), selection);
+    expectDecision(decision);
+    return decision;
   }
 
   /**
@@ -167,7 +201,15 @@ final class DecisionRules {
     InvalidDataException.require(
         derived == null || derived.equals(decision),
         "the decision's result does not follow from its reports");
+    expectDecision(derived);
     return derived != null;
+  }
+
+  private void expectDecision(@Nullable Decision valid) {
+    if (valid != null) {
+      expectedDecision = valid;
+      hasValidDecision = true;
+    }
   }
 
   /** Voters require the reports' highest change, unless a higher one or a proof excludes it. */

@@ -87,8 +87,13 @@ public final class DisplacedCommits {
 
   private boolean pollBlocks(Certificate certificate) {
     BranchDownload download = fetcher.getDownload(certificate);
-    if (download.pollBlocks() == null && !download.isRefuted()) {
+    Branch branch = download.pollBlocks();
+    if (branch == null && !download.isRefuted()) {
       return false;
+    }
+    // A report that the decision omits can have caused their download.
+    if (branch != null && !branch.suffix().stream().allMatch(context.getStore()::hasWholeBlock)) {
+      fetcher.getSignatureGap().addHeight(branch.forkHeight() + 1);
     }
     finished.add(certificate.statement());
     if (!download.isRefuted() && !Branch.isCommitted(fetcher, certificate.getBlockId())) {

@@ -20,6 +20,7 @@ import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.SnapshotFetcher;
+import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
@@ -44,11 +45,14 @@ public final class EpochChange {
   private final Signer signer;
   private final FrozenSeats frozenSeats;
   private final Committer committer;
+  private final BlockFetcher fetcher;
+  private final SnapshotFetcher snapshotFetcher;
   private final Ancestry committedChain;
   private final ProofPool proofs;
   private final Governance governance;
   private final ReportPool reports;
   private final DecisionBlocks blocks;
+  private final DecisionRules rules;
   private final DecisionChain chain;
   private final VoteMonitor monitor;
   private final ConsensusInstance consensus;
@@ -76,6 +80,8 @@ public final class EpochChange {
     signer = parts.signer;
     frozenSeats = parts.frozenSeats;
     committer = parts.committer;
+    fetcher = parts.fetcher;
+    snapshotFetcher = parts.snapshotFetcher;
     committedChain = Ancestry.ofCommittedChain(parts.fetcher);
     proofs = parts.proofs;
     governance = parts.governance;
@@ -83,8 +89,7 @@ public final class EpochChange {
     reports = new ReportPool(context, parts.fetcher, governance);
     blocks = new DecisionBlocks(context);
     monitor = new VoteMonitor(proofs);
-    DecisionRules rules =
-        new DecisionRules(context, parts.executor, parts.fetcher, proofs, governance, reports);
+    rules = new DecisionRules(context, parts.executor, parts.fetcher, proofs, governance, reports);
     chain =
         new DecisionChain(
             blocks, rules, () -> committer.isReconciled() && !parts.snapshotFetcher.isActive());
@@ -126,12 +131,21 @@ public final class EpochChange {
     return ownReport;
   }
 
+  public ReplicaStatus.Phase getPhase() {
+    return rule.isSufficient(collectSigners())
+        ? ReplicaStatus.Phase.DECIDING
+        : ReplicaStatus.Phase.REPORTING;
+  }
+
+  /** Returns whether the blocks of a sufficient set of reports have been stored. */
+  public boolean hasHeldBranches() {
+    return rules.hasHadSufficientReports();
+  }
+
   public ReplicaStatus.Recovery getProgress() {
-    BankSet frozen = collectFrozenSeats();
-    BankSet signers =
-        (rule.isSufficient(frozen) ? getReporters() : frozen).subtract(rule.provenSeats());
+    BankSet signers = collectSigners();
     return new ReplicaStatus.Recovery(
-        rule.isSufficient(signers) ? ReplicaStatus.Phase.DECIDING : ReplicaStatus.Phase.REPORTING,
+        getPhase(),
         signers,
         rule.committee().getSupermajority(),
         InstanceRules.forEpochChange(rule).activeSeats().subtract(signers),
@@ -161,6 +175,15 @@ public final class EpochChange {
     return blocks.onBlockResponse(response);
   }
 
+  /** Starts on the branch that caused the freeze, before the reports cite it. */
+  public void prefetchBranch(@Nullable Certificate conflict) {
+    if (conflict != null
+        && committer.isReconciled()
+        && getPhase() == ReplicaStatus.Phase.REPORTING) {
+      fetcher.getDownload(conflict).pollBlocks();
+    }
+  }
+
   /** Returns the epoch record once the decision is committed. */
   public @Nullable EpochRecord runTasks() {
     if (!isReportSigned && committer.isReconciled() && rule.isSufficient(collectFrozenSeats())) {
@@ -168,6 +191,11 @@ public final class EpochChange {
     }
     consensus.runTasks();
     detectShortage();
+    ReplayPlan plan =
+        committer.isReconciled() && !snapshotFetcher.isActive() ? rules.predictPlan() : null;
+    if (plan != null) {
+      committer.expectPlan(plan);
+    }
     BlockProof proof = chain.pollDecisionProof();
     Block block = proof == null ? null : blocks.getBlock(proof.header().computeId());
     if (proof == null || block == null || !(block.payload() instanceof Decision decision)) {
@@ -188,6 +216,11 @@ public final class EpochChange {
               .findWaiver(ReportPool.collectBanks(decision.reports()));
     }
     return new EpochRecord(decision, proof, countedProofs, governance.getChanges(), waiver);
+  }
+
+  private BankSet collectSigners() {
+    BankSet frozen = collectFrozenSeats();
+    return (rule.isSufficient(frozen) ? getReporters() : frozen).subtract(rule.provenSeats());
   }
 
   private BankSet collectFrozenSeats() {

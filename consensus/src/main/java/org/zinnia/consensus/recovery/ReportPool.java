@@ -119,6 +119,14 @@ final class ReportPool {
     return isHeld;
   }
 
+  /** Returns the reports whose branches are known by their headers. They may become usable. */
+  List<Report> pollLinkedReports(BankSet provenSeats) {
+    return reports.values().stream()
+        .filter(report -> provenSeats.containsAll(report.body().culprits()))
+        .filter(report -> report.body().getCertificates().stream().allMatch(this::isLinked))
+        .toList();
+  }
+
   long countRemainingBlocks() {
     return Stream.concat(reports.values().stream(), freshReports.values().stream())
         .flatMap(report -> report.body().getCertificates().stream())
@@ -127,7 +135,7 @@ final class ReportPool {
         .orElse(0);
   }
 
-  /** {@link #pollBlocks} has returned true for each of {@code selected}. */
+  /** The headers of all blocks that {@code selected} cite are held. */
   BranchSelection selectBranch(List<Report> selected) {
     BlockId startId = start.computeId();
     return new BranchSelection(
@@ -138,6 +146,13 @@ final class ReportPool {
             id.equals(startId)
                 ? new Branch(fetcher, id.height(), List.of())
                 : Objects.requireNonNull(fetcher.getDownload(id, BankSet.EMPTY).pollHeaders()));
+  }
+
+  private boolean isLinked(Certificate cited) {
+    Branch branch = fetcher.getDownload(cited).pollHeaders();
+    return branch != null
+        && branch.forkHeight() >= start.height()
+        && fetcher.getHeader(cited.getBlockId()) != null;
   }
 
   private boolean isHeld(Report report) {

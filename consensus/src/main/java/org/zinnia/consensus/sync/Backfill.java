@@ -9,27 +9,39 @@ import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
 
 /**
- * Fills in the history below a fetched checkpoint and the displaced blocks of all epochs, and
- * fetches again the blocks that turn out to be damaged.
+ * Fills in the history below a fetched checkpoint and the displaced blocks of all epochs, adds the
+ * signatures that a recovery left out, and fetches again the blocks that turn out to be damaged.
  */
 public final class Backfill {
+  private static final long MAXIMUM_SIGNATURE_DELAY_MILLIS = 30_000;
+
+  /** The whole blocks of this much content are one window of the backfill. */
+  private static final long NEGLIGIBLE_CONTENT_BYTES = 1 << 20;
+
   private final ReplicaContext context;
   private final BlockFetcher fetcher;
   private final HistoryDownload history;
   private final BlockRepair repair;
+  private final SignatureBackfill signatures;
   private final ArrayDeque<DisplacedSegment> displacedSegments = new ArrayDeque<>();
   private int queuedEpochCount;
   private long requestedChangeCount = -1;
+  private long recoveryStartMillis;
+  private long recoveryStartBytes;
+  private long signatureStartMillis = Long.MIN_VALUE;
 
   public Backfill(ReplicaContext context, BlockFetcher fetcher) {
     this.context = context;
     this.fetcher = fetcher;
+    recoveryStartMillis = context.getTimeMillis();
     history = new HistoryDownload(context, fetcher);
     repair = new BlockRepair(context, fetcher);
+    signatures = new SignatureBackfill(context, fetcher);
   }
 
   public void runTasks() {
     ChainStore store = context.getStore();
+    postponeSignatures();
     if (requestedChangeCount != fetcher.getChangeCount()) {
       requestedChangeCount = fetcher.getChangeCount();
       repair.requestBlocks();
@@ -37,7 +49,23 @@ public final class Backfill {
         history.requestBlocks();
       } else {
         requestDisplacedBlocks();
+        if (context.getTimeMillis() > signatureStartMillis && !fetcher.isRecovering()) {
+          signatures.requestBlocks();
+        }
       }
+    }
+  }
+
+  /** The backlog of an outage comes first. It is cleared within twice the outage. */
+  private void postponeSignatures() {
+    long nowMillis = context.getTimeMillis();
+    if (!fetcher.isRecovering()) {
+      recoveryStartMillis = nowMillis;
+      recoveryStartBytes = fetcher.getFetchedBytes();
+    } else if (fetcher.getFetchedBytes() - recoveryStartBytes > NEGLIGIBLE_CONTENT_BYTES) {
+      signatureStartMillis =
+          nowMillis
+              + Math.min(MAXIMUM_SIGNATURE_DELAY_MILLIS, 2 * (nowMillis - recoveryStartMillis));
     }
   }
 

@@ -1,14 +1,9 @@
 package org.zinnia.consensus.sync;
 
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
@@ -16,7 +11,6 @@ import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.protocol.block.Block;
@@ -24,7 +18,6 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
@@ -38,13 +31,7 @@ import org.zinnia.protocol.hash.Digest;
  * it adds the fetched headers to the store.
  */
 public final class BlockFetcher implements BlockSource {
-  /** Answers that await verification count too. */
-  private static final int MAXIMUM_BLOCK_REQUESTS = 40;
-
   private static final int MAXIMUM_HEADER_REQUESTS = 8;
-
-  /** About 2 MB. Half as much during a backfill. */
-  private static final int ENTRIES_PER_REQUEST = 16_384;
 
   /** About 400 MB. A replica that is further behind takes a checkpoint's state instead. */
   static final int MAXIMUM_HEADER_COUNT = 1 << 20;
@@ -56,19 +43,21 @@ public final class BlockFetcher implements BlockSource {
   private final SourceSelector selector;
   final AncestorFetcher ancestors;
   private final RequestTable<BlockId, BlockId> headerRequests;
-  private final RequestTable<BlockId, List<BlockId>> blockRequests;
+  private final BlockTransfers transfers;
+  private final SignatureGap signatureGap;
   private final Map<BlockId, BlockHeader> headers = new BoundedMap<>(MAXIMUM_HEADER_COUNT);
 
   /** For each requested header, the highest epoch that it may have. */
   private final Map<BlockId, Integer> neededHeaders = new BoundedMap<>(256);
 
-  private final Set<BlockId> requestedBlocks = new HashSet<>();
   private final Map<DownloadKey, BranchDownload> downloads = new LinkedHashMap<>();
   private final HeldProposals proposals = new HeldProposals();
   private LateFetchBudget lateBudget = new LateFetchBudget();
   private long fetchedBytes;
   private long changeCount;
-  private int unverifiedResponseCount;
+  private long frozenFetchedBytes;
+  private boolean isFrozen;
+  private boolean isRecovering;
 
   public BlockFetcher(ReplicaContext context) {
     this.context = context;
@@ -76,7 +65,8 @@ public final class BlockFetcher implements BlockSource {
     selector = new SourceSelector(context);
     ancestors = new AncestorFetcher(context, selector);
     headerRequests = new RequestTable<>(context, selector, MAXIMUM_HEADER_REQUESTS);
-    blockRequests = new RequestTable<>(context, selector, MAXIMUM_BLOCK_REQUESTS);
+    transfers = new BlockTransfers(context, this, selector);
+    signatureGap = new SignatureGap(store);
   }
 
   @Override
@@ -132,7 +122,23 @@ public final class BlockFetcher implements BlockSource {
     proposals.addProposal(id, block, batches);
   }
 
+  /** The main chain of this epoch validates no further block, so content is enough for it too. */
+  public void beginEpochChange() {
+    isFrozen = true;
+    frozenFetchedBytes = fetchedBytes;
+  }
+
+  /** Call this with true from a freeze until the replay is committed. */
+  public void setRecovering(boolean isReplicaRecovering) {
+    isRecovering = isReplicaRecovering;
+  }
+
+  public SignatureGap getSignatureGap() {
+    return signatureGap;
+  }
+
   public void beginEpoch() {
+    isFrozen = false;
     proposals.clearProposals();
     lateBudget = new LateFetchBudget();
   }
@@ -150,7 +156,7 @@ public final class BlockFetcher implements BlockSource {
   public void runTimers() {
     ancestors.runTimers();
     headerRequests.expireRequests(_ -> {});
-    blockRequests.expireRequests(ids -> ids.forEach(requestedBlocks::remove));
+    transfers.runTimers();
     downloads.values().removeIf(BranchDownload::isIdle);
     changeCount++;
   }
@@ -160,38 +166,18 @@ public final class BlockFetcher implements BlockSource {
    * requested.
    */
   public int requestBlocks(List<BlockId> ids, BankSet holders) {
-    int index = 0;
-    int entryLimit = store.getLowestHeight() > 0 ? ENTRIES_PER_REQUEST / 2 : ENTRIES_PER_REQUEST;
-    while (index < ids.size()
-        && blockRequests.getSize() + unverifiedResponseCount < MAXIMUM_BLOCK_REQUESTS
-        && blockRequests.hasAvailablePeer(holders)) {
-      List<BlockId> group = new ArrayList<>();
-      int end = index;
-      int entryCount = 0;
-      for (;
-          end < ids.size() && entryCount < entryLimit && group.size() < Message.MAXIMUM_BLOCK_COUNT;
-          end++) {
-        BlockId id = ids.get(end);
-        if (!requestedBlocks.contains(id) && !store.hasBlock(id) && !tryStoreProposal(id)) {
-          BlockHeader header = getHeader(id);
-          entryCount += header == null ? 0 : header.resultCount();
-          group.add(id);
-        }
-      }
-      int weight = Math.max(1, (entryCount + ENTRIES_PER_REQUEST / 2) / ENTRIES_PER_REQUEST);
-      if (!group.isEmpty()
-          && !blockRequests.send(
-              group.getFirst(),
-              group,
-              weight,
-              holders,
-              new SyncMessage.BlockRequest(Instance.MAIN, group))) {
-        break;
-      }
-      requestedBlocks.addAll(group);
-      index = end;
-    }
-    return index;
+    return transfers.requestBlocks(ids, holders, BlockTransfers.Form.ANY);
+  }
+
+  /** The same, but without signatures during a recovery. */
+  public int requestContent(List<BlockId> ids, BankSet holders) {
+    return transfers.requestBlocks(
+        ids, holders, isRecovering() ? BlockTransfers.Form.CONTENT : BlockTransfers.Form.ANY);
+  }
+
+  /** The same, but also for blocks that are stored content-only. */
+  public int requestWholeBlocks(List<BlockId> ids, BankSet holders) {
+    return transfers.requestBlocks(ids, holders, BlockTransfers.Form.WHOLE);
   }
 
   public void onHeaderResponse(Peer peer, SyncMessage.HeaderResponse response) {
@@ -239,34 +225,18 @@ public final class BlockFetcher implements BlockSource {
   }
 
   public void onBlockResponse(Peer peer, SyncMessage.BlockResponse response) {
-    List<BlockId> requestedIds =
-        Objects.requireNonNullElse(blockRequests.complete(response.firstId(), peer), List.of());
-    Map<BlockId, FullBlock> blocks = new LinkedHashMap<>();
-    for (FullBlock block : response.blocks()) {
-      BlockId id = block.getHeader().computeId();
-      if (requestedIds.contains(id) || (headers.containsKey(id) && !requestedBlocks.contains(id))) {
-        blocks.put(id, block);
-      }
-    }
-    requestedIds.forEach(requestedBlocks::remove);
     changeCount++;
-    if (blocks.isEmpty()) {
-      selector.recordMiss(peer);
-      return;
-    }
-    requestedBlocks.addAll(blocks.keySet());
-    unverifiedResponseCount++;
-    EpochHistory history = context.getHistory();
-    context
-        .getEnvironment()
-        .runInBackground(
-            () -> findDefect(history, blocks.values()),
-            defect -> storeBlocks(peer, blocks, defect));
+    transfers.onBlockResponse(peer, response);
   }
 
-  /** Throws unless the block's payload, batches and justify certificate are those of its header. */
+  public void onContentResponse(Peer peer, SyncMessage.ContentResponse response) {
+    changeCount++;
+    transfers.onContentResponse(peer, response);
+  }
+
+  /** Throws unless the block's content and justify certificate are those of its header. */
   static void verifyBlock(EpochHistory history, FullBlock block) {
-    block.verifyStructure();
+    block.verifyContent();
     // The block hash does not cover the certificate's signatures, and they may be needed as
     // evidence.
     Certificate justify = block.block().justify();
@@ -283,14 +253,46 @@ public final class BlockFetcher implements BlockSource {
 
   /** Returns whether the block is on its way to the store. */
   boolean isRequested(BlockId id) {
-    return requestedBlocks.contains(id);
+    return transfers.isRequested(id);
+  }
+
+  boolean isFrozen() {
+    return isFrozen;
+  }
+
+  boolean isRecovering() {
+    return isFrozen || isRecovering;
+  }
+
+  /** Returns the lowest epoch whose blocks must be whole, because they may need validation. */
+  int getWholeEpoch() {
+    return context.getEpoch() + (isFrozen ? 1 : 0);
+  }
+
+  /** The branch that causes a freeze is long, and the tips of later reports are close to it. */
+  boolean isFirstOfEpochChange() {
+    return isFrozen && fetchedBytes == frozenFetchedBytes && headerRequests.getSize() == 0;
+  }
+
+  boolean hasFetchedHeader(BlockId id) {
+    return headers.containsKey(id);
+  }
+
+  void recordChange() {
+    changeCount++;
+  }
+
+  void onBlockStored(BlockId id, long byteCount) {
+    headers.remove(id);
+    fetchedBytes += byteCount;
+    lateBudget.chargeBlock(id, byteCount);
   }
 
   /** Returns whether a closed epoch's certificate may cause a request. Half are kept for others. */
   boolean admitsLateRequest() {
     return !lateBudget.isExhausted()
         && headerRequests.getSize() < MAXIMUM_HEADER_REQUESTS / 2
-        && blockRequests.getSize() < MAXIMUM_BLOCK_REQUESTS / 2;
+        && transfers.getRequestCount() < BlockTransfers.MAXIMUM_REQUEST_COUNT / 2;
   }
 
   void requestHeaders(BlockId tip, int count, BankSet holders) {
@@ -311,7 +313,7 @@ public final class BlockFetcher implements BlockSource {
     fetchedBytes += byteCount;
   }
 
-  private boolean tryStoreProposal(BlockId id) {
+  boolean tryStoreProposal(BlockId id) {
     FullBlock block = proposals.assembleBlock(id);
     if (block != null) {
       store.putBlock(id, block);
@@ -325,36 +327,6 @@ public final class BlockFetcher implements BlockSource {
     return downloads.computeIfAbsent(
         new DownloadKey(tip, maximumEpoch),
         _ -> new BranchDownload(context, this, tip, maximumEpoch, holders));
-  }
-
-  private static Optional<InvalidDataException> findDefect(
-      EpochHistory history, Collection<FullBlock> blocks) {
-    try {
-      blocks.forEach(block -> verifyBlock(history, block));
-      return Optional.empty();
-    } catch (InvalidDataException exception) {
-      return Optional.of(exception);
-    }
-  }
-
-  private void storeBlocks(
-      Peer peer, Map<BlockId, FullBlock> blocks, Optional<InvalidDataException> defect) {
-    blocks.keySet().forEach(requestedBlocks::remove);
-    unverifiedResponseCount--;
-    changeCount++;
-    if (defect.isPresent()) {
-      selector.recordFailure(peer);
-      context.rejectPeerData(peer, "BlockResponse", defect.get());
-      return;
-    }
-    blocks.forEach(
-        (id, block) -> {
-          store.putBlock(id, block);
-          headers.remove(id);
-          long byteCount = estimateLength(block);
-          fetchedBytes += byteCount;
-          lateBudget.chargeBlock(id, byteCount);
-        });
   }
 
   static long estimateLength(FullBlock block) {

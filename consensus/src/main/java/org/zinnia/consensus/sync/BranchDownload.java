@@ -53,7 +53,9 @@ public final class BranchDownload {
         tip.height() - Objects.requireNonNull(context.getStore().getCommittedTip()).height();
     firstRequestMillis =
         lastPollMillis
-            + (distance > MINIMUM_HEADER_COUNT ? 0 : context.getConfig().gossipIntervalMillis());
+            + (distance > MINIMUM_HEADER_COUNT || fetcher.isFrozen()
+                ? 0
+                : context.getConfig().gossipIntervalMillis());
   }
 
   /** Returns the branch once its headers meet the committed chain, and requests them until then. */
@@ -80,7 +82,8 @@ public final class BranchDownload {
       // A branch that outlasts the first answer is a fork, and each further request is a round
       // trip.
       long count =
-          descending.size() >= MINIMUM_HEADER_COUNT / 2 && distance <= 0
+          (descending.size() >= MINIMUM_HEADER_COUNT / 2 && distance <= 0)
+                  || fetcher.isFirstOfEpochChange()
               ? Message.MAXIMUM_HEADER_COUNT
               : Math.max(distance, 0) + MINIMUM_HEADER_COUNT;
       fetcher.requestHeaders(
@@ -111,7 +114,7 @@ public final class BranchDownload {
       boolean isCatchUp =
           suffix.size() - storedCount > MINIMUM_HEADER_COUNT
               && linked.contains(Objects.requireNonNull(context.getStore().getCommittedTip()));
-      fetcher.requestBlocks(
+      fetcher.requestContent(
           suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT)),
           isCatchUp ? BankSet.EMPTY : holders);
     }

@@ -2,9 +2,11 @@ package org.zinnia.consensus.sync;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Peer;
@@ -20,13 +22,28 @@ final class RequestTable<K, V> {
   /** The same during a backfill, whose answers share the links with live batches. */
   private static final int BACKFILL_QUEUEING_DIVISOR = 16;
 
-  record Request<V>(Peer peer, int connectionCount, long sentMillis, int weight, V value) {}
+  /** A request is slow after this many times the usual latency, and at least one timeout unit. */
+  private static final int SLOW_LATENCY_FACTOR = 3;
+
+  private record Request<V>(
+      Peer peer,
+      int connectionCount,
+      long sentMillis,
+      int weight,
+      V value,
+      BankSet holders,
+      Message message) {}
 
   private final ReplicaContext context;
   private final SourceSelector selector;
   private final int capacity;
   private final Map<K, Request<V>> requests = new LinkedHashMap<>();
+
+  /** The slow requests that went to a second peer too. */
+  private final Map<K, Request<V>> repeats = new LinkedHashMap<>();
+
   private final Map<Peer, RequestWindow> windows = new WeakHashMap<>();
+  private long smoothedLatencyMillis;
 
   RequestTable(ReplicaContext context, SourceSelector selector, int capacity) {
     this.context = context;
@@ -54,7 +71,12 @@ final class RequestTable<K, V> {
   /** The same for a request whose answer is as large as {@code weight} ordinary ones. */
   boolean send(K key, V value, int weight, BankSet holders, Message message) {
     return sendToPeer(
-        key, value, weight, () -> selector.selectPeer(holders, this::hasCapacity), message);
+        key,
+        value,
+        weight,
+        holders,
+        () -> selector.selectPeer(holders, this::hasCapacity),
+        message);
   }
 
   /** Like {@link #send}, but asks no other peer if none of {@code seats} is free. */
@@ -63,22 +85,69 @@ final class RequestTable<K, V> {
         key,
         value,
         1,
+        seats,
         () ->
             selector.selectPeer(seats, peer -> seats.contains(peer.getBank()) && hasCapacity(peer)),
         message);
   }
 
   private boolean sendToPeer(
-      K key, V value, int weight, Supplier<@Nullable Peer> selectPeer, Message message) {
+      K key,
+      V value,
+      int weight,
+      BankSet holders,
+      Supplier<@Nullable Peer> selectPeer,
+      Message message) {
     Peer peer = isFull() || requests.containsKey(key) ? null : selectPeer.get();
     if (peer == null) {
       return false;
     }
     requests.put(
         key,
-        new Request<>(peer, peer.getConnectionCount(), context.getTimeMillis(), weight, value));
+        new Request<>(
+            peer,
+            peer.getConnectionCount(),
+            context.getTimeMillis(),
+            weight,
+            value,
+            holders,
+            message));
     context.getPeers().send(peer, message);
     return true;
+  }
+
+  /**
+   * Sends each slow request once more, to another holder, oldest first. A faulty holder could
+   * otherwise delay its part until the timeout.
+   */
+  void repeatSlowRequests(Predicate<V> isNeeded) {
+    long nowMillis = context.getTimeMillis();
+    long slowMillis =
+        Math.max(context.getTimeouts().unitMillis(), SLOW_LATENCY_FACTOR * smoothedLatencyMillis);
+    requests.forEach(
+        (key, slow) -> {
+          Peer peer =
+              smoothedLatencyMillis > 0
+                      && nowMillis - slow.sentMillis > slowMillis
+                      && !repeats.containsKey(key)
+                      && isNeeded.test(slow.value)
+                  ? selector.selectPeer(
+                      slow.holders, other -> !other.equals(slow.peer) && hasCapacity(other))
+                  : null;
+          if (peer != null) {
+            repeats.put(
+                key,
+                new Request<>(
+                    peer,
+                    peer.getConnectionCount(),
+                    nowMillis,
+                    slow.weight,
+                    slow.value,
+                    slow.holders,
+                    slow.message));
+            context.getPeers().send(peer, slow.message);
+          }
+        });
   }
 
   /** Returns the peer that has the outstanding request for {@code key}, or null. */
@@ -89,25 +158,33 @@ final class RequestTable<K, V> {
 
   /** Removes the request for {@code key} if it went to {@code peer}, and returns its value. */
   @Nullable V complete(K key, Peer peer) {
-    Request<V> request = requests.get(key);
+    Map<K, Request<V>> table = peer.equals(findPeer(key)) ? requests : repeats;
+    Request<V> request = table.get(key);
     if (request == null || !request.peer.equals(peer)) {
       return null;
     }
-    requests.remove(key);
-    selector.recordLatency(context.getTimeMillis() - request.sentMillis);
+    table.remove(key);
+    long latencyMillis = Math.max(1, context.getTimeMillis() - request.sentMillis);
+    smoothedLatencyMillis =
+        smoothedLatencyMillis == 0
+            ? latencyMillis
+            : Math.ceilDiv(7 * smoothedLatencyMillis + latencyMillis, 8);
+    selector.recordLatency(latencyMillis);
     int divisor =
         context.getStore().getLowestHeight() > 0 ? BACKFILL_QUEUEING_DIVISOR : QUEUEING_DIVISOR;
-    getWindow(peer)
-        .recordLatency(
-            context.getTimeMillis() - request.sentMillis,
-            selector.getRequestTimeoutMillis() / divisor);
+    getWindow(peer).recordLatency(latencyMillis, selector.getRequestTimeoutMillis() / divisor);
     return request.value;
   }
 
   /** Removes the requests that timed out or whose connection is gone. */
   void expireRequests(Consumer<V> onExpired) {
+    expireRequests(requests, onExpired);
+    expireRequests(repeats, _ -> {});
+  }
+
+  private void expireRequests(Map<K, Request<V>> table, Consumer<V> onExpired) {
     long nowMillis = context.getTimeMillis();
-    for (Iterator<Request<V>> iterator = requests.values().iterator(); iterator.hasNext(); ) {
+    for (Iterator<Request<V>> iterator = table.values().iterator(); iterator.hasNext(); ) {
       Request<V> request = iterator.next();
       if (nowMillis - request.sentMillis >= selector.getRequestTimeoutMillis()) {
         iterator.remove();
@@ -126,8 +203,10 @@ final class RequestTable<K, V> {
 
   private boolean hasCapacity(Peer peer) {
     int freeCount = getWindow(peer).getSize();
-    for (Request<V> request : requests.values()) {
-      freeCount -= request.peer.equals(peer) ? request.weight : 0;
+    for (Map<K, Request<V>> table : List.of(requests, repeats)) {
+      for (Request<V> request : table.values()) {
+        freeCount -= request.peer.equals(peer) ? request.weight : 0;
+      }
     }
     return freeCount > 0;
   }

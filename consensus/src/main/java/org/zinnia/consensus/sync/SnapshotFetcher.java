@@ -231,6 +231,8 @@ public final class SnapshotFetcher {
         .verifyCertificate(
             response.checkpoint(),
             context.getHistory().getCommittee(statement.epoch()).getCheckpointRule());
+    InvalidDataException.require(
+        !response.block().isContentOnly(), "the manifest's block is content-only");
     BlockFetcher.verifyBlock(context.getHistory(), response.block());
   }
 }

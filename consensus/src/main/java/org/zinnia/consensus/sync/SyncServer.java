@@ -10,9 +10,11 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -45,6 +47,14 @@ public final class SyncServer {
   public void onBlockRequest(Peer peer, List<BlockId> ids) {
     responses.addJob(
         peer, () -> readBlocks(ids), new SyncMessage.BlockResponse(ids.getFirst(), List.of()));
+  }
+
+  public void onContentRequest(Peer peer, SyncMessage.ContentRequest request) {
+    InvalidDataException.require(!request.ids().isEmpty(), "content request names no block");
+    responses.addJob(
+        peer,
+        () -> readContent(request),
+        new SyncMessage.ContentResponse(request.ids().getFirst(), List.of()));
   }
 
   public void onAncestorRequest(Peer peer, SyncMessage.AncestorRequest request) {
@@ -89,11 +99,14 @@ public final class SyncServer {
   }
 
   private ResponseQueue.Response readBlocks(List<BlockId> ids) {
+    if (store.hasBlock(ids.getFirst()) && !store.hasWholeBlock(ids.getFirst())) {
+      return readContent(new SyncMessage.ContentRequest(ids, 0));
+    }
     List<FullBlock> blocks = new ArrayList<>();
     long costBytes = 0;
     for (int index = 0; index < ids.size() && costBytes < RESPONSE_BYTES; index++) {
       FullBlock block = store.getBlock(ids.get(index));
-      if (block != null) {
+      if (block != null && !block.isContentOnly()) {
         blocks.add(block);
       }
       costBytes +=
@@ -103,10 +116,33 @@ public final class SyncServer {
         new SyncMessage.BlockResponse(ids.getFirst(), blocks), costBytes);
   }
 
+  /** The budget is charged half of the bytes that were read, or more if more are sent. */
+  private ResponseQueue.Response readContent(SyncMessage.ContentRequest request) {
+    List<BlockId> ids = request.ids();
+    List<CompactBlock> blocks = new ArrayList<>();
+    long readBytes = 0;
+    long sentBytes = 0;
+    for (int index = 0; index < ids.size() && readBytes < RESPONSE_BYTES; index++) {
+      FullBlock block = store.getBlock(ids.get(index));
+      if (block != null) {
+        blocks.add(
+            block.getHeader().epoch() < request.wholeEpoch()
+                ? CompactBlock.encodeContent(block)
+                : CompactBlock.encodeLossless(block));
+        sentBytes += blocks.getLast().getLength();
+      }
+      readBytes +=
+          block == null ? 2 * ResponseQueue.MISS_COST_BYTES : BlockFetcher.estimateLength(block);
+    }
+    return new ResponseQueue.Response(
+        new SyncMessage.ContentResponse(ids.getFirst(), blocks),
+        Math.max(sentBytes, readBytes / 2));
+  }
+
   private ResponseQueue.Response readManifest(CertifiedSnapshot state) {
     BlockId id = state.checkpoint().getBlockId();
     FullBlock block = store.getBlock(id);
-    return block == null
+    return block == null || block.isContentOnly()
         ? ResponseQueue.Response.NONE
         : ResponseQueue.Response.of(
             new SyncMessage.ManifestResponse(

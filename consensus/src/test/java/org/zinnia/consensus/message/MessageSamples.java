@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -70,6 +71,8 @@ final class MessageSamples {
         new SyncMessage.HeaderResponse(id, List.of(header)),
         new SyncMessage.BlockRequest(Instance.EPOCH_CHANGE, List.of(id)),
         new SyncMessage.BlockResponse(id, List.of(block)),
+        new SyncMessage.ContentRequest(List.of(id), 2),
+        new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(block))),
         new SyncMessage.ManifestRequest(),
         new SyncMessage.ManifestResponse(
             certificate, block, new MerkleFrontier(3, digests), digests),

@@ -209,6 +209,10 @@ public final class BundleVerifier {
   }
 
   private void storeBlock(BlockId id, FullBlock block, int length) {
+    InvalidDataException.require(
+        !block.isContentOnly(),
+        "the block at height %d lacks its entries' signatures",
+        id.height());
     store.putBlock(id, block);
     unsyncedBytes += length;
     if (unsyncedBytes > SYNC_INTERVAL_BYTES) {

@@ -32,7 +32,7 @@ public final class ChainChecker {
 
   /** Throws unless the header covers exactly this content and its justify certificate is valid. */
   static void verifyBlock(FullBlock block, EpochHistory history) {
-    block.verifyStructure();
+    block.verifyContent();
     BlockHeader header = block.getHeader();
     byte[] outcomes = block.getOutcomes();
     long resultCount =

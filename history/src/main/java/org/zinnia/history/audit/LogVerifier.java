@@ -18,9 +18,18 @@ import org.zinnia.protocol.hash.MerkleFrontier;
 /** Executes a stored log from the genesis, and checks every signature, outcome and certificate. */
 public final class LogVerifier {
 
-  /** {@code checkpointHeight} is that of the checkpoint whose state root was recomputed, or 0. */
+  /**
+   * @param checkpointHeight that of the checkpoint whose state root was recomputed, or 0
+   * @param contentOnlyCount the blocks whose entries' signatures are not stored, and were not
+   *     checked
+   */
   public record Result(
-      BlockId tip, long entryCount, int epoch, long checkpointHeight, LogFinality finality) {}
+      BlockId tip,
+      long entryCount,
+      int epoch,
+      long checkpointHeight,
+      LogFinality finality,
+      long contentOnlyCount) {}
 
   private LogVerifier() {}
 
@@ -39,6 +48,7 @@ public final class LogVerifier {
     ChainChecker checker = new ChainChecker(history, MerkleFrontier.EMPTY);
     FullBlock block = FullBlock.createGenesis(history.getChainId());
     BlockId id = checker.appendBlock(block);
+    long contentOnlyCount = 0;
     for (long height = 1; height <= tipHeight; height++) {
       block = chain.readCommittedBlock(height);
       id = checker.appendBlock(block);
@@ -48,6 +58,7 @@ public final class LogVerifier {
           height);
       chain.beginEpochs(ledger);
       executeBlock(ledger, block);
+      contentOnlyCount += block.isContentOnly() ? 1 : 0;
       if (checkpoint != null && height == checkpointHeight) {
         ChainChecker.verifyState(new CertifiedSnapshot(checkpoint, ledger.takeSnapshot()), history);
       }
@@ -59,7 +70,12 @@ public final class LogVerifier {
         "the log lacks the branch that the change of epoch %d chose; a recovery may be in progress",
         ledger.getEpoch());
     return new Result(
-        id, block.getHeader().entryCount(), ledger.getEpoch(), checkpointHeight, finality);
+        id,
+        block.getHeader().entryCount(),
+        ledger.getEpoch(),
+        checkpointHeight,
+        finality,
+        contentOnlyCount);
   }
 
   private static void executeBlock(Ledger ledger, FullBlock block) {
@@ -70,12 +86,14 @@ public final class LogVerifier {
         header.height(),
         header.epoch(),
         ledger.getEpoch());
-    if (!ledger.isReplaying()) {
+    if (!ledger.isReplaying() && !block.isContentOnly()) {
       block.batches().parallelStream().forEach(ledger.getGatewayKeys()::checkSignatures);
     }
-    int index =
-        Arrays.mismatch(
-            ledger.execute(block.batches(), RuleVersion.of(header)), block.getOutcomes());
+    byte[] outcomes =
+        block.isContentOnly()
+            ? ledger.executeCertified(block)
+            : ledger.execute(block.batches(), RuleVersion.of(header));
+    int index = Arrays.mismatch(outcomes, block.getOutcomes());
     InvalidDataException.require(
         index < 0,
         "entry %d at height %d executes with another outcome than the block states",

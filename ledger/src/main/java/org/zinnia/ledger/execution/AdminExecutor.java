@@ -32,7 +32,7 @@ import org.zinnia.protocol.entry.Outcome;
 public final class AdminExecutor {
   private final LedgerState state;
   private final AccountTable accounts;
-  private final GatewayKeys keys;
+  private GatewayKeys keys;
   private final SignatureVerifier verifier;
   private final int[] remainingKeyCounts;
   private final int[] newKeyEntryCounts;
@@ -46,6 +46,10 @@ public final class AdminExecutor {
     accounts = state.getAccounts();
     remainingKeyCounts = new int[state.getBanks().size()];
     newKeyEntryCounts = new int[remainingKeyCounts.length];
+  }
+
+  public void setKeys(GatewayKeys nextKeys) {
+    keys = nextKeys;
   }
 
   /** A replay block merges many blocks that each kept the limit of new keys, so it has none. */

@@ -9,10 +9,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
+import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 
 /**
@@ -29,6 +30,7 @@ final class DisplacedBlocks {
 
   private record Reference(BlockId id, Segment segment) {}
 
+  private final RuleVersion rules;
   private final BlockSource source;
   private final List<Reference> references = new ArrayList<>();
   private final long winnerHeight;
@@ -37,15 +39,20 @@ final class DisplacedBlocks {
   private @Nullable BlockId lastTip;
   private boolean isSingleChain = true;
 
-  DisplacedBlocks(Decision decision, BlockSource source) {
+  DisplacedBlocks(ReplayPlan plan, BlockSource source) {
+    rules = plan.rules();
     this.source = source;
-    winnerHeight = decision.winner().height();
-    hashSeed = decision.winner().computeId().hash().word0();
-    attestedHeight = Math.min(decision.findAttestedHeight(), winnerHeight);
+    winnerHeight = plan.winner().height();
+    hashSeed = plan.winner().computeId().hash().word0();
+    attestedHeight = Math.min(plan.attestedHeight(), winnerHeight);
     Map<BlockId, Integer> nearestBlockIndexes = new HashMap<>();
-    for (int index = 0; index < decision.displaced().size(); index++) {
-      addSegment(index, decision.displaced().get(index), nearestBlockIndexes);
+    for (int index = 0; index < plan.displaced().size(); index++) {
+      addSegment(index, plan.displaced().get(index), nearestBlockIndexes);
     }
+  }
+
+  RuleVersion getRules() {
+    return rules;
   }
 
   int getBlockCount() {
@@ -89,9 +96,17 @@ final class DisplacedBlocks {
     return readBlock(blockIndex);
   }
 
+  /**
+   * The current rules see only results, so it changes nothing whether a block is stored whole. The
+   * original rules need the whole block.
+   */
   FullBlock readBlock(int blockIndex) {
     BlockId id = references.get(blockIndex).id;
-    return requireStored(source.getBlock(id), "displaced block", id.height(), id);
+    FullBlock block = requireStored(source.getBlock(id), "displaced block", id.height(), id);
+    return rules == RuleVersion.CURRENT
+        ? block.retainResults()
+        : requireStored(
+            block.isContentOnly() ? null : block, "whole displaced block", id.height(), id);
   }
 
   FullBlock scanCommittedBlock(long height) {

@@ -1,9 +1,7 @@
 package org.zinnia.ledger.replay;
 
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
@@ -33,7 +31,7 @@ final class RepaymentIndex {
    * The numbers that a displaced block rejected or cancelled, and whose first result is not known
    * yet.
    */
-  private final Set<EntryId> unresolvedIds = new HashSet<>();
+  private final EntryIdSet unresolvedIds;
 
   /** Those of them that are used, and so may be in the winner. */
   private final SequencedSet<EntryId> usedIds = new LinkedHashSet<>();
@@ -51,6 +49,7 @@ final class RepaymentIndex {
     this.blocks = blocks;
     this.state = state;
     appliedPayments = new PaymentTable(blocks.getHashSeed());
+    unresolvedIds = new EntryIdSet(blocks.getHashSeed());
     resolvedWinnerHeight = blocks.getLowestForkHeight();
     // One chain uses a number once, so none of its blocks resolves a number that another rejected.
     resolvedBlockCount = blocks.isSingleChain() ? blocks.getBlockCount() : 0;
@@ -66,7 +65,7 @@ final class RepaymentIndex {
         (batch, index, outcome, _) -> {
           if (outcome != Outcome.APPLIED) {
             EntryId id = new EntryId(batch.getGatewayId(index), batch.getSequence(index));
-            unresolvedIds.add(id);
+            unresolvedIds.addEntry(id.gatewayId, id.sequence);
             if (state.isUsed(id.gatewayId, id.sequence)) {
               usedIds.add(id);
             }
@@ -135,9 +134,8 @@ final class RepaymentIndex {
   private FullBlock resolveIds(FullBlock block) {
     block.visitResults(
         (batch, index, outcome, _) -> {
-          EntryId id = new EntryId(batch.getGatewayId(index), batch.getSequence(index));
-          if (unresolvedIds.remove(id)) {
-            usedIds.remove(id);
+          if (unresolvedIds.removeEntry(batch.getGatewayId(index), batch.getSequence(index))) {
+            usedIds.remove(new EntryId(batch.getGatewayId(index), batch.getSequence(index)));
             if (outcome == Outcome.APPLIED && batch.getOperationKind(index) == Operation.TRANSFER) {
               appliedPayments.addTransfer(batch, index);
             }

@@ -67,19 +67,22 @@ final class Replay {
   private int indexedBlockCount;
 
   /** {@code state} must be that of the winner. */
-  Replay(DisplacedBlocks blocks, RuleVersion rules, LedgerState state, BlockExecutor executor) {
+  Replay(DisplacedBlocks blocks, LedgerState state, BlockExecutor executor) {
     this.blocks = blocks;
     this.state = state;
     this.executor = executor;
     repaymentIndex = new RepaymentIndex(blocks, state);
-    authority = rules == RuleVersion.CURRENT ? new ReplayAuthority(blocks, state, executor) : null;
+    authority =
+        blocks.getRules() == RuleVersion.CURRENT
+            ? new ReplayAuthority(blocks, state, executor)
+            : null;
     for (int pass = 0; pass <= LedgerLimits.MAXIMUM_RETRY_PASSES; pass++) {
       deferredByPass.add(new LongArrayList());
     }
   }
 
   RuleVersion getRules() {
-    return authority == null ? RuleVersion.ORIGINAL : RuleVersion.CURRENT;
+    return blocks.getRules();
   }
 
   boolean isPrepared() {

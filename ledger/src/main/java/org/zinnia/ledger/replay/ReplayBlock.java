@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
@@ -28,7 +29,7 @@ public final class ReplayBlock {
   private final List<Batch> batches = new ArrayList<>();
   private final LongArrayList addresses = new LongArrayList();
   private final List<Outcome> originalOutcomes = new ArrayList<>();
-  private final ByteWriter openBatch = new ByteWriter();
+  private final ByteWriter openBatch = new ByteWriter(Batch.MAXIMUM_ENTRY_COUNT * Entry.LENGTH / 8);
   private int scannedCount;
 
   /** Where the pass continues: an address in the first pass, a list index in a retry pass. */
@@ -168,7 +169,11 @@ public final class ReplayBlock {
     }
     addresses.add(address);
     originalOutcomes.add(outcome);
-    openBatch.writeBytes(batch.getEntryBytes(), index * Entry.LENGTH, Entry.LENGTH);
+    if (blocks.getRules() == RuleVersion.CURRENT) {
+      batch.writeUnsigned(index, epoch, openBatch);
+    } else {
+      openBatch.writeBytes(batch.getEntryBytes(), index * Entry.LENGTH, Entry.LENGTH);
+    }
     if (addresses.size() % Batch.MAXIMUM_ENTRY_COUNT == 0) {
       closeBatch();
     }

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.signature.SignatureVerdicts;
 import org.zinnia.ledger.state.LedgerState;
-import org.zinnia.protocol.epoch.Decision;
 
 /**
  * The replays of successive decisions. Each one finishes, retry passes included, before the next
@@ -45,14 +45,15 @@ public final class ReplayQueue {
   /**
    * Throws {@link MissingBlockException}, and changes nothing, if a displaced header is missing.
    */
-  public void beginEpoch(Decision decision, RuleVersion rules, BlockSource source) {
-    DisplacedBlocks displaced = new DisplacedBlocks(decision, source);
+  public void beginEpoch(ReplayPlan plan, BlockSource source) {
+    RuleVersion rules = plan.rules();
+    DisplacedBlocks displaced = new DisplacedBlocks(plan, source);
     replays.removeIf(Replay::isFinished);
     approvalExpiringReplays.retainAll(replays);
     executedBlocks.clear();
     nextBlock = null;
     if (displaced.getBlockCount() > 0) {
-      replays.add(new Replay(displaced, rules, state, executor));
+      replays.add(new Replay(displaced, state, executor));
     }
     if (rules == RuleVersion.CURRENT && replays.isEmpty()) {
       state.expireApprovals();

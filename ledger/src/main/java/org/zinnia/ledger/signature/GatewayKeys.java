@@ -18,7 +18,7 @@ import org.zinnia.protocol.entry.Ids;
 public final class GatewayKeys {
   private final EntryVerifier verifier;
   private final SignatureVerifier signatureVerifier;
-  private final KeyTableQuota tableQuota = new KeyTableQuota();
+  private final KeyTableQuota tableQuota;
 
   /** Banks choose the ids. This map keeps colliding ones in a tree. */
   private volatile Map<Integer, PublicKey> keys = new ConcurrentHashMap<>();
@@ -27,8 +27,19 @@ public final class GatewayKeys {
 
   /** Creates an empty set for {@link Ledger#fromSnapshot} to fill. */
   public GatewayKeys(CertificateVerifier verifier) {
-    this.verifier = new EntryVerifier(verifier);
-    signatureVerifier = verifier.signatureVerifier();
+    this(new EntryVerifier(verifier), verifier.signatureVerifier(), new KeyTableQuota());
+  }
+
+  private GatewayKeys(
+      EntryVerifier verifier, SignatureVerifier signatureVerifier, KeyTableQuota tableQuota) {
+    this.verifier = verifier;
+    this.signatureVerifier = signatureVerifier;
+    this.tableQuota = tableQuota;
+  }
+
+  /** Creates an empty set for a copy of the ledger. Both sets have one quota of tables. */
+  public GatewayKeys createPrivateKeys() {
+    return new GatewayKeys(verifier, signatureVerifier, tableQuota);
   }
 
   /** Returns null for an unknown or revoked gateway. */

@@ -118,6 +118,10 @@ public final class NodeMetrics implements ReplicaListener {
         "The lowest stored height; above 0 during a backfill.",
         ReplicaStatus::lowestHeight);
     addGauge(
+        "signature_gap",
+        "1 while blocks from a recovery lack their entries' signatures.",
+        status -> status.signatureGapHeight() == null ? 0 : 1);
+    addGauge(
         "final_height",
         "The height of the highest final block.",
         status -> status.finality().height());

@@ -65,6 +65,7 @@ final class StatusJson {
         .put("bank", bank)
         .put("entry_count", status.entryCount())
         .put("lowest_height", status.lowestHeight())
+        .put("signature_gap_height", status.signatureGapHeight())
         .put("fetched_bytes", status.fetchedBytes());
   }
 

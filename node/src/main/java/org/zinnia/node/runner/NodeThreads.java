@@ -42,7 +42,7 @@ public record NodeThreads(
         Executors.newSingleThreadExecutor(
             new DefaultThreadFactory("zinnia-sync", true, Thread.MAX_PRIORITY)),
         Executors.newFixedThreadPool(
-            2 + workerCount / 4,
+            2 + workerCount / 2,
             new DefaultThreadFactory("zinnia-background", true, Thread.MIN_PRIORITY)),
         Executors.newScheduledThreadPool(3, new DefaultThreadFactory("zinnia-maintenance", true)));
   }

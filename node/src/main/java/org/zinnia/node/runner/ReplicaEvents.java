@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.RecoveryStep;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
@@ -82,6 +83,7 @@ final class ReplicaEvents implements ReplicaListener {
         last.provenFaulty(),
         null,
         last.lowestHeight(),
+        last.signatureGapHeight(),
         last.fetchedBytes());
   }
 
@@ -110,6 +112,11 @@ final class ReplicaEvents implements ReplicaListener {
   public void onStatusChanged(ReplicaStatus status) {
     refreshStatus(status);
     notifyListeners(listener -> listener.onStatusChanged(status));
+  }
+
+  @Override
+  public void onRecoveryStep(RecoveryStep step) {
+    notifyListeners(listener -> listener.onRecoveryStep(step));
   }
 
   @Override

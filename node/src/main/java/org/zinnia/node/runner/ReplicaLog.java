@@ -6,6 +6,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.RecoveryStep;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.io.ThrottledLog;
@@ -54,6 +55,17 @@ final class ReplicaLog implements ReplicaListener {
         .addKeyValue("recovery_phase", recovery == null ? "none" : recovery.phase())
         .addKeyValue("reason", status.reason())
         .log("status changed");
+  }
+
+  @Override
+  public void onRecoveryStep(RecoveryStep step) {
+    LOG.atInfo()
+        .addKeyValue("step", step.kind())
+        .addKeyValue("elapsed_ms", step.elapsedMillis())
+        .addKeyValue("height", step.height())
+        .addKeyValue("leader", step.leader())
+        .addKeyValue("fetched_bytes", step.fetchedBytes())
+        .log("recovery step");
   }
 
   @Override

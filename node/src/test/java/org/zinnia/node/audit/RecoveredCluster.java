@@ -65,6 +65,8 @@ final class RecoveredCluster {
           () ->
               host.getHead().checkpoint() != null
                   && host.getHead().checkpoint().snapshot().getEpoch() == 1);
+      TestNetwork.waitUntil(
+          "the backfill of signatures", () -> host.getStatus().signatureGapHeight() == null);
     }
     return cluster;
   }

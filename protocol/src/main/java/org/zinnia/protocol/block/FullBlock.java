@@ -1,5 +1,6 @@
 package org.zinnia.protocol.block;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.EntryPayload;
@@ -9,10 +10,18 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleTree;
 
-/** A block with its batches: the unit of storage and of catch-up. */
+/**
+ * A block with its batches: the unit of storage and of catch-up.
+ *
+ * <p>A <i>content-only</i> block has just the entries that were not skipped, without signatures.
+ * The header's results root authenticates them, and they execute to the same state.
+ */
 public record FullBlock(Block block, List<Batch> batches) implements Encodable {
   /** Receives the entries of a block that were not skipped, in order. */
   @FunctionalInterface
@@ -60,6 +69,50 @@ public record FullBlock(Block block, List<Batch> batches) implements Encodable {
     }
   }
 
+  public boolean isContentOnly() {
+    return block.isContentOnly();
+  }
+
+  /**
+   * Returns the block without its skipped entries. It is content-only unless it is empty, although
+   * its entries can still have signatures.
+   */
+  public FullBlock retainResults() {
+    if (batches.isEmpty() || isContentOnly()) {
+      return this;
+    }
+    boolean hasSkippedEntry = getOutcomes().length > getHeader().resultCount();
+    List<Batch> results = hasSkippedEntry ? new ArrayList<>() : batches;
+    ByteWriter outcomes = new ByteWriter(getOutcomes().length);
+    if (hasSkippedEntry) {
+      copyResults(results, outcomes);
+    }
+    EntryPayload payload =
+        new EntryPayload(List.of(), hasSkippedEntry ? outcomes.toBytes() : getOutcomes());
+    return new FullBlock(new Block(getHeader(), payload, block.justify()), results);
+  }
+
+  /** Throws unless this is the whole block of its header, or that block's content-only form. */
+  public void verifyContent() {
+    if (!isContentOnly()) {
+      verifyStructure();
+      return;
+    }
+    block.verifyJustify();
+    BlockHeader header = getHeader();
+    boolean hasResultCount =
+        getOutcomes().length == header.resultCount()
+            && batches.stream().mapToInt(Batch::getEntryCount).sum() == header.resultCount();
+    MerkleTree results = hasResultCount ? ResultsTree.build(batches, getOutcomes()) : null;
+    InvalidDataException.require(
+        results != null
+            && !header.hasFlag(BlockHeader.REPLAY)
+            && results.getLeafCount() == header.resultCount()
+            && results.getRoot().equals(header.resultsRoot()),
+        "the content does not match the results root at height %d",
+        header.height());
+  }
+
   /** Throws unless the header commits to exactly this payload and these batches. */
   public void verifyStructure() {
     block.verifyStructure();
@@ -71,5 +124,22 @@ public record FullBlock(Block block, List<Batch> batches) implements Encodable {
             && batches.stream().mapToInt(Batch::getEntryCount).sum() == getOutcomes().length,
         "batches do not match the payload at height %d",
         getHeader().height());
+  }
+
+  private void copyResults(List<Batch> results, ByteWriter outcomes) {
+    ByteWriter entries = new ByteWriter(getHeader().resultCount() * Entry.LENGTH);
+    int epoch = getHeader().epoch();
+    visitResults(
+        (batch, index, outcome, _) -> {
+          batch.writeUnsigned(index, epoch, entries);
+          outcomes.write(outcome);
+          if (outcomes.getLength() % Batch.MAXIMUM_ENTRY_COUNT == 0) {
+            results.add(new Batch(epoch, Batch.UNKNOWN_ORIGIN, entries.toBytes()));
+            entries.clear();
+          }
+        });
+    if (entries.getLength() > 0) {
+      results.add(new Batch(epoch, Batch.UNKNOWN_ORIGIN, entries.toBytes()));
+    }
   }
 }

@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,12 @@ public final class Batch implements Encodable {
   /** The origin of a batch that each replica derives from its own replay queue. */
   public static final int REPLAY_ORIGIN = 255;
 
+  /** The origin of a batch that holds the results of a content-only block. */
+  public static final int UNKNOWN_ORIGIN = 254;
+
   private static final int CONTENT_OFFSET = 4;
+  private static final int SIGNATURE_OFFSET = CONTENT_OFFSET + EntryContent.LENGTH;
+  private static final byte[] ZERO_SIGNATURE = new byte[Entry.LENGTH - SIGNATURE_OFFSET];
   private static final int OPERATION_OFFSET = CONTENT_OFFSET + 12;
   private static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -151,6 +157,32 @@ public final class Batch implements Encodable {
   public void copyContent(int index, byte[] target, int offset) {
     int contentOffset = index * Entry.LENGTH + CONTENT_OFFSET;
     System.arraycopy(entries, contentOffset, target, offset, EntryContent.LENGTH);
+  }
+
+  /** Writes the entry's content with {@code entryEpoch} and a zero signature. */
+  public void writeUnsigned(int index, int entryEpoch, ByteWriter writer) {
+    writer
+        .writeInt(entryEpoch)
+        .writeBytes(entries, index * Entry.LENGTH + CONTENT_OFFSET, EntryContent.LENGTH)
+        .writeBytes(ZERO_SIGNATURE);
+  }
+
+  /** Returns whether every entry has this batch's epoch and a zero signature. */
+  public boolean isUnsigned() {
+    for (int index = 0; index < getEntryCount(); index++) {
+      int offset = index * Entry.LENGTH;
+      if (getEntryEpoch(index) != epoch
+          || !Arrays.equals(
+              entries,
+              offset + SIGNATURE_OFFSET,
+              offset + Entry.LENGTH,
+              ZERO_SIGNATURE,
+              0,
+              ZERO_SIGNATURE.length)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public @Nullable SignatureChecks getSignatureChecks() {

@@ -7,11 +7,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Payload;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -72,6 +74,15 @@ public record Decision(
         .map(Certificate::getRank)
         .reduce(Rank.ZERO, Rank::max)
         .height();
+  }
+
+  /** Returns the seats that signed a reported certificate of {@code id}, and so hold its branch. */
+  public BankSet findSigners(BlockId id) {
+    return reports.stream()
+        .flatMap(report -> report.body().getCertificates().stream())
+        .filter(cited -> cited.getBlockId().equals(id))
+        .map(Certificate::signers)
+        .reduce(BankSet.EMPTY, BankSet::union);
   }
 
   /** Returns {@code closing} with the committee change applied and the proven keys removed. */

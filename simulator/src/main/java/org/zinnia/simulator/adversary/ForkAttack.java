@@ -233,6 +233,7 @@ final class ForkAttack {
     return message instanceof DisseminationMessage.BatchRequest
         || message instanceof SyncMessage.HeaderRequest
         || message instanceof SyncMessage.BlockRequest
+        || message instanceof SyncMessage.ContentRequest
         || message instanceof SyncMessage.AncestorRequest
         || message instanceof SyncMessage.ChunkRequest;
   }
@@ -241,6 +242,7 @@ final class ForkAttack {
     return message instanceof DisseminationMessage.BatchMessage
         || message instanceof SyncMessage.HeaderResponse
         || message instanceof SyncMessage.BlockResponse
+        || message instanceof SyncMessage.ContentResponse
         || message instanceof SyncMessage.AncestorResponse
         || message instanceof SyncMessage.ChunkResponse;
   }

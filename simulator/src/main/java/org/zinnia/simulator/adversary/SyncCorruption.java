@@ -8,9 +8,11 @@ import java.util.stream.Gatherers;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
@@ -19,6 +21,7 @@ import org.zinnia.protocol.hash.Merkle;
 /** See {@link MisbehaviorMode#CORRUPT_SYNC}. Altered answers still decode. */
 final class SyncCorruption extends Misbehavior {
   private int manifestCount;
+  private int contentCount;
 
   SyncCorruption(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
     super(MisbehaviorMode.CORRUPT_SYNC, context, output);
@@ -36,6 +39,7 @@ final class SyncCorruption extends Misbehavior {
               peers,
               new SyncMessage.BlockResponse(
                   firstId, blocks.stream().map(SyncCorruption::corruptBlock).toList()));
+      case SyncMessage.ContentResponse response -> sendCorruptContent(peers, response);
       case SyncMessage.ManifestResponse manifest ->
           sendAltered(
               peers,
@@ -51,6 +55,36 @@ final class SyncCorruption extends Misbehavior {
                   stateRoot, firstIndex, changeLast(chunks, Forgery::flipLastBit)));
       default -> super.sendOutbound(peers, message);
     }
+  }
+
+  /**
+   * In turn: a wrong result, only the last block, no answer until the timeout, and no signatures.
+   */
+  private void sendCorruptContent(List<PublicKey> peers, SyncMessage.ContentResponse response) {
+    List<CompactBlock> blocks = response.blocks();
+    List<CompactBlock> altered =
+        switch (contentCount++ % 4) {
+          case 0 ->
+              changeLast(
+                  blocks, block -> ByteReader.decode(flipBodyBit(block), CompactBlock::read));
+          case 1 -> blocks.subList(Math.max(0, blocks.size() - 1), blocks.size());
+          case 2 -> null;
+          default ->
+              blocks.stream()
+                  .map(block -> CompactBlock.encodeLossless(block.decodeBlock().retainResults()))
+                  .toList();
+        };
+    if (altered == null) {
+      recordDeviation();
+    } else {
+      sendAltered(peers, new SyncMessage.ContentResponse(response.firstId(), altered));
+    }
+  }
+
+  private static byte[] flipBodyBit(CompactBlock block) {
+    return block.getBlock().getEntryPayload().outcomes().length == 0
+        ? block.encode()
+        : Forgery.flipLastBit(block.encode());
   }
 
   /** Every second result lists the parents of the leaves, which have the certified root. */

@@ -198,6 +198,7 @@ public final class FinalAudit {
     }
     List<BlockId> displaced = StoredBlocks.listDisplacedBlocks(cluster);
     hosts.forEach(host -> StoredBlocks.checkRepairs(cluster, host, displaced));
+    hosts.forEach(host -> StoredBlocks.checkSignatures(cluster, host, displaced));
     for (BlockId checkpoint : monitor.getCheckpoints()) {
       Invariant.CHECKPOINT_IS_NEVER_REVERTED.check(
           options,
@@ -294,6 +295,10 @@ public final class FinalAudit {
             options, false, () -> reference + " lacks a committed block");
         return;
       }
+      Invariant.LEDGER_IS_CORRECT.check(
+          options,
+          !SafetyMonitor.hasUnsignedResult(block),
+          () -> reference + " has committed an unsigned entry");
       model.applyBlock(block);
     }
     BlockId tip = reference.getDisk().getCommittedTip();

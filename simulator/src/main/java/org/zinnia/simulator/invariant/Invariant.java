@@ -38,6 +38,8 @@ public enum Invariant {
    * A displaced block that a read has found damaged, or that is not backfilled, becomes readable.
    */
   UNAVAILABLE_BLOCK_IS_FETCHED_AGAIN(Invariant::getSupermajorityBound),
+  /** Each committed or displaced block becomes whole, if an honest replica has it whole. */
+  SIGNATURES_ARE_BACKFILLED(Invariant::getSupermajorityBound),
   /** A receipt whose block is displaced has a reversal proof against more than the fault bound. */
   REVERSAL_HAS_PROOF(size -> Thresholds.getQuorum(size) - 1),
   /**

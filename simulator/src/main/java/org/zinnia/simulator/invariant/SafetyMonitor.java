@@ -229,10 +229,12 @@ public final class SafetyMonitor implements ClusterObserver {
                     host, reading, head.isStale(), checkpointHeight, Trace.formatStatus(status)));
   }
 
-  private static boolean hasUnsignedResult(FullBlock block) {
+  /** The final audit checks a content-only block, once its signatures are backfilled. */
+  static boolean hasUnsignedResult(FullBlock block) {
     List<Signature> signatures = new ArrayList<>();
     block.visitResults((batch, index, _, _) -> signatures.add(batch.getEntry(index).signature()));
     return !block.getHeader().hasFlag(BlockHeader.REPLAY)
+        && !block.isContentOnly()
         && signatures.contains(Signature.of(new byte[Signature.LENGTH]));
   }
 

@@ -3,6 +3,8 @@ package org.zinnia.simulator.invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -42,6 +44,25 @@ public final class StoredBlocks {
           host.getDisk().isIntact(id) || countIntactCopies(cluster, id) == 0,
           () -> "%s has not fetched the displaced block %s again".formatted(host, id));
     }
+  }
+
+  /** Throws if {@code host} lacks signatures that an honest replica has. */
+  static void checkSignatures(Cluster cluster, Host host, List<BlockId> displacedIds) {
+    Stream<BlockId> committedIds =
+        LongStream.iterate(host.getDisk().getLowestHeight(), height -> height + 1)
+            .mapToObj(host.getDisk()::getCommittedId)
+            .takeWhile(Objects::nonNull);
+    Stream.concat(committedIds, displacedIds.stream())
+        .filter(id -> !host.getDisk().hasWholeBlock(id))
+        .forEach(
+            id ->
+                Invariant.SIGNATURES_ARE_BACKFILLED.check(
+                    cluster.getOptions(),
+                    cluster.getHonestHosts().stream()
+                        .noneMatch(
+                            other ->
+                                other.getDisk().isIntact(id) && other.getDisk().hasWholeBlock(id)),
+                    () -> "%s has not fetched the signatures of block %s".formatted(host, id)));
   }
 
   private static @Nullable BlockHeader findHeader(Cluster cluster, BlockId id) {

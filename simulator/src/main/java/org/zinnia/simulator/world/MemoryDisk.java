@@ -27,6 +27,7 @@ public final class MemoryDisk implements ChainStore {
   private final List<Consumer<ChainContent>> writes;
   private final Set<BlockId> failingReads = new HashSet<>();
   private final Set<BlockId> detectedDamage = new LinkedHashSet<>();
+  private final Set<BlockId> readIds = new HashSet<>();
   private ChainContent content = new ChainContent();
   private int durableWriteCount;
   private int stallMillis;
@@ -103,6 +104,10 @@ public final class MemoryDisk implements ChainStore {
     return durationMillis;
   }
 
+  public boolean wasRead(BlockId id) {
+    return readIds.contains(id);
+  }
+
   /** Returns the number of calls of {@link #getCommittedBlock}. */
   public long getCommittedReadCount() {
     return committedReadCount;
@@ -161,7 +166,7 @@ public final class MemoryDisk implements ChainStore {
 
   @Override
   public void putBlock(BlockId id, FullBlock block) {
-    if (!isIntact(id)) {
+    if (!isIntact(id) || !(block.isContentOnly() || hasWholeBlock(id))) {
       applyWrite(
           target -> {
             target.blocks.put(id, block);
@@ -178,6 +183,12 @@ public final class MemoryDisk implements ChainStore {
   }
 
   @Override
+  public boolean hasWholeBlock(BlockId id) {
+    FullBlock block = content.blocks.get(id);
+    return block != null && !block.isContentOnly() && !detectedDamage.contains(id);
+  }
+
+  @Override
   public List<BlockId> listDamagedBlocks(int limit) {
     detectedDamage.removeIf(
         id ->
@@ -189,6 +200,7 @@ public final class MemoryDisk implements ChainStore {
 
   @Override
   public @Nullable FullBlock getBlock(BlockId id) {
+    readIds.add(id);
     checkIndexRead(id);
     if (isIntact(id)) {
       return content.blocks.get(id);

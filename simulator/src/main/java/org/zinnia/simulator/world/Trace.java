@@ -86,11 +86,14 @@ public final class Trace {
           case DisseminationMessage.BatchMessage(Batch batch, _) -> " " + batch.getDigest();
           case SyncMessage.BlockResponse response ->
               " " + response.firstId() + " count=" + response.blocks().size();
+          case SyncMessage.ContentResponse response ->
+              " " + response.firstId() + " count=" + response.blocks().size();
           case SyncMessage.HeaderResponse response ->
               " " + response.tip() + " count=" + response.headers().size();
           case GossipMessage.Hello _,
               SyncMessage.HeaderRequest _,
               SyncMessage.BlockRequest _,
+              SyncMessage.ContentRequest _,
               DisseminationMessage.BatchRequest _,
               DisseminationMessage.Heartbeat _,
               OrderingMessage.ProposalRequest _,

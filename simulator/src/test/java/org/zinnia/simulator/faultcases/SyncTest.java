@@ -202,6 +202,8 @@ class SyncTest {
             .header()
             .computeId();
     fork.recoverCluster();
+    script.runUntilAll(
+        fork.firstSide().union(fork.secondSide()), status -> status.signatureGapHeight() == null);
     MemoryDisk disk = script.getHost(0).getDisk();
     disk.damageRecord(id);
     script.simulation.runFor(3_000);

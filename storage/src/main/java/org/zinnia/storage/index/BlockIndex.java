@@ -32,14 +32,22 @@ public final class BlockIndex implements Closeable {
   /** An estimate of the heap for a block's header and certificate. */
   private static final int BLOCK_OVERHEAD_BYTES = 4096;
 
-  private record Location(long position, int length, BlockHeader header) implements Encodable {
-    static Location read(ByteReader reader) {
-      return new Location(reader.readLong(), reader.readInt(), BlockHeader.read(reader));
+  /** Only the location of a content-only block has a byte after the header. */
+  private record Location(long position, int length, BlockHeader header, boolean isContentOnly)
+      implements Encodable {
+    static Location decode(byte[] value) {
+      ByteBuffer buffer = ByteBuffer.wrap(value);
+      ByteReader reader = new ByteReader(buffer);
+      return new Location(
+          reader.readLong(), reader.readInt(), BlockHeader.read(reader), buffer.hasRemaining());
     }
 
     @Override
     public void write(ByteWriter writer) {
       writer.writeLong(position).writeInt(length).write(header);
+      if (isContentOnly) {
+        writer.writeBoolean(true);
+      }
     }
   }
 
@@ -72,7 +80,11 @@ public final class BlockIndex implements Closeable {
   public void addBlock(BlockId id, FullBlock block, LogRecord record) {
     tree.putValue(
         IndexKeys.createBlockKey(id),
-        new Location(record.position(), record.getLength(), block.getHeader()).encode());
+        new Location(
+                record.position(), record.getLength(), block.getHeader(), block.isContentOnly())
+            .encode());
+    writtenBlocks.removeValue(id);
+    readBlocks.removeValue(id);
     writtenBlocks.putValue(id, block);
     damagedBlocks.removeBlock(id);
   }
@@ -88,6 +100,11 @@ public final class BlockIndex implements Closeable {
 
   public boolean hasBlock(BlockId id) {
     return findHeader(id) != null && damagedBlocks.findDamage(id) == null;
+  }
+
+  public boolean hasWholeBlock(BlockId id) {
+    Location location = findLocation(id);
+    return location != null && !location.isContentOnly() && damagedBlocks.findDamage(id) == null;
   }
 
   /**
@@ -150,7 +167,8 @@ public final class BlockIndex implements Closeable {
     if (block == null) {
       block = prefetcher.takeBlock(id);
     }
-    if (block != null) {
+    // A concurrent read can have cached a content-only block after its replacement.
+    if (block != null && !(block.isContentOnly() && hasWholeBlock(id))) {
       return block;
     }
     Location location = findLocation(id);
@@ -178,7 +196,10 @@ public final class BlockIndex implements Closeable {
             ? findLocation(id)
             : null;
     if (location != null) {
-      prefetcher.startRead(id, location.length(), () -> readBlock(id, location));
+      prefetcher.startRead(
+          id,
+          Math.max(location.length(), location.header().resultCount() * Entry.LENGTH),
+          () -> readBlock(id, location));
     }
   }
 
@@ -189,7 +210,7 @@ public final class BlockIndex implements Closeable {
 
   private @Nullable Location findLocation(BlockId id) {
     byte[] value = tree.findValue(IndexKeys.createBlockKey(id));
-    return value == null ? null : ByteReader.decode(value, Location::read);
+    return value == null ? null : Location.decode(value);
   }
 
   private @Nullable FullBlock readBlock(BlockId id, Location location) {
@@ -197,11 +218,11 @@ public final class BlockIndex implements Closeable {
       LogRecord queued = queuedRecords.apply(location.position());
       LogRecord record =
           queued != null ? queued : files.readRecord(location.position(), location.length());
-      if (record != null && record.getType() == LogRecord.Type.BLOCK) {
+      if (record != null && record.getType().isBlock()) {
         ByteReader reader = record.createPayloadReader();
         if (BlockId.read(reader).equals(id)) {
           damagedBlocks.removeBlock(id);
-          return FullBlock.read(reader);
+          return record.readBlock(reader);
         }
       }
       recordDamage(id, location);

@@ -2,6 +2,8 @@ package org.zinnia.storage.log;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.block.CompactBlock;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.storage.disk.Checksums;
 
@@ -30,7 +32,12 @@ public record LogRecord(long position, byte[] bytes, int start) {
     RESET,
     BACKFILL,
     DOCUMENT,
-    JOIN
+    JOIN,
+    COMPACT_BLOCK;
+
+    public boolean isBlock() {
+      return this == BLOCK || this == COMPACT_BLOCK;
+    }
   }
 
   static long createPosition(int segment, int offset) {
@@ -98,6 +105,13 @@ public record LogRecord(long position, byte[] bytes, int start) {
 
   public ByteReader createPayloadReader() {
     return new ByteReader(ByteBuffer.wrap(bytes, start + HEADER_BYTES, readField(LENGTH_OFFSET)));
+  }
+
+  /** Decodes what follows the id in a record of a block. */
+  public FullBlock readBlock(ByteReader reader) {
+    return getType() == Type.BLOCK
+        ? FullBlock.read(reader)
+        : CompactBlock.read(reader).decodeBlock();
   }
 
   private int readField(int offset) {

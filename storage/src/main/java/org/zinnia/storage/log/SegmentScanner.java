@@ -38,7 +38,7 @@ public final class SegmentScanner {
         return record;
       }
       if (!isSealed
-          || record.getType() != LogRecord.Type.BLOCK
+          || !record.getType().isBlock()
           || record.getLength() > content.length - validLength) {
         return null;
       }

@@ -124,7 +124,7 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
   }
 
   private ExportedBlock convertBlock(FullBlock block, boolean isDisplaced) {
-    block.verifyStructure();
+    block.verifyContent();
     List<ExportedBlock.Result> results = new ArrayList<>();
     block.visitResults(
         (batch, index, outcome, _) ->

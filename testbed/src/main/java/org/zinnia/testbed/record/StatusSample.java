@@ -25,6 +25,7 @@ public record StatusSample(
     int leader,
     long height,
     long lowestHeight,
+    boolean hasSignatureGap,
     long checkpointHeight,
     BankSet members,
     BankSet provenFaulty,
@@ -32,8 +33,8 @@ public record StatusSample(
     long attackFlags,
     Usage usage)
     implements Encodable {
-  private static final int VERSION = 1;
-  static final int LENGTH = 1 + 8 + 8 + 1 + 8 + 1 + 1 + 4 + 4 + 3 * 8 + 2 * 16 + 4 * 8;
+  private static final int VERSION = 2;
+  static final int LENGTH = 1 + 8 + 8 + 1 + 8 + 1 + 1 + 4 + 4 + 3 * 8 + 1 + 2 * 16 + 4 * 8;
 
   /** The process's totals since its start. */
   public record Usage(long cpuMicros, long peakResidentBytes) {}
@@ -51,6 +52,7 @@ public record StatusSample(
         status.leader(),
         status.committedTip().height(),
         status.lowestHeight(),
+        status.signatureGapHeight() != null,
         status.checkpointHeight(),
         status.committee().getBanks(),
         status.provenFaulty(),
@@ -81,6 +83,7 @@ public record StatusSample(
         reader.readInt(),
         reader.readLong(),
         reader.readLong(),
+        reader.readBoolean(),
         reader.readLong(),
         BankSet.read(reader),
         BankSet.read(reader),
@@ -103,6 +106,7 @@ public record StatusSample(
         .writeInt(leader)
         .writeLong(height)
         .writeLong(lowestHeight)
+        .writeBoolean(hasSignatureGap)
         .writeLong(checkpointHeight)
         .write(members)
         .write(provenFaulty)

@@ -36,6 +36,8 @@ public final class ScenarioRunner {
   private static final long POLL_MILLIS = 200;
 
   /** Time to open the clients before the first transfer is due. */
+  private static final long BACKFILL_TIMEOUT_MICROS = 120_000_000;
+
   private static final long START_DELAY_MICROS = 1_000_000;
 
   private final Scenario scenario;
@@ -72,6 +74,7 @@ public final class ScenarioRunner {
     try {
       HistoryGenerator.generateHistory(cluster, scenario.shape().getAllBanks(), observer::onPhase);
       playScenario(replicas);
+      waitForSignatures(replicas);
       cluster.waitForSamples(replicas.getRunningReplicas());
       crashes = replicas.listCrashes();
       BankSet running = replicas.getRunningHonestReplicas();
@@ -135,6 +138,16 @@ public final class ScenarioRunner {
         new LoadSupervisor(scenario, load, observer)
             .runLoad(startMicros, new LocalView(replicas, player, load));
       }
+    }
+  }
+
+  /** Only a whole block tells the checker which replica accepted each of its entries. */
+  private void waitForSignatures(ReplicaGroup replicas) throws IOException, InterruptedException {
+    long deadlineMicros = WallClock.getMicros() + scenario.scaleTimeout(BACKFILL_TIMEOUT_MICROS);
+    while (WallClock.getMicros() < deadlineMicros
+        && replicas.readStatuses(replicas.getRunningHonestReplicas()).stream()
+            .anyMatch(status -> status.hasSignatureGap() && !status.isStale())) {
+      Thread.sleep(200);
     }
   }
 

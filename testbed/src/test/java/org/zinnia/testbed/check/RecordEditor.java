@@ -139,6 +139,7 @@ record RecordEditor(RecordDirectory records) {
         sample.leader(),
         height,
         sample.lowestHeight(),
+        sample.hasSignatureGap(),
         checkpointHeight,
         members,
         sample.provenFaulty(),

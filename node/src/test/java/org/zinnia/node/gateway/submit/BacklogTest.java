@@ -228,6 +228,7 @@ class BacklogTest {
             ? null
             : new ReplicaStatus.Recovery(phase, BankSet.EMPTY, 0, BankSet.EMPTY, 0),
         0,
+        null,
         0);
   }
 

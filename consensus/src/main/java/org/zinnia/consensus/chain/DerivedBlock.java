@@ -1,0 +1,62 @@
+package org.zinnia.consensus.chain;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.CompactBlock;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleTree;
+
+/**
+ * The entries and outcomes of one replay block. They do not depend on the block's view or leader,
+ * so a replica executes them ahead of the proposals, and hashes them on another thread.
+ */
+final class DerivedBlock {
+  record Summary(
+      EntryPayload payload,
+      Digest resultsRoot,
+      int resultCount,
+      Function<Block, CompactBlock> encoder) {}
+
+  private final List<Batch> batches;
+  private final byte[] outcomes;
+  private @Nullable Summary summary;
+
+  private DerivedBlock(List<Batch> batches, byte[] outcomes) {
+    this.batches = batches;
+    this.outcomes = outcomes;
+  }
+
+  /** Executes the next replay block of {@code ledger}. */
+  static DerivedBlock execute(Ledger ledger) {
+    List<Batch> batches = ledger.getReplayBatches();
+    return new DerivedBlock(batches, ledger.execute(batches));
+  }
+
+  List<Batch> getBatches() {
+    return batches;
+  }
+
+  void undo(Ledger ledger) {
+    ledger.undo(batches, outcomes);
+  }
+
+  /** Any thread. The first call does the hashing. */
+  synchronized Summary getSummary() {
+    if (summary == null) {
+      MerkleTree results = ResultsTree.build(batches, outcomes);
+      summary =
+          new Summary(
+              new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes),
+              results.getRoot(),
+              results.getLeafCount(),
+              CompactBlock.encodeReplayBatches(batches));
+    }
+    return summary;
+  }
+}

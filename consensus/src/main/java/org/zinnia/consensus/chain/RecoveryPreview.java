@@ -1,0 +1,299 @@
+package org.zinnia.consensus.chain;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.EpochRecord;
+
+/**
+ * Executes the expected winner of an epoch change while it arrives, and then its replay, in the
+ * background and on copies of the ledger. It writes nothing. A copy is handed over only if the
+ * epoch record has the same plan, and after any failure the committer does the work itself.
+ *
+ * <p>One step runs at a time, and owns the copies until its result arrives.
+ */
+final class RecoveryPreview {
+  private static final int STEP_ENTRY_COUNT = 65_536;
+  private static final int STEP_BLOCK_COUNT = 256;
+
+  /** A ledger that can move along any branch above {@code baseId}. */
+  private static final class WinnerCopy {
+    final BlockId baseId;
+    final Ledger ledger;
+    BlockId tip;
+
+    WinnerCopy(BlockId baseId, Ledger ledger) {
+      this.baseId = baseId;
+      this.ledger = ledger;
+      tip = baseId;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final ChainStore store;
+  private final Executor executor;
+  private final BlockFetcher fetcher;
+  private final Supplier<@Nullable CertifiedSnapshot> checkpointSource;
+  private int closingEpoch = -1;
+  private @Nullable ReplayPlan plan;
+  private boolean isDecided;
+  private @Nullable WinnerCopy winnerCopy;
+  private @Nullable ReplayCopy replayCopy;
+  private boolean isBusy;
+
+  RecoveryPreview(
+      ReplicaContext context,
+      Executor executor,
+      BlockFetcher fetcher,
+      Supplier<@Nullable CertifiedSnapshot> checkpointSource) {
+    this.context = context;
+    this.executor = executor;
+    this.fetcher = fetcher;
+    this.checkpointSource = checkpointSource;
+    store = context.getStore();
+  }
+
+  /** Takes what the change of the current epoch is now expected to decide. */
+  void expectPlan(ReplayPlan expected) {
+    boolean isCancelled = closingEpoch == context.getEpoch() && plan == null;
+    if (!isCancelled && !expected.displaced().isEmpty()) {
+      if (closingEpoch != context.getEpoch()) {
+        cancel();
+      }
+      closingEpoch = context.getEpoch();
+      plan = expected;
+    }
+  }
+
+  void onRecord(EpochRecord record) {
+    if (winnerCopy != null && record.getClosedEpoch() == closingEpoch) {
+      plan = ReplayPlan.of(record);
+      isDecided = true;
+    } else {
+      cancel();
+    }
+  }
+
+  /** Discards the copies. Nothing more is executed for this epoch change. */
+  void cancel() {
+    plan = null;
+    isDecided = false;
+    winnerCopy = null;
+    replayCopy = null;
+  }
+
+  /** Returns whether {@link #takeWinnerLedger} will return a ledger, unless a step fails. */
+  boolean isExecutingWinner() {
+    return isDecided && winnerCopy != null;
+  }
+
+  /** Returns the state after the decided winner, once, or null while it is not reached. */
+  @Nullable Ledger takeWinnerLedger() {
+    WinnerCopy copy = winnerCopy;
+    if (copy == null || !hasDecidedReplay()) {
+      return null;
+    }
+    winnerCopy = null;
+    return copy.ledger;
+  }
+
+  /** Returns whether {@link #takeReplay} must wait for the running step. */
+  boolean isReplayBusy() {
+    return isBusy && hasDecidedReplay();
+  }
+
+  /** Ends the preview. Returns the decided replay if it has begun. */
+  @Nullable ReplayCopy takeReplay() {
+    ReplayCopy copy = hasDecidedReplay() && !isBusy ? replayCopy : null;
+    cancel();
+    return copy != null && copy.hasBegun() ? copy : null;
+  }
+
+  void runTasks() {
+    ReplayPlan current = plan;
+    if (current == null || isBusy) {
+      return;
+    }
+    if (replayCopy != null && !replayCopy.getPlan().equals(current)) {
+      replayCopy = null;
+    }
+    if (replayCopy == null) {
+      Branch winner =
+          fetcher.getDownload(current.winner().computeId(), BankSet.EMPTY).pollHeaders();
+      if (winner != null) {
+        advanceWinner(current, winner);
+      }
+    }
+    if (replayCopy != null) {
+      advanceReplay(replayCopy);
+    }
+  }
+
+  private boolean hasDecidedReplay() {
+    return isDecided && replayCopy != null && replayCopy.getPlan().equals(plan);
+  }
+
+  private void advanceWinner(ReplayPlan current, Branch winner) {
+    WinnerCopy copy = winnerCopy;
+    if (copy == null || !winner.contains(copy.baseId)) {
+      copy = isDecided ? null : createCopy(winner);
+      winnerCopy = copy;
+    }
+    if (copy == null) {
+      cancel();
+    } else if (!winner.contains(copy.tip)) {
+      undoBlocks(copy, winner);
+    } else if (copy.tip.height() < winner.getHeight()) {
+      executeBlocks(copy, winner);
+    } else {
+      replayCopy =
+          new ReplayCopy(
+              current,
+              copyLedger(copy.ledger.takeSnapshot()),
+              new Branch(store, winner.forkHeight(), winner.suffix()));
+    }
+  }
+
+  /** Returns null if no state below the fork is near enough to gain over undoing. */
+  private @Nullable WinnerCopy createCopy(Branch winner) {
+    if (executor.isReplaying() || executor.getDivergence() != null) {
+      return null;
+    }
+    if (winner.contains(executor.getCommittedId())) {
+      executor.undoAbove(executor.getCommittedId().height());
+      return new WinnerCopy(
+          executor.getCommittedId(), copyLedger(executor.getLedger().takeSnapshot()));
+    }
+    CertifiedSnapshot checkpoint = checkpointSource.get();
+    LedgerSnapshot snapshot =
+        checkpoint == null ? executor.getGenesisSnapshot() : checkpoint.snapshot();
+    if (snapshot.getEpoch() != closingEpoch) {
+      return null;
+    }
+    BlockId baseId =
+        checkpoint == null
+            ? context.getHistory().getStartHeader(0).computeId()
+            : checkpoint.checkpoint().getBlockId();
+    BlockHeader base = winner.contains(baseId) ? store.getHeader(baseId) : null;
+    BlockHeader fork = winner.getHeader(winner.forkHeight());
+    boolean isNear =
+        base != null
+            && fork != null
+            && fork.entryCount() - base.entryCount()
+                <= Executor.REWIND_ENTRY_COUNT
+                    + executor.getCommittedHeader().entryCount()
+                    - fork.entryCount();
+    return isNear ? new WinnerCopy(baseId, copyLedger(snapshot)) : null;
+  }
+
+  private Ledger copyLedger(LedgerSnapshot snapshot) {
+    return Ledger.fromSnapshot(
+        snapshot, context.getVerifier(), executor.getLedger().getGatewayKeys().createPrivateKeys());
+  }
+
+  private void undoBlocks(WinnerCopy copy, Branch winner) {
+    List<BlockId> ids = new ArrayList<>();
+    while (!winner.contains(copy.tip) && ids.size() < STEP_BLOCK_COUNT) {
+      BlockHeader header = store.getHeader(copy.tip);
+      if (header == null) {
+        cancel();
+        return;
+      }
+      ids.add(copy.tip);
+      copy.tip = header.getParentId();
+    }
+    runStep(() -> ids.stream().allMatch(id -> tryUndoBlock(copy.ledger, id)));
+  }
+
+  private boolean tryUndoBlock(Ledger ledger, BlockId id) {
+    FullBlock block = store.getBlock(id);
+    if (block != null) {
+      ledger.undo(block.batches(), block.getOutcomes());
+    }
+    return block != null;
+  }
+
+  private void executeBlocks(WinnerCopy copy, Branch winner) {
+    List<BlockId> ids = new ArrayList<>();
+    BlockId id;
+    for (int entryCount = 0;
+        entryCount < STEP_ENTRY_COUNT
+            && ids.size() < STEP_BLOCK_COUNT
+            && (id = winner.getId(copy.tip.height() + 1)) != null
+            && store.hasBlock(id); ) {
+      ids.add(id);
+      copy.tip = id;
+      entryCount += Objects.requireNonNull(store.getHeader(id)).resultCount();
+    }
+    if (!ids.isEmpty()) {
+      runStep(() -> tryExecuteBlocks(copy.ledger, ids));
+    } else if (copy.tip.height() < winner.forkHeight()) {
+      cancel();
+    } else if (isDecided) {
+      // The download does not notice that a stored block has been lost.
+      fetcher.requestContent(
+          List.of(Objects.requireNonNull(winner.getId(copy.tip.height() + 1))), BankSet.EMPTY);
+    }
+  }
+
+  private boolean tryExecuteBlocks(Ledger ledger, List<BlockId> ids) {
+    ids.stream().limit(BlockSource.PREFETCH_DISTANCE).skip(1).forEach(store::prefetchBlock);
+    for (int index = 0; index < ids.size(); index++) {
+      if (index + BlockSource.PREFETCH_DISTANCE < ids.size()) {
+        store.prefetchBlock(ids.get(index + BlockSource.PREFETCH_DISTANCE));
+      }
+      FullBlock block = store.getBlock(ids.get(index));
+      if (block == null
+          || block.getHeader().epoch() != ledger.getEpoch()
+          || !Arrays.equals(ledger.executeCertified(block), block.getOutcomes())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void advanceReplay(ReplayCopy copy) {
+    copy.pollNewBlocks().forEach(executor::hashInBackground);
+    boolean isReady =
+        copy.hasBegun()
+            || copy.getPlan().displaced().stream()
+                .allMatch(
+                    segment ->
+                        fetcher.getDownload(segment.tip(), BankSet.EMPTY).pollBlocks() != null);
+    if (isReady && copy.hasMoreWork()) {
+      runStep(copy::tryAdvance);
+    }
+  }
+
+  private void runStep(BooleanSupplier step) {
+    int epoch = closingEpoch;
+    isBusy = true;
+    context
+        .getEnvironment()
+        .runInBackground(
+            step::getAsBoolean,
+            hasSucceeded -> {
+              isBusy = false;
+              if (!hasSucceeded && epoch == closingEpoch) {
+                cancel();
+              }
+            });
+  }
+}

@@ -1,0 +1,224 @@
+package org.zinnia.consensus.sync;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.CompactBlock;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/** Requests blocks by their certified hashes, verifies them in the background, and stores them. */
+final class BlockTransfers {
+  /** Answers that await verification count too. */
+  static final int MAXIMUM_REQUEST_COUNT = 40;
+
+  /** About 2 MB of whole blocks, or 0.5 MB of content. Half as much during a backfill. */
+  private static final int ENTRIES_PER_REQUEST = 16_384;
+
+  /** Twice what a correct answer has at most. It bounds the memory of decoded content. */
+  private static final int MAXIMUM_RESPONSE_ENTRY_COUNT = 196_608;
+
+  /** Which form of a block the caller needs. */
+  enum Form {
+    /** The content, as fast as possible. */
+    CONTENT,
+
+    /** Either form. The whole block saves a second download. */
+    ANY,
+
+    WHOLE
+  }
+
+  /** A received block. {@code encoded} is null if it came with its batches. */
+  private record Delivery(
+      Block block, Supplier<FullBlock> decoder, @Nullable CompactBlock encoded) {}
+
+  private record Verdict(List<FullBlock> blocks, @Nullable InvalidDataException defect) {}
+
+  private final ReplicaContext context;
+  private final ChainStore store;
+  private final BlockFetcher fetcher;
+  private final SourceSelector selector;
+  private final RequestTable<BlockId, List<BlockId>> requests;
+  private final Set<BlockId> requestedIds = new HashSet<>();
+  private final Set<BlockId> unverifiedIds = new HashSet<>();
+  private int unverifiedResponseCount;
+
+  BlockTransfers(ReplicaContext context, BlockFetcher fetcher, SourceSelector selector) {
+    this.context = context;
+    this.fetcher = fetcher;
+    this.selector = selector;
+    store = context.getStore();
+    requests = new RequestTable<>(context, selector, MAXIMUM_REQUEST_COUNT);
+  }
+
+  int getRequestCount() {
+    return requests.getSize();
+  }
+
+  boolean isRequested(BlockId id) {
+    return requestedIds.contains(id) || unverifiedIds.contains(id);
+  }
+
+  void runTimers() {
+    requests.expireRequests(ids -> ids.forEach(requestedIds::remove));
+    if (fetcher.isRecovering()) {
+      requests.repeatSlowRequests(ids -> !ids.stream().allMatch(store::hasBlock));
+    }
+  }
+
+  /** Returns how many of {@code ids} are stored or requested. */
+  int requestBlocks(List<BlockId> ids, BankSet holders, Form form) {
+    int index = 0;
+    int entryLimit = store.getLowestHeight() > 0 ? ENTRIES_PER_REQUEST / 2 : ENTRIES_PER_REQUEST;
+    while (index < ids.size()
+        && requests.getSize() + unverifiedResponseCount < MAXIMUM_REQUEST_COUNT
+        && requests.hasAvailablePeer(holders)) {
+      List<BlockId> group = new ArrayList<>();
+      int end = index;
+      int entryCount = 0;
+      for (;
+          end < ids.size() && entryCount < entryLimit && group.size() < Message.MAXIMUM_BLOCK_COUNT;
+          end++) {
+        BlockId id = ids.get(end);
+        if (!isRequested(id)
+            && !(form == Form.WHOLE ? store.hasWholeBlock(id) : store.hasBlock(id))
+            && !fetcher.tryStoreProposal(id)) {
+          BlockHeader header = fetcher.getHeader(id);
+          entryCount += header == null ? 0 : header.resultCount();
+          group.add(id);
+        }
+      }
+      int weight = Math.max(1, (entryCount + ENTRIES_PER_REQUEST / 2) / ENTRIES_PER_REQUEST);
+      Message request =
+          form == Form.CONTENT
+              ? new SyncMessage.ContentRequest(group, fetcher.getWholeEpoch())
+              : new SyncMessage.BlockRequest(Instance.MAIN, group);
+      if (!group.isEmpty() && !requests.send(group.getFirst(), group, weight, holders, request)) {
+        break;
+      }
+      requestedIds.addAll(group);
+      index = end;
+    }
+    return index;
+  }
+
+  void onBlockResponse(Peer peer, SyncMessage.BlockResponse response) {
+    onDeliveries(
+        peer,
+        response.firstId(),
+        response.blocks().stream()
+            .map(block -> new Delivery(block.block(), () -> block, null))
+            .toList());
+  }
+
+  void onContentResponse(Peer peer, SyncMessage.ContentResponse response) {
+    onDeliveries(
+        peer,
+        response.firstId(),
+        response.blocks().stream()
+            .map(block -> new Delivery(block.getBlock(), block::decodeBlock, block))
+            .toList());
+  }
+
+  /** An answer after the timeout is still used: on a slow link every answer may be late. */
+  private void onDeliveries(Peer peer, BlockId firstId, List<Delivery> deliveries) {
+    List<BlockId> askedIds =
+        Objects.requireNonNullElse(requests.complete(firstId, peer), List.of());
+    Map<BlockId, Delivery> accepted = new LinkedHashMap<>();
+
+    int entryCount = 0;
+    for (Delivery delivery : deliveries) {
+      BlockId id = delivery.block.header().computeId();
+      entryCount += delivery.block.getEntryPayload().outcomes().length;
+      if (isUseful(id, delivery.block)
+          && (askedIds.contains(id) || (fetcher.hasFetchedHeader(id) && !requestedIds.contains(id)))
+          && entryCount <= MAXIMUM_RESPONSE_ENTRY_COUNT) {
+        accepted.put(id, delivery);
+      }
+    }
+    askedIds.forEach(requestedIds::remove);
+    if (accepted.isEmpty()) {
+      // A holder that lost the race for a repeated request has not failed.
+      if (askedIds.isEmpty()
+          || !fetcher.isRecovering()
+          || !askedIds.stream().allMatch(this::isArriving)) {
+        selector.recordMiss(peer);
+      }
+      return;
+    }
+    unverifiedIds.addAll(accepted.keySet());
+    unverifiedResponseCount++;
+    EpochHistory history = context.getHistory();
+    context
+        .getEnvironment()
+        .runInBackground(
+            () -> verifyBlocks(history, List.copyOf(accepted.values())),
+            verdict -> storeBlocks(peer, accepted, verdict));
+  }
+
+  private boolean isUseful(BlockId id, Block block) {
+    return !unverifiedIds.contains(id)
+        && (block.isContentOnly()
+            ? !store.hasBlock(id) && block.header().epoch() < fetcher.getWholeEpoch()
+            : !store.hasWholeBlock(id));
+  }
+
+  private boolean isArriving(BlockId id) {
+    return unverifiedIds.contains(id) || store.hasBlock(id);
+  }
+
+  private static Verdict verifyBlocks(EpochHistory history, List<Delivery> deliveries) {
+    try {
+      List<FullBlock> blocks = deliveries.stream().map(delivery -> delivery.decoder.get()).toList();
+      blocks.forEach(block -> BlockFetcher.verifyBlock(history, block));
+      return new Verdict(blocks, null);
+    } catch (InvalidDataException exception) {
+      return new Verdict(List.of(), exception);
+    }
+  }
+
+  private void storeBlocks(Peer peer, Map<BlockId, Delivery> deliveries, Verdict verdict) {
+    deliveries.keySet().forEach(unverifiedIds::remove);
+    unverifiedResponseCount--;
+    fetcher.recordChange();
+    if (verdict.defect != null) {
+      selector.recordFailure(peer);
+      context.rejectPeerData(peer, "BlockResponse", verdict.defect);
+      return;
+    }
+    int index = 0;
+    for (Map.Entry<BlockId, Delivery> delivery : deliveries.entrySet()) {
+      BlockId id = delivery.getKey();
+      FullBlock block = verdict.blocks.get(index++);
+      CompactBlock encoded = delivery.getValue().encoded;
+      if (block.isContentOnly()) {
+        fetcher.getSignatureGap().addHeight(id.height());
+      }
+      if (encoded == null) {
+        store.putBlock(id, block);
+      } else {
+        store.putBlock(id, block, encoded);
+      }
+      fetcher.onBlockStored(
+          id, encoded == null ? BlockFetcher.estimateLength(block) : encoded.getLength());
+    }
+  }
+}

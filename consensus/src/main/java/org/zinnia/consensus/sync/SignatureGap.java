@@ -1,0 +1,63 @@
+package org.zinnia.consensus.sync;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.protocol.codec.ByteWriter;
+
+/** The stored height from which blocks may be content-only, until a backfill has found none. */
+public final class SignatureGap {
+  private static final String DOCUMENT_NAME = "signature-gap";
+  private static final int FORMAT_VERSION = 1;
+  private static final long CLOSED = Long.MAX_VALUE;
+
+  private final ChainStore store;
+  private long lowestHeight;
+  private long changeCount;
+
+  public SignatureGap(ChainStore store) {
+    this.store = store;
+    Long stored =
+        store.decodeDocument(
+            DOCUMENT_NAME,
+            reader -> {
+              reader.readVersion(DOCUMENT_NAME, FORMAT_VERSION);
+              return reader.readLong();
+            });
+    lowestHeight = stored == null ? CLOSED : stored;
+  }
+
+  public boolean isOpen() {
+    return lowestHeight != CLOSED;
+  }
+
+  /** Returns the lowest height that may lack signatures, or null. */
+  public @Nullable Long findLowestHeight() {
+    return isOpen() ? lowestHeight : null;
+  }
+
+  /** Call this before storing a content-only block, so that a crash cannot hide that block. */
+  public void addHeight(long height) {
+    changeCount++;
+    if (height < lowestHeight) {
+      saveHeight(height);
+    }
+  }
+
+  long getLowestHeight() {
+    return lowestHeight;
+  }
+
+  long getChangeCount() {
+    return changeCount;
+  }
+
+  void close() {
+    saveHeight(CLOSED);
+  }
+
+  private void saveHeight(long height) {
+    lowestHeight = height;
+    store.putDocument(
+        DOCUMENT_NAME, new ByteWriter().writeByte(FORMAT_VERSION).writeLong(height).toBytes());
+  }
+}

@@ -1,0 +1,158 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MemoryDisk;
+
+/** A recovery moves the content of both branches, and their signatures only afterwards. */
+class ContentTransferTest {
+  private static final BankSet HONEST = BankSet.of(0, 1, 2, 3);
+
+  private final ScriptedCluster script = TwinFork.createCluster();
+  private final TwinFork fork = TwinFork.startFork(script);
+  private final BlockId displacedId = saveTransfer(TwinFork.DISPLACED, 0, 30);
+  private final BlockId winningId = saveTransfer(TwinFork.WINNER, 1, 40);
+
+  @Test
+  void recoversWithoutWholeBlocksAndBackfillsThemAfterARestart() {
+    fork.healFork();
+    dropWholeBlocks();
+    script.runUntilWritable(HONEST, 1);
+    script.restartBanks(HONEST);
+    script.runUntilWritable(HONEST, 1);
+
+    assertThat(getDisk(TwinFork.WINNER).getBlock(displacedId).isContentOnly()).isTrue();
+    assertThat(getDisk(TwinFork.DISPLACED).getBlock(winningId).isContentOnly()).isTrue();
+    assertThat(script.getStatus(TwinFork.DISPLACED).signatureGapHeight())
+        .isLessThanOrEqualTo(winningId.height());
+    assertBothTransfersAreApplied();
+
+    script.removeFilters();
+    script.runUntilAll(HONEST, status -> status.signatureGapHeight() == null);
+    for (Host host : script.cluster.getHosts(HONEST)) {
+      host.getDisk().getBlock(displacedId).verifyStructure();
+      host.getDisk().getBlock(winningId).verifyStructure();
+    }
+  }
+
+  @Test
+  void servesContentToAnEmptyReplicaIfNoPeerHasTheWholeBlock() {
+    fork.healFork();
+    dropWholeBlocks();
+    script.runUntilWritable(HONEST, 1);
+    script.restartWithDisk(1, new MemoryDisk(getDisk(1).getSignerState()));
+    script.dropMessages(
+        (sender, _, message) ->
+            sender.getBank() == TwinFork.WINNER && message instanceof SyncMessage.ContentResponse);
+    script.runUntilWritable(HONEST, 1);
+
+    assertThat(getDisk(1).getBlock(winningId).isContentOnly()).isTrue();
+    assertBothTransfersAreApplied();
+  }
+
+  @Test
+  void proposesOnlyTheHeadersOfReplayBlocks() {
+    fork.healFork();
+    List<Block> replayBlocks = new ArrayList<>();
+    script.dropMessages(
+        (_, _, message) -> {
+          if (message instanceof OrderingMessage.Proposal(Block block, _)
+              && block.header().hasFlag(BlockHeader.REPLAY)) {
+            replayBlocks.add(block);
+          }
+          return false;
+        });
+    script.runUntilWritable(HONEST, 1);
+
+    assertThat(replayBlocks)
+        .isNotEmpty()
+        .allMatch(block -> block.payload().equals(EntryPayload.EMPTY));
+    assertBothTransfersAreApplied();
+  }
+
+  @Test
+  void executesTheWinnerBeforeTheDecisionWithoutChangingTheCommittedState() {
+    fork.healFork();
+    script.dropMessages(
+        (_, _, message) ->
+            ScriptedCluster.hasVote(
+                message,
+                vote -> vote.instance() == Instance.EPOCH_CHANGE && vote.kind().isBlockVote()));
+    script.runUntil(() -> getDisk(TwinFork.DISPLACED).hasBlock(winningId));
+    script.simulation.runFor(3_000);
+
+    // No peer has asked for this block, so only an execution can have read it.
+    assertThat(getDisk(TwinFork.DISPLACED).wasRead(winningId)).isTrue();
+    assertThat(script.getStatus(TwinFork.DISPLACED).epoch()).isZero();
+    assertThat(getDisk(TwinFork.DISPLACED).getCommittedId(displacedId.height()))
+        .isEqualTo(displacedId);
+
+    script.removeFilters();
+    script.runUntilWritable(HONEST, 1);
+    assertBothTransfersAreApplied();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5, 8, 13, 21, 34, 55})
+  void losesNothingIfTheLosingSideCrashesDuringTheRecovery(int stepCount) {
+    fork.healFork();
+    script.runUntil(() -> getDisk(TwinFork.DISPLACED).hasBlock(winningId));
+    script.simulation.runFor(20L * stepCount);
+    script.restartBanks(fork.secondSide());
+    script.runUntilWritable(HONEST, 1);
+
+    assertBothTransfersAreApplied();
+    script.runUntilAll(HONEST, ContentTransferTest::hasAllSignatures);
+  }
+
+  private static boolean hasAllSignatures(ReplicaStatus status) {
+    return status.signatureGapHeight() == null;
+  }
+
+  private void dropWholeBlocks() {
+    script.dropMessages(
+        (_, _, message) ->
+            message instanceof SyncMessage.BlockResponse response
+                && response.blocks().stream()
+                    .anyMatch(
+                        block ->
+                            List.of(winningId, displacedId)
+                                .contains(block.getHeader().computeId())));
+  }
+
+  private void assertBothTransfersAreApplied() {
+    for (Host host : script.cluster.getHosts(HONEST)) {
+      assertThat(Entries.getCreditedAmount(host, 2)).isEqualTo(70);
+    }
+  }
+
+  private BlockId saveTransfer(int replica, int payerBank, long amount) {
+    Receipt receipt =
+        Entries.saveEntry(
+            script,
+            replica,
+            Entries.createTransfer(Ids.createGatewayId(payerBank, 1), 0, 2, amount));
+    return receipt.blockProof().header().computeId();
+  }
+
+  private MemoryDisk getDisk(int bank) {
+    return script.getHost(bank).getDisk();
+  }
+}
