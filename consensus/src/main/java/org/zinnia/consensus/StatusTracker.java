@@ -42,7 +42,8 @@ final class StatusTracker {
     return epochs.isHalted()
         || epochs.isFrozen()
         || !parts.committer.isReconciled()
-        || parts.executor.isReplaying();
+        || parts.executor.isReplaying()
+ || parts.committer.isCertificateInReplay();
   }
 
   boolean isWritable() {

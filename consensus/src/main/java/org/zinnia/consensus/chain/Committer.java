@@ -85,6 +85,7 @@ public final class Committer {
   private @Nullable VerifiedCertificate highestTarget;
   private @Nullable BranchDownload winnerDownload;
   private int remainingWork;
+ private long lastReplayHeight;
 
   public Committer(
       ReplicaContext context, Executor executor, BlockFetcher fetcher, Listener listener) {
@@ -151,7 +152,8 @@ public final class Committer {
     BlockId id = block.getHeader().computeId();
     releaseCertificate();
     skippedTargets.clear();
-    preview.cancel();
+    lastReplayHeight = 0;
+ preview.cancel();
     store.putBlock(id, block);
     store.resetToCheckpoint(id, block, history);
     executor.loadSnapshot(snapshot, block.getHeader());
@@ -168,7 +170,8 @@ public final class Committer {
     target = null;
     highestTarget = null;
     winnerDownload = null;
-    preview.onRecord(context.getHistory().getRecords().getLast());
+    lastReplayHeight = 0;
+ preview.onRecord(context.getHistory().getRecords().getLast());
   }
 
   /** Starts in the background on what the running epoch change is expected to decide. */
@@ -192,7 +195,15 @@ public final class Committer {
     return executor.getLedger().getEpoch() == context.getEpoch();
   }
 
-  /** Returns how many certified blocks are still to be committed. */
+  /**
+ * Returns whether the commit certificate is below a committed replay block. A catch-up commits
+ * blocks before it reaches their certificate, and reads end at the certificate.
+ */
+ public boolean isCertificateInReplay() {
+   return lastReplayHeight > (certificate == null ? 0 : certificate.getRank().height());
+ }
+
+ /** Returns how many certified blocks are still to be committed. */
   public long getRemainingCount() {
     long height = context.getHistory().getStartHeader(context.getEpoch()).height();
     if (highestTarget != null) {
@@ -350,6 +361,10 @@ public final class Committer {
   private void commitLowestBlock() {
     ExecutedBlock executed = executor.commitLowestBlock();
     store.commitBlock(executed.id(), executed.block());
+ BlockHeader header = executed.block().getHeader();
+ if (header.hasFlag(BlockHeader.REPLAY) && header.epoch() == context.getEpoch()) {
+   lastReplayHeight = header.height();
+ }
     remainingWork -= BLOCK_COST + executed.block().getOutcomes().length;
     listener.onBlockCommitted(executed);
   }
