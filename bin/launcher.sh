@@ -149,6 +149,9 @@ add_native_library_options() {
 add_node_options() {
   java_options+=(--add-modules=jdk.incubator.vector -XX:MaxRAMPercentage=50 -XX:+UseCompressedOops
     -XX:MetaspaceSize=128m -XX:MaxInlineLevel=6 -XX:InlineSmallCode=700 -XX:FreqInlineSize=100)
+  # A recovery allocates several gigabytes at once, and the first use of a page is slow on a virtual
+  # machine. So the heap starts large and never shrinks. journal/recovery-overlap.md has the gain.
+  java_options+=(-XX:InitialRAMPercentage=12.5 -XX:MaxHeapFreeRatio=100)
   [[ $OSTYPE != linux* ]] || java_options+=(-XX:+UseTransparentHugePages)
 }
 

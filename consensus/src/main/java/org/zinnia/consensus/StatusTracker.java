@@ -43,7 +43,7 @@ final class StatusTracker {
         || epochs.isFrozen()
         || !parts.committer.isReconciled()
         || parts.executor.isReplaying()
- || parts.committer.isCertificateInReplay();
+        || parts.committer.isCertificateInReplay();
   }
 
   boolean isWritable() {

@@ -85,7 +85,7 @@ public final class Committer {
   private @Nullable VerifiedCertificate highestTarget;
   private @Nullable BranchDownload winnerDownload;
   private int remainingWork;
- private long lastReplayHeight;
+  private long lastReplayHeight;
 
   public Committer(
       ReplicaContext context, Executor executor, BlockFetcher fetcher, Listener listener) {
@@ -153,7 +153,7 @@ public final class Committer {
     releaseCertificate();
     skippedTargets.clear();
     lastReplayHeight = 0;
- preview.cancel();
+    preview.cancel();
     store.putBlock(id, block);
     store.resetToCheckpoint(id, block, history);
     executor.loadSnapshot(snapshot, block.getHeader());
@@ -171,7 +171,7 @@ public final class Committer {
     highestTarget = null;
     winnerDownload = null;
     lastReplayHeight = 0;
- preview.onRecord(context.getHistory().getRecords().getLast());
+    preview.onRecord(context.getHistory().getRecords().getLast());
   }
 
   /** Starts in the background on what the running epoch change is expected to decide. */
@@ -196,14 +196,14 @@ public final class Committer {
   }
 
   /**
- * Returns whether the commit certificate is below a committed replay block. A catch-up commits
- * blocks before it reaches their certificate, and reads end at the certificate.
- */
- public boolean isCertificateInReplay() {
-   return lastReplayHeight > (certificate == null ? 0 : certificate.getRank().height());
- }
+   * Returns whether the commit certificate is below a committed replay block. A catch-up commits
+   * blocks before it reaches their certificate, and reads end at the certificate.
+   */
+  public boolean isCertificateInReplay() {
+    return lastReplayHeight > (certificate == null ? 0 : certificate.getRank().height());
+  }
 
- /** Returns how many certified blocks are still to be committed. */
+  /** Returns how many certified blocks are still to be committed. */
   public long getRemainingCount() {
     long height = context.getHistory().getStartHeader(context.getEpoch()).height();
     if (highestTarget != null) {
@@ -361,10 +361,10 @@ public final class Committer {
   private void commitLowestBlock() {
     ExecutedBlock executed = executor.commitLowestBlock();
     store.commitBlock(executed.id(), executed.block());
- BlockHeader header = executed.block().getHeader();
- if (header.hasFlag(BlockHeader.REPLAY) && header.epoch() == context.getEpoch()) {
-   lastReplayHeight = header.height();
- }
+    BlockHeader header = executed.block().getHeader();
+    if (header.hasFlag(BlockHeader.REPLAY) && header.epoch() == context.getEpoch()) {
+      lastReplayHeight = header.height();
+    }
     remainingWork -= BLOCK_COST + executed.block().getOutcomes().length;
     listener.onBlockCommitted(executed);
   }

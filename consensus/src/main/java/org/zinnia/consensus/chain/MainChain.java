@@ -437,7 +437,11 @@ public final class MainChain implements InstanceChain {
     } else {
       context.getStore().putBlock(id, built.block, built.encoded);
     }
-    executor.pushBlock(id, built.block, built.results, checkpointFilter.admitBlock(header, context.getTimeMillis()));
+    executor.pushBlock(
+        id,
+        built.block,
+        built.results,
+        checkpointFilter.admitBlock(header, context.getTimeMillis()));
     if (header.isCheckpoint()) {
       lastCheckpointMillis = context.getTimeMillis();
     }

@@ -30,7 +30,9 @@ import org.zinnia.protocol.epoch.EpochRecord;
  * <p>One step runs at a time, and owns the copies until its result arrives.
  */
 final class RecoveryPreview {
-  private static final int STEP_ENTRY_COUNT = 65_536;
+  /** About 0.2 s. Each step first waits behind the verification of all blocks that have arrived. */
+  private static final int STEP_ENTRY_COUNT = 400_000;
+
   private static final int STEP_BLOCK_COUNT = 256;
 
   /** A ledger that can move along any branch above {@code baseId}. */

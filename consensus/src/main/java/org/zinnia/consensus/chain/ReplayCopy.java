@@ -15,7 +15,8 @@ import org.zinnia.protocol.chain.BlockId;
 
 /** A copy of the ledger that runs the first blocks of an expected replay. One thread at a time. */
 final class ReplayCopy {
-  private static final int PREPARATION_ENTRY_COUNT = 262_144;
+  private static final int PREPARATION_ENTRY_COUNT = 1 << 20;
+  private static final int STEP_BLOCK_COUNT = 4;
 
   /** The store, as if {@code winner} were committed. The ledger keeps reading through it. */
   private record WinnerSource(Branch winner) implements BlockSource {
@@ -94,9 +95,13 @@ final class ReplayCopy {
       if (!hasBegun) {
         ledger.beginEpoch(plan, source);
         hasBegun = true;
-      } else if (!ledger.isReplayPrepared()) {
+      }
+      if (!ledger.isReplayPrepared()) {
         ledger.prepareReplay(PREPARATION_ENTRY_COUNT);
-      } else {
+      }
+      for (int count = 0;
+          count < STEP_BLOCK_COUNT && ledger.isReplayPrepared() && hasMoreWork();
+          count++) {
         blocks.add(DerivedBlock.execute(ledger));
       }
       return true;

@@ -1,10 +1,13 @@
 package org.zinnia.consensus.evidence;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -22,9 +25,14 @@ public final class ProofExtractor {
   /** Later certificates have other signers, so testing a few of them can name more culprits. */
   private static final int NEIGHBOR_COUNT = 8;
 
+  private static final int CACHED_BLOCK_COUNT = 1_024;
+
   private final ReplicaContext context;
   private final BlockFetcher fetcher;
   private final ProofPool proofs;
+
+  /** Every displaced receipt's certificate leads to the same few blocks of each view. */
+  private final Map<BlockId, Block> recentBlocks = new BoundedMap<>(CACHED_BLOCK_COUNT);
 
   public ProofExtractor(ReplicaContext context, BlockFetcher fetcher, ProofPool proofs) {
     this.context = context;
@@ -45,12 +53,12 @@ public final class ProofExtractor {
     long height = findFirstHeightJustifiedAt(committed, branch, tipHeight);
     for (long next = height; next <= Math.min(tipHeight, height + NEIGHBOR_COUNT); next++) {
       BlockId id = branch.getId(next);
-      FullBlock block = id == null ? null : fetcher.getBlock(id);
+      Block block = id == null ? null : readBlock(id);
       if (id != null && block == null && next == height) {
         fetcher.requestBlocks(List.of(id), conflicting.signers());
         return false;
       }
-      Certificate justify = block == null ? null : block.block().justify();
+      Certificate justify = block == null ? null : block.justify();
       if (justify != null) {
         addProof(committed, justify, branch);
       }
@@ -76,6 +84,17 @@ public final class ProofExtractor {
       }
     }
     return low;
+  }
+
+  /** Returns the block without its payload, or null. */
+  private @Nullable Block readBlock(BlockId id) {
+    Block block = recentBlocks.get(id);
+    FullBlock stored = block == null ? fetcher.getBlock(id) : null;
+    if (stored != null) {
+      block = stored.block().omitPayload();
+      recentBlocks.put(id, block);
+    }
+    return block;
   }
 
   /** Returns whether the two certificates contradict each other. */

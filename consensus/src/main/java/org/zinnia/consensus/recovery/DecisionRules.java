@@ -114,6 +114,10 @@ final class DecisionRules {
     if (!isGraceOver && !awaited.filter(context.getPeers()::isReachable).isEmpty()) {
       return null;
     }
+    // The selection needs every header, and a read can have found one damaged since the last poll.
+    if (!usable.stream().allMatch(reports::pollBlocks)) {
+      return null;
+    }
     BranchSelection selection = reports.selectBranch(usable);
     for (BranchSelection.Conflict conflict : selection.findConflicts()) {
       if (!exceedsFaultBound(proofs.getProvenSeats())

@@ -2,6 +2,7 @@ package org.zinnia.consensus.recovery;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -30,6 +31,11 @@ final class ReportPool {
   private final NavigableMap<Integer, Report> reports = new TreeMap<>();
   private final NavigableMap<Integer, Report> freshReports = new TreeMap<>();
   private final BlockHeader start;
+
+  /** The reports are polled after every event, but their downloads change much less often. */
+  private final IdentityHashMap<Report, Boolean> polledReports = new IdentityHashMap<>();
+
+  private long polledChangeCount = -1;
 
   ReportPool(ReplicaContext context, BlockFetcher fetcher, Governance governance) {
     this.context = context;
@@ -172,6 +178,11 @@ final class ReportPool {
   }
 
   private boolean isUsable(Report report, BankSet provenSeats) {
-    return pollBlocks(report) && provenSeats.containsAll(report.body().culprits());
+    if (polledChangeCount != fetcher.getChangeCount()) {
+      polledChangeCount = fetcher.getChangeCount();
+      polledReports.clear();
+    }
+    return polledReports.computeIfAbsent(report, this::pollBlocks)
+        && provenSeats.containsAll(report.body().culprits());
   }
 }

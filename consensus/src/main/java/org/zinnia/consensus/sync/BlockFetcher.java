@@ -146,6 +146,7 @@ public final class BlockFetcher implements BlockSource {
   /** Forgets all branches, after the committed chain was cut or replaced. */
   public void resetDownloads() {
     downloads.clear();
+    changeCount++;
   }
 
   public long getFetchedBytes() {
@@ -305,7 +306,7 @@ public final class BlockFetcher implements BlockSource {
   }
 
   /** Returns a number that changes whenever polling a download again could have an effect. */
-  long getChangeCount() {
+  public long getChangeCount() {
     return changeCount;
   }
 

@@ -71,7 +71,6 @@ final class MessageSamples {
         new SyncMessage.HeaderResponse(id, List.of(header)),
         new SyncMessage.BlockRequest(Instance.EPOCH_CHANGE, List.of(id)),
         new SyncMessage.BlockResponse(id, List.of(block)),
-        
         new SyncMessage.ManifestRequest(),
         new SyncMessage.ManifestResponse(
             certificate, block, new MerkleFrontier(3, digests), digests),
@@ -81,8 +80,8 @@ final class MessageSamples {
         new SyncMessage.AncestorResponse(new SyncMessage.AncestorRequest(2, 4), id.hash(), digests),
         new OrderingMessage.Ping(7),
         new SyncMessage.ContentRequest(List.of(id), 2),
- new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(block))),
-new OrderingMessage.Pong(7),
+        new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(block))),
+        new OrderingMessage.Pong(7),
         new GossipMessage.DecisionList(digests, -1));
   }
 }
