@@ -19,7 +19,7 @@ public final class OperatorRoutes {
   private static final long CALL_TIMEOUT_SECONDS = 30;
 
   private static final Route LIVENESS =
-      new Route("GET", "/livez", (_, _) -> Response.ofText(200, "ok"));
+      new Route("GET", RequestGate.LIVENESS_PATH, (_, _) -> Response.ofText(200, "ok"));
 
   private OperatorRoutes() {}
 

@@ -21,9 +21,6 @@ import org.zinnia.protocol.codec.InvalidDataException;
 
 /** Serves {@link Route}s on its own threads, so that it answers while the core thread is busy. */
 public final class OperatorServer implements AutoCloseable {
-  static final int MAXIMUM_BODY_LENGTH = 16 << 20;
-
-  private static final int THREAD_COUNT = 4;
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
@@ -32,12 +29,16 @@ public final class OperatorServer implements AutoCloseable {
 
   private final HttpServer server;
   private volatile List<Route> routes;
+  private final RequestGate gate = new RequestGate();
+
+  /** A thread blocks while its request is incomplete, so each connection has its own. */
   private final ExecutorService executor =
-      Executors.newFixedThreadPool(THREAD_COUNT, new DefaultThreadFactory("zinnia-operator", true));
+      Executors.newCachedThreadPool(new DefaultThreadFactory("zinnia-operator", true));
 
   static {
-    // The JDK's server reads these once and has no such limits by default, so four stalled
-    // connections would hold every thread for ever. The times are in seconds.
+    // The JDK's server reads these once and limits neither connections nor times by default.
+    // The times are in seconds.
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqHeaderSize", "65536");
     System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "256");
     System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "60");
     System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "600");
@@ -123,13 +124,10 @@ public final class OperatorServer implements AutoCloseable {
     if (!method.equals("GET") && !contentType.startsWith("application/json")) {
       return Response.ofError(415, "Content-Type must be application/json");
     }
-    byte[] body = exchange.getRequestBody().readNBytes(MAXIMUM_BODY_LENGTH + 1);
-    if (body.length > MAXIMUM_BODY_LENGTH) {
-      return Response.ofError(
-          413, "the body is larger than the limit of " + MAXIMUM_BODY_LENGTH + " bytes");
-    }
     try {
-      return route.handler().handleRequest(exchange.getRequestURI(), body);
+      return gate.handleRequest(route, exchange.getRequestURI(), exchange.getRequestBody());
+    } catch (RequestGate.IncompleteBodyException exception) {
+      throw exception;
     } catch (Exception exception) {
       return describeFailure(
           exception instanceof ExecutionException && exception.getCause() != null

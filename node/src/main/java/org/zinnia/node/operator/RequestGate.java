@@ -1,0 +1,112 @@
+package org.zinnia.node.operator;
+
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Bounds the memory and CPU time of all concurrent requests. A request gets a handler permit only
+ * when its body is complete, so a stalled one delays nothing but other large bodies.
+ */
+final class RequestGate {
+  static final String LIVENESS_PATH = "/livez";
+  static final int MAXIMUM_BODY_LENGTH = 16 << 20;
+
+  /** A JSON tree takes up to 70 bytes for each token, which can be 1.5 bytes of the body. */
+  static final int MAXIMUM_TOKEN_COUNT = 1 << 19;
+
+  private static final int SMALL_BODY_LENGTH = 64 << 10;
+  private static final long PERMIT_TIMEOUT_SECONDS = 30;
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private final Semaphore largeBodyPermits = new Semaphore(1, true);
+  private final Semaphore getPermits = new Semaphore(4, true);
+
+  /** A POST can wait for the core thread, and must not delay the status meanwhile. */
+  private final Semaphore postPermits = new Semaphore(2, true);
+
+  /** The connection closed or timed out before the end of the request body. */
+  static final class IncompleteBodyException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    IncompleteBodyException(IOException cause) {
+      super(cause);
+    }
+  }
+
+  Response handleRequest(Route route, URI uri, InputStream input) throws Exception {
+    Route.Handler handler = route.handler();
+    if (route.path().equals(LIVENESS_PATH)) {
+      return handler.handleRequest(uri, new byte[0]);
+    }
+    if (route.method().equals("GET")) {
+      return callWithPermit(getPermits, () -> handler.handleRequest(uri, new byte[0]));
+    }
+    byte[] prefix = readBytes(input, SMALL_BODY_LENGTH);
+    if (prefix.length < SMALL_BODY_LENGTH) {
+      return handleBody(handler, uri, prefix);
+    }
+    return callWithPermit(
+        largeBodyPermits,
+        () ->
+            handleBody(
+                handler,
+                uri,
+                Bytes.concat(prefix, readBytes(input, MAXIMUM_BODY_LENGTH + 1 - prefix.length))));
+  }
+
+  private Response handleBody(Route.Handler handler, URI uri, byte[] body) throws Exception {
+    if (body.length > MAXIMUM_BODY_LENGTH) {
+      return Response.ofError(
+          413, "the body is larger than the limit of " + MAXIMUM_BODY_LENGTH + " bytes");
+    }
+    if (exceedsTokenLimit(body)) {
+      return Response.ofError(
+          413, "the body has more than the limit of " + MAXIMUM_TOKEN_COUNT + " JSON tokens");
+    }
+    return callWithPermit(postPermits, () -> handler.handleRequest(uri, body));
+  }
+
+  private static boolean exceedsTokenLimit(byte[] body) {
+    int tokenCount = 0;
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), body)) {
+      while (tokenCount <= MAXIMUM_TOKEN_COUNT && parser.nextToken() != null) {
+        tokenCount++;
+      }
+    } catch (JacksonException exception) {
+      // The handler's parser stops at the same token, and reports the syntax error.
+      return false;
+    }
+    return tokenCount > MAXIMUM_TOKEN_COUNT;
+  }
+
+  private static byte[] readBytes(InputStream input, int maximumLength)
+      throws IncompleteBodyException {
+    try {
+      return input.readNBytes(maximumLength);
+    } catch (IOException exception) {
+      throw new IncompleteBodyException(exception);
+    }
+  }
+
+  private static Response callWithPermit(Semaphore permits, Callable<Response> task)
+      throws Exception {
+    if (!permits.tryAcquire(PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      return Response.ofError(
+          503, "other requests occupied the operator API for " + PERMIT_TIMEOUT_SECONDS + " s");
+    }
+    try {
+      return task.call();
+    } finally {
+      permits.release();
+    }
+  }
+}
