@@ -150,8 +150,7 @@ class PaymentFileTest {
         "transfer submit @file.xml --settlement-accounts @accounts.csv --timeout 120" + CALLER;
 
     Files.writeString(directory.resolve("file.xml"), message);
-    for (int run = 0; run < 2; run++) {
-      consortium.runJson(1, submit);
+    for (String journal : List.of("", "", " --journal @standby", " --journal @standby")) { consortium.runJson(1, submit + journal);
       assertThat(readStatuses())
           .extracting(PaymentTransaction110::getTxSts)
           .containsExactly("ACSC", "RJCT");

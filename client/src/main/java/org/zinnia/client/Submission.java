@@ -34,7 +34,10 @@ public final class Submission {
   private volatile CompletableFuture<SubmissionResult> finalResult = new CompletableFuture<>();
   private volatile CompletableFuture<SubmissionResult> saved = new CompletableFuture<>();
 
-  // The remaining fields belong to the client's event loop.
+  /** The submission that has taken over its key, because another journal had used its number. */
+volatile @Nullable Submission replacement;
+
+// The remaining fields belong to the client's event loop.
 
   /** Whether a cancel is sent in place of the content. */
   boolean isCancelRequested;
@@ -59,8 +62,7 @@ public final class Submission {
 
   TrackedBlock.@Nullable Displacement displacement;
 
-  /** The submission that has taken over its key, because another journal had used its number. */
-  @Nullable Submission replacement;
+  
 
   /** The signed entry, kept for retries. */
   @Nullable Entry entry;
@@ -96,12 +98,8 @@ public final class Submission {
     return content;
   }
 
-  /**
-   * If another journal has used this gateway meanwhile, the result's receipt can have another
-   * number.
-   */
-  public long getSequence() {
-    return content.sequence();
+  /** It changes if the client finds that another journal has used the number. */
+public long getSequence() { Submission successor = replacement; return successor == null ? content.sequence() : successor.getSequence();
   }
 
   /**

@@ -156,8 +156,8 @@ final class SubmissionTracker
   }
 
   void cancelSubmission(Submission submission) {
-    if (submission.replacement != null) {
-      cancelSubmission(submission.replacement);
+    Submission replacement = submission.replacement;
+if (replacement != null) { cancelSubmission(replacement);
       return;
     }
     if (submission.needsReceipt() && !submission.isCancelRequested && !submission.isHistorical) {

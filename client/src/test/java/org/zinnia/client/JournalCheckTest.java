@@ -140,10 +140,7 @@ class JournalCheckTest {
   @Test
   void continuesAfterACrashWithAForeignReceiptThatWasNotFinal() {
     leavePending(active, 1);
-    var content = new EntryContent(MockChain.GATEWAY_ID, 0, createTransfer(2));
-    cluster.chain.executeEntry(
-        Entry.sign(
-            cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")));
+    executeTransfer(0, 2);
     try (var process = new SimulatedProcess(cluster)) {
       assertThat(process.openClient(active).getStatus().nonFinalCount()).isOne();
     }
@@ -154,7 +151,27 @@ class JournalCheckTest {
   }
 
   @Test
-  void cancelsTheOrderAndNotTheForeignEntryThatHasItsNumber() {
+void continuesAfterTheCancelOfAnEntryWhoseReceiptItAwaits() {
+cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+try (var process = new SimulatedProcess(cluster)) {
+var client = process.openClient(active);
+var first = client.submit("order-1", createTransfer(1));
+process.runFor(3_000);
+executeTransfer(0, 1);
+executeTransfer(1, 2);
+client.submit("order-2", createTransfer(2));
+process.runFor(1_000);
+assertThat(client.getStatus().lastError()).contains("waits for 2 final receipts");
+
+client.cancel(0);
+cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
+
+assertThat(process.awaitFinal(first).getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+}
+assertPaidOnce(1, 2);
+}
+
+@Test void cancelsTheOrderAndNotTheForeignEntryThatHasItsNumber() {
     pay(active, MockChain.BALANCE + 1, 2);
 
     try (var process = new SimulatedProcess(cluster)) {
@@ -162,9 +179,10 @@ class JournalCheckTest {
       var client = process.openClient(standby);
       var submission = client.submit("order-2", createTransfer(2));
       cluster.replicas.forEach(replica -> replica.isSyncing = false);
-      var result = process.awaitFinal(submission);
-
       assertThat(submission.getSequence()).isZero();
+var result = process.awaitFinal(submission);
+
+assertThat(submission.getSequence()).isOne();
       assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
       assertThat(process.awaitFinal(client.cancel(0))).isEqualTo(result);
     }
@@ -384,7 +402,12 @@ class JournalCheckTest {
     }
   }
 
-  private void leavePending(Path journal, long... amounts) {
+  private void executeTransfer(long sequence, long amount) {
+var content = new EntryContent(MockChain.GATEWAY_ID, sequence, createTransfer(amount));
+cluster.chain.executeEntry(Entry.sign(cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")));
+}
+
+private void leavePending(Path journal, long... amounts) {
     cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(journal);
