@@ -1,5 +1,9 @@
 package org.zinnia.testbed.check;
 
+import org.zinnia.protocol.epoch.EpochRecord;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -25,7 +29,12 @@ final class LedgerReplay {
   private final ChainExport chain;
   private final ConflictCheck conflictCheck;
   private final Verdicts verdicts;
-  private final long[] balances;
+  private final boolean isBeyondFinalityBound;
+
+/** By epoch, those of the decisions' segments and of the branches that a decision has missed. */
+private final Map<Integer, RangeSet<Long>> displacedHeights = new HashMap<>();
+
+private final long[] balances;
   private final Deque<GatewayRecord.Read> reads;
   private final long[] usedSequenceCounts;
   private final Map<Integer, Long> lastReplayHeights = new HashMap<>();
@@ -37,10 +46,9 @@ final class LedgerReplay {
       ClusterShape shape,
       TransferTable transfers,
       ChainExport chain,
-      List<GatewayRecord.Read> reads,
-      ConflictCheck conflictCheck,
+      List<GatewayRecord.Read> reads, boolean isBeyondFinalityBound, ConflictCheck conflictCheck,
       Verdicts verdicts) {
-    this.shape = shape;
+    this.shape = shape; this.isBeyondFinalityBound = isBeyondFinalityBound;
     this.transfers = transfers;
     this.chain = chain;
     this.conflictCheck = conflictCheck;
@@ -49,7 +57,10 @@ final class LedgerReplay {
         reads.stream()
             .sorted(Comparator.comparingLong(GatewayRecord.Read::height))
             .collect(Collectors.toCollection(ArrayDeque::new));
-    height = shape.getHistoryHeight() - 1;
+    for (EpochRecord record : chain.epochRecords()) {
+record.decision().displaced().forEach(segment -> getDisplacedHeights(record.getClosedEpoch()).add(Range.openClosed(segment.forkHeight(), segment.tip().height())));
+}
+height = shape.getHistoryHeight() - 1;
     balances = new long[shape.accountCount()];
     Arrays.fill(balances, shape.openingBalance());
     usedSequenceCounts = new long[shape.gatewayCount()];
@@ -58,7 +69,7 @@ final class LedgerReplay {
 
   void executeBlock(ExportedBlock block) {
     BlockHeader header = block.header();
-    if (block.isDisplaced()) {
+    if (block.isDisplaced()) { getDisplacedHeights(header.epoch()).add(Range.singleton(header.height()));
       block.results().forEach(result -> noteDisplacedResult(header, result));
       return;
     }
@@ -81,7 +92,7 @@ final class LedgerReplay {
 
   /** Other replicas can be ahead of the exported one, but only by empty blocks. */
   void checkRemainingReads() {
-    reads.forEach(this::checkValue);
+    reads.stream().filter(read -> !mayBeDisplaced(read)).forEach(this::checkValue);
   }
 
   /** Returns the height of the last replay block of each epoch that has one. */
@@ -105,7 +116,9 @@ final class LedgerReplay {
 
   private void executeResult(BlockHeader header, ExportedBlock.Result result) {
     TransferTable.Row transfer = transfers.findTransfer(result.gateway(), result.sequence());
-    if (transfer == null || !transfer.hasContent(result)) {
+    // The library cancels a rejected transfer that a recovery has missed.
+boolean isCancel = result.outcome() == Outcome.CANCELLED;
+if (transfer == null || !(isCancel ? transfer.hasFlag(TransferTable.Flag.REJECTED_WHEN_DISPLACED) : transfer.hasContent(result))) {
       verdicts.addViolation(
           Promise.LEDGER_IS_CORRECT,
           "height " + height + " has " + result + ", which no gateway sent");
@@ -126,7 +139,7 @@ final class LedgerReplay {
         header.hasFlag(BlockHeader.REPLAY)
             && transfer.hasFlag(TransferTable.Flag.REJECTED_WHEN_DISPLACED)
             && result.outcome() == Outcome.REJECTED_INSUFFICIENT_FUNDS;
-    Outcome expected = staysRejected ? result.outcome() : computeOutcome(result);
+    Outcome expected = staysRejected || isCancel ? result.outcome() : computeOutcome(result);
     verdicts.checkCase(
         Promise.LEDGER_IS_CORRECT,
         result.outcome() == expected,
@@ -153,7 +166,17 @@ final class LedgerReplay {
         : Outcome.REJECTED_INSUFFICIENT_FUNDS;
   }
 
-  private void checkRead(GatewayRecord.Read read, BlockHeader header) {
+  /**
+ * An answer does not name its block, so above a fork it can be of either branch. A stale one is from a checkpoint, which is displaced only beyond the bound for finality, and its replica may already know the next epoch.
+ */
+private boolean mayBeDisplaced(GatewayRecord.Read read) {
+boolean isForked = getDisplacedHeights(read.epoch()).contains(read.height());
+return read.isStale() ? isBeyondFinalityBound && (isForked || getDisplacedHeights(read.epoch() - 1).contains(read.height())) : isForked;
+}
+
+private RangeSet<Long> getDisplacedHeights(int epoch) { return displacedHeights.computeIfAbsent(epoch, _ -> TreeRangeSet.create()); }
+
+private void checkRead(GatewayRecord.Read read, BlockHeader header) { if (mayBeDisplaced(read)) { return; }
     if (read.isStale()) {
       verdicts.checkCase(
           Promise.CONFLICT_READS_ARE_STALE,

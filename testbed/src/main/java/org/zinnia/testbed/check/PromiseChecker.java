@@ -167,7 +167,7 @@ public final class PromiseChecker {
             input.shape(),
             log.getTransfers(),
             chain,
-            reads.stream().filter(read -> !mayBeDisplaced(chain, read)).toList(),
+            reads, input.isBeyondFinalityBound(),
             conflicts,
             verdicts);
     ExportedBlock.readFile(
@@ -185,26 +185,6 @@ public final class PromiseChecker {
     conflicts.checkReplays(replay.getLastReplayHeights(), reads);
     evidenceBytes += chain.getAllProofs().stream().mapToInt(proof -> proof.encode().length).sum();
     histories.checkTips(replay.getLastTransferHeight());
-  }
-
-  /**
-   * A stale answer is from a checkpoint, which is displaced only beyond the bound for finality. It
-   * can come from a replica that already knows the next epoch.
-   */
-  private boolean mayBeDisplaced(ChainExport chain, GatewayRecord.Read read) {
-    if (!read.isStale()) {
-      return isInForkedRange(chain, read.epoch(), read.height());
-    }
-    return input.isBeyondFinalityBound()
-        && (isInForkedRange(chain, read.epoch(), read.height())
-            || (read.epoch() > 0 && isInForkedRange(chain, read.epoch() - 1, read.height())));
-  }
-
-  /** An answer does not name its block, so above a fork it can be of either branch. */
-  private static boolean isInForkedRange(ChainExport chain, int epoch, long height) {
-    return epoch < chain.epochRecords().size()
-        && chain.epochRecords().get(epoch).decision().displaced().stream()
-            .anyMatch(segment -> height > segment.forkHeight() && height <= segment.tip().height());
   }
 
   private void checkLiveness(BankSet running) {

@@ -63,11 +63,7 @@ final class ReceiptCheck {
       highestSurvivingHeightByEpoch.merge(block.epoch(), block.id().height(), Math::max);
       verdicts.checkCase(
           Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
-          // The library cancels a rejected transfer that a recovery has missed.
-          saved.outcome() == Outcome.CANCELLED
-              ? transfer.getHeight() == 0 && transfer.hasFlag(TransferTable.Flag.HAS_REVERSAL_PROOF)
-              : transfer.getHeight() == block.id().height()
-                  && transfer.getOutcome() == saved.outcome(),
+transfer.getHeight() == block.id().height() && transfer.getOutcome() == saved.outcome(),
           () -> describeChange(transfer, saved));
     } else {
       lowestDisplacedHeightByEpoch.merge(block.epoch(), block.id().height(), Math::min);

@@ -1,5 +1,6 @@
 package org.zinnia.testbed.cluster;
 
+import org.zinnia.protocol.entry.Outcome;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -130,8 +131,7 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
         (batch, index, outcome, _) ->
             results.add(
                 new ExportedBlock.Result(
-                    batch.getOperationKind(index) == Operation.TRANSFER
-                        ? shape.toGatewayNumber(batch.getGatewayId(index))
+                    batch.getOperationKind(index) == Operation.TRANSFER || outcome == Outcome.CANCELLED ? shape.toGatewayNumber(batch.getGatewayId(index))
                         : -1,
                     batch.getSequence(index),
                     shape.toAccountNumber(batch.getDebitAccount(index)),
