@@ -177,3 +177,12 @@ Commands now wait for finality, and a saved rejection or cancel exits with 3.
   `ForkTest` uses one journal for each branch, since a shared one shows the first receipt to the second branch.
 - `GatewayRecoveryTest` read a reverted receipt from `getSaved()` after the recovery. It reads it before, and also asserts that the result is withdrawn.
 - `GatewayClientTest` certifies a checkpoint before it expects `SequenceConflictException`, and `GatewayCrashTest` before it reopens a journal with final entries.
+
+**Independent check.** As strict, as are `CommandsAcrossForkTest`, `NextSequenceTest`, `ClosedEpochReceiptClientTest`, `DisplacedReceiptTest`, `FeedReversalTest`, `FeedConnectionTest`,
+`GatewayServerTest` and `ReversalProofTest` against their earlier forms. `LargeReversalFeedTest` had shrunk from 65,536 entries to 8,192, which is less than a replay block can hold.
+`FullBlockReversalTest` has the full size again, at the feed reader and without the network.
+
+## The checker beyond the bound for finality
+
+With four faulty replicas of six, the checker reported every displaced final receipt and every stale read of a displaced checkpoint. Neither is promised there.
+Such a receipt now needs the accounting of a saved one. The export also lacked the branches that a decision had missed, and the cancels with which the library consumes their rejected numbers.

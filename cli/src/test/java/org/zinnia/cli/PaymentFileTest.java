@@ -150,7 +150,8 @@ class PaymentFileTest {
         "transfer submit @file.xml --settlement-accounts @accounts.csv --timeout 120" + CALLER;
 
     Files.writeString(directory.resolve("file.xml"), message);
-    for (String journal : List.of("", "", " --journal @standby", " --journal @standby")) { consortium.runJson(1, submit + journal);
+    for (String journal : List.of("", "", " --journal @standby", " --journal @standby")) {
+      consortium.runJson(1, submit + journal);
       assertThat(readStatuses())
           .extracting(PaymentTransaction110::getTxSts)
           .containsExactly("ACSC", "RJCT");

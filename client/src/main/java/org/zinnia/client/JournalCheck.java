@@ -191,7 +191,9 @@ final class JournalCheck {
         // The journal had foreign receipts, and they are followed only after a survey.
         startSurvey();
         needsSurvey = true;
-      } else if (nowMillis - progressMillis >= STALL_MILLIS) { progressMillis = nowMillis; resolveStall();
+      } else if (nowMillis - progressMillis >= STALL_MILLIS) {
+        progressMillis = nowMillis;
+        resolveStall();
       }
       return;
     }
@@ -236,13 +238,15 @@ final class JournalCheck {
   }
 
   private void resolveStall() {
-List<Submission> unanswered = awaited.stream().filter(Submission::needsReceipt).toList();
-// A cancel takes an entry out of the outbox, and is itself held back until the check ends.
-unanswered.forEach(handler::lookUpReceipt);
-if (unanswered.stream().anyMatch(submission -> submission.isKnownUsed)) { surveyQuorum().thenAcceptAsync(this::withdrawClaims, caller.getLoop()); }
-}
+    List<Submission> unanswered = awaited.stream().filter(Submission::needsReceipt).toList();
+    // A cancel takes an entry out of the outbox, and is itself held back until the check ends.
+    unanswered.forEach(handler::lookUpReceipt);
+    if (unanswered.stream().anyMatch(submission -> submission.isKnownUsed)) {
+      surveyQuorum().thenAcceptAsync(this::withdrawClaims, caller.getLoop());
+    }
+  }
 
-/** Among fewer answers, the faulty replicas could hide a used number from the check. */
+  /** Among fewer answers, the faulty replicas could hide a used number from the check. */
   private CompletableFuture<SequenceSurvey.Result> surveyQuorum() {
     return SequenceSurvey.surveyReplicas(caller, options.gatewayId)
         .thenApply(

@@ -35,9 +35,9 @@ public final class Submission {
   private volatile CompletableFuture<SubmissionResult> saved = new CompletableFuture<>();
 
   /** The submission that has taken over its key, because another journal had used its number. */
-volatile @Nullable Submission replacement;
+  volatile @Nullable Submission replacement;
 
-// The remaining fields belong to the client's event loop.
+  // The remaining fields belong to the client's event loop.
 
   /** Whether a cancel is sent in place of the content. */
   boolean isCancelRequested;
@@ -61,8 +61,6 @@ volatile @Nullable Submission replacement;
   SubmissionResult result = SubmissionResult.UNKNOWN;
 
   TrackedBlock.@Nullable Displacement displacement;
-
-  
 
   /** The signed entry, kept for retries. */
   @Nullable Entry entry;
@@ -99,7 +97,9 @@ volatile @Nullable Submission replacement;
   }
 
   /** It changes if the client finds that another journal has used the number. */
-public long getSequence() { Submission successor = replacement; return successor == null ? content.sequence() : successor.getSequence();
+  public long getSequence() {
+    Submission successor = replacement;
+    return successor == null ? content.sequence() : successor.getSequence();
   }
 
   /**

@@ -157,7 +157,8 @@ final class SubmissionTracker
 
   void cancelSubmission(Submission submission) {
     Submission replacement = submission.replacement;
-if (replacement != null) { cancelSubmission(replacement);
+    if (replacement != null) {
+      cancelSubmission(replacement);
       return;
     }
     if (submission.needsReceipt() && !submission.isCancelRequested && !submission.isHistorical) {

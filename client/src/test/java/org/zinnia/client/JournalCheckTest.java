@@ -151,27 +151,28 @@ class JournalCheckTest {
   }
 
   @Test
-void continuesAfterTheCancelOfAnEntryWhoseReceiptItAwaits() {
-cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
-try (var process = new SimulatedProcess(cluster)) {
-var client = process.openClient(active);
-var first = client.submit("order-1", createTransfer(1));
-process.runFor(3_000);
-executeTransfer(0, 1);
-executeTransfer(1, 2);
-client.submit("order-2", createTransfer(2));
-process.runFor(1_000);
-assertThat(client.getStatus().lastError()).contains("waits for 2 final receipts");
+  void continuesAfterTheCancelOfAnEntryWhoseReceiptItAwaits() {
+    cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      var first = client.submit("order-1", createTransfer(1));
+      process.runFor(3_000);
+      executeTransfer(0, 1);
+      executeTransfer(1, 2);
+      client.submit("order-2", createTransfer(2));
+      process.runFor(1_000);
+      assertThat(client.getStatus().lastError()).contains("waits for 2 final receipts");
 
-client.cancel(0);
-cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
+      client.cancel(0);
+      cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
 
-assertThat(process.awaitFinal(first).getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
-}
-assertPaidOnce(1, 2);
-}
+      assertThat(process.awaitFinal(first).getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+    assertPaidOnce(1, 2);
+  }
 
-@Test void cancelsTheOrderAndNotTheForeignEntryThatHasItsNumber() {
+  @Test
+  void cancelsTheOrderAndNotTheForeignEntryThatHasItsNumber() {
     pay(active, MockChain.BALANCE + 1, 2);
 
     try (var process = new SimulatedProcess(cluster)) {
@@ -180,9 +181,9 @@ assertPaidOnce(1, 2);
       var submission = client.submit("order-2", createTransfer(2));
       cluster.replicas.forEach(replica -> replica.isSyncing = false);
       assertThat(submission.getSequence()).isZero();
-var result = process.awaitFinal(submission);
+      var result = process.awaitFinal(submission);
 
-assertThat(submission.getSequence()).isOne();
+      assertThat(submission.getSequence()).isOne();
       assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
       assertThat(process.awaitFinal(client.cancel(0))).isEqualTo(result);
     }
@@ -403,11 +404,13 @@ assertThat(submission.getSequence()).isOne();
   }
 
   private void executeTransfer(long sequence, long amount) {
-var content = new EntryContent(MockChain.GATEWAY_ID, sequence, createTransfer(amount));
-cluster.chain.executeEntry(Entry.sign(cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")));
-}
+    var content = new EntryContent(MockChain.GATEWAY_ID, sequence, createTransfer(amount));
+    cluster.chain.executeEntry(
+        Entry.sign(
+            cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")));
+  }
 
-private void leavePending(Path journal, long... amounts) {
+  private void leavePending(Path journal, long... amounts) {
     cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(journal);

@@ -66,6 +66,10 @@ final class TwinAttacks {
 
   /** Returns the twins. */
   List<Host> runRandomAttack() {
+    if (cluster.getOptions().hasLibraryClients() && random.nextBoolean()) {
+      commitOnlyForClients();
+      return second.maliciousHosts;
+    }
     if (random.nextInt(5) == 0) {
       freezeBeforeCommits();
       return second.maliciousHosts;
@@ -158,15 +162,7 @@ final class TwinAttacks {
    * proof against as few keys as that takes, falls silent, and only then presents the certificates.
    */
   private void freezeBeforeCommits() {
-    cluster.getTrace().recordEvent("script", "the commit certificates are withheld");
-    simulation
-        .getNetwork()
-        .addFilter(
-            (sender, receiver, message) ->
-                sender.isMalicious() && !receiver.isMalicious() && revealsCommit(message)
-                    ? MessageFilter.Verdict.DROP
-                    : MessageFilter.Verdict.DELIVER);
-    simulation.runFor(random.nextInt(4_000, 12_000));
+    withholdCommits();
     Certificate firstCommit = stopMaliciousHosts(first);
     simulation.runFor(random.nextInt(12_000));
     Certificate secondCommit = stopMaliciousHosts(second);
@@ -200,6 +196,32 @@ final class TwinAttacks {
               + simulation.getMonitor().getProvenBanks(),
           null);
     }
+  }
+
+  /**
+   * Shows commit certificates only to the clients that ask, and then causes a recovery without
+   * them.
+   */
+  private void commitOnlyForClients() {
+    withholdCommits();
+    stopMaliciousHosts(first);
+    stopMaliciousHosts(second);
+    Proof proof = simulation.signEquivocation(malicious);
+    cluster.getHonestHosts().stream()
+        .filter(Host::isRunning)
+        .forEach(host -> host.callReplica(replica -> replica.submitProof(proof)));
+  }
+
+  private void withholdCommits() {
+    cluster.getTrace().recordEvent("script", "the commit certificates are withheld");
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, message) ->
+                sender.isMalicious() && !receiver.isMalicious() && revealsCommit(message)
+                    ? MessageFilter.Verdict.DROP
+                    : MessageFilter.Verdict.DELIVER);
+    simulation.runFor(random.nextInt(4_000, 12_000));
   }
 
   /** Returns their commit certificate. */

@@ -40,13 +40,16 @@ public final class PaymentRun {
       }
     }
     Set<UUID> uetrs = new HashSet<>();
-Set<Long> previousSequences = new HashSet<>();
+    Set<Long> previousSequences = new HashSet<>();
     for (int index = 0; index < payments.size(); index++) {
       Payment payment = payments.get(index);
       Submission previous = previousSubmissions.get(index);
       // A journal that was completed from the log gives one payment to every id with its values.
-if (previous != null && !previousSequences.add(previous.getSequence())) { items.add(new Item(payment, null, false)); continue; }
-UUID reference = payment.transfer().reference();
+      if (previous != null && !previousSequences.add(previous.getSequence())) {
+        items.add(new Item(payment, null, false));
+        continue;
+      }
+      UUID reference = payment.transfer().reference();
       boolean isFirstInFile = !payment.hasUetr() || uetrs.add(reference);
       // Also after a rejection: otherwise a second run of a file could pay what the first refused.
       if (previous == null

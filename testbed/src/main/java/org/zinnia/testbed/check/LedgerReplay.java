@@ -1,6 +1,5 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.protocol.epoch.EpochRecord;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.GatewayRecord;
@@ -31,10 +31,10 @@ final class LedgerReplay {
   private final Verdicts verdicts;
   private final boolean isBeyondFinalityBound;
 
-/** By epoch, those of the decisions' segments and of the branches that a decision has missed. */
-private final Map<Integer, RangeSet<Long>> displacedHeights = new HashMap<>();
+  /** By epoch, those of the decisions' segments and of the branches that a decision has missed. */
+  private final Map<Integer, RangeSet<Long>> displacedHeights = new HashMap<>();
 
-private final long[] balances;
+  private final long[] balances;
   private final Deque<GatewayRecord.Read> reads;
   private final long[] usedSequenceCounts;
   private final Map<Integer, Long> lastReplayHeights = new HashMap<>();
@@ -46,9 +46,12 @@ private final long[] balances;
       ClusterShape shape,
       TransferTable transfers,
       ChainExport chain,
-      List<GatewayRecord.Read> reads, boolean isBeyondFinalityBound, ConflictCheck conflictCheck,
+      List<GatewayRecord.Read> reads,
+      boolean isBeyondFinalityBound,
+      ConflictCheck conflictCheck,
       Verdicts verdicts) {
-    this.shape = shape; this.isBeyondFinalityBound = isBeyondFinalityBound;
+    this.shape = shape;
+    this.isBeyondFinalityBound = isBeyondFinalityBound;
     this.transfers = transfers;
     this.chain = chain;
     this.conflictCheck = conflictCheck;
@@ -58,9 +61,15 @@ private final long[] balances;
             .sorted(Comparator.comparingLong(GatewayRecord.Read::height))
             .collect(Collectors.toCollection(ArrayDeque::new));
     for (EpochRecord record : chain.epochRecords()) {
-record.decision().displaced().forEach(segment -> getDisplacedHeights(record.getClosedEpoch()).add(Range.openClosed(segment.forkHeight(), segment.tip().height())));
-}
-height = shape.getHistoryHeight() - 1;
+      record
+          .decision()
+          .displaced()
+          .forEach(
+              segment ->
+                  getDisplacedHeights(record.getClosedEpoch())
+                      .add(Range.openClosed(segment.forkHeight(), segment.tip().height())));
+    }
+    height = shape.getHistoryHeight() - 1;
     balances = new long[shape.accountCount()];
     Arrays.fill(balances, shape.openingBalance());
     usedSequenceCounts = new long[shape.gatewayCount()];
@@ -69,7 +78,8 @@ height = shape.getHistoryHeight() - 1;
 
   void executeBlock(ExportedBlock block) {
     BlockHeader header = block.header();
-    if (block.isDisplaced()) { getDisplacedHeights(header.epoch()).add(Range.singleton(header.height()));
+    if (block.isDisplaced()) {
+      getDisplacedHeights(header.epoch()).add(Range.singleton(header.height()));
       block.results().forEach(result -> noteDisplacedResult(header, result));
       return;
     }
@@ -117,8 +127,11 @@ height = shape.getHistoryHeight() - 1;
   private void executeResult(BlockHeader header, ExportedBlock.Result result) {
     TransferTable.Row transfer = transfers.findTransfer(result.gateway(), result.sequence());
     // The library cancels a rejected transfer that a recovery has missed.
-boolean isCancel = result.outcome() == Outcome.CANCELLED;
-if (transfer == null || !(isCancel ? transfer.hasFlag(TransferTable.Flag.REJECTED_WHEN_DISPLACED) : transfer.hasContent(result))) {
+    boolean isCancel = result.outcome() == Outcome.CANCELLED;
+    if (transfer == null
+        || !(isCancel
+            ? transfer.hasFlag(TransferTable.Flag.REJECTED_WHEN_DISPLACED)
+            : transfer.hasContent(result))) {
       verdicts.addViolation(
           Promise.LEDGER_IS_CORRECT,
           "height " + height + " has " + result + ", which no gateway sent");
@@ -167,16 +180,26 @@ if (transfer == null || !(isCancel ? transfer.hasFlag(TransferTable.Flag.REJECTE
   }
 
   /**
- * An answer does not name its block, so above a fork it can be of either branch. A stale one is from a checkpoint, which is displaced only beyond the bound for finality, and its replica may already know the next epoch.
- */
-private boolean mayBeDisplaced(GatewayRecord.Read read) {
-boolean isForked = getDisplacedHeights(read.epoch()).contains(read.height());
-return read.isStale() ? isBeyondFinalityBound && (isForked || getDisplacedHeights(read.epoch() - 1).contains(read.height())) : isForked;
-}
+   * An answer does not name its block, so above a fork it can be of either branch. A stale one is
+   * from a checkpoint, which is displaced only beyond the bound for finality, and its replica may
+   * already know the next epoch.
+   */
+  private boolean mayBeDisplaced(GatewayRecord.Read read) {
+    boolean isForked = getDisplacedHeights(read.epoch()).contains(read.height());
+    return read.isStale()
+        ? isBeyondFinalityBound
+            && (isForked || getDisplacedHeights(read.epoch() - 1).contains(read.height()))
+        : isForked;
+  }
 
-private RangeSet<Long> getDisplacedHeights(int epoch) { return displacedHeights.computeIfAbsent(epoch, _ -> TreeRangeSet.create()); }
+  private RangeSet<Long> getDisplacedHeights(int epoch) {
+    return displacedHeights.computeIfAbsent(epoch, _ -> TreeRangeSet.create());
+  }
 
-private void checkRead(GatewayRecord.Read read, BlockHeader header) { if (mayBeDisplaced(read)) { return; }
+  private void checkRead(GatewayRecord.Read read, BlockHeader header) {
+    if (mayBeDisplaced(read)) {
+      return;
+    }
     if (read.isStale()) {
       verdicts.checkCase(
           Promise.CONFLICT_READS_ARE_STALE,

@@ -167,7 +167,8 @@ public final class PromiseChecker {
             input.shape(),
             log.getTransfers(),
             chain,
-            reads, input.isBeyondFinalityBound(),
+            reads,
+            input.isBeyondFinalityBound(),
             conflicts,
             verdicts);
     ExportedBlock.readFile(

@@ -63,7 +63,7 @@ final class ReceiptCheck {
       highestSurvivingHeightByEpoch.merge(block.epoch(), block.id().height(), Math::max);
       verdicts.checkCase(
           Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
-transfer.getHeight() == block.id().height() && transfer.getOutcome() == saved.outcome(),
+          transfer.getHeight() == block.id().height() && transfer.getOutcome() == saved.outcome(),
           () -> describeChange(transfer, saved));
     } else {
       lowestDisplacedHeightByEpoch.merge(block.epoch(), block.id().height(), Math::min);

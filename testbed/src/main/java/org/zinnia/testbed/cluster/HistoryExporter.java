@@ -1,6 +1,5 @@
 package org.zinnia.testbed.cluster;
 
-import org.zinnia.protocol.entry.Outcome;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,6 +23,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.storage.FileChainStore;
@@ -131,7 +131,9 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
         (batch, index, outcome, _) ->
             results.add(
                 new ExportedBlock.Result(
-                    batch.getOperationKind(index) == Operation.TRANSFER || outcome == Outcome.CANCELLED ? shape.toGatewayNumber(batch.getGatewayId(index))
+                    batch.getOperationKind(index) == Operation.TRANSFER
+                            || outcome == Outcome.CANCELLED
+                        ? shape.toGatewayNumber(batch.getGatewayId(index))
                         : -1,
                     batch.getSequence(index),
                     shape.toAccountNumber(batch.getDebitAccount(index)),

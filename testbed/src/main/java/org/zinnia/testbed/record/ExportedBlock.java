@@ -22,7 +22,8 @@ public record ExportedBlock(
   private static final Outcome[] OUTCOMES = Outcome.values();
 
   /**
-   * Numbers are testbed numbers; {@code gateway} is -1 unless this is a test gateway's transfer or cancel.
+   * Numbers are testbed numbers; {@code gateway} is -1 unless this is a test gateway's transfer or
+   * cancel.
    *
    * @param origin the replica that accepted the entry from its gateway
    */

@@ -1,0 +1,58 @@
+# The client library in the random simulator
+
+## Problem
+
+The simulator's gateways were a model of 181 lines that read receipts from honest disks. It passed 160,000 seeds
+while the real library could pay twice and its feed could credit twice. The rewritten library had only scripted tests.
+
+## Options
+
+| Part | Chosen | Rejected |
+|---|---|---|
+| Queries and feeds | The node's own classes behind `ReplicaHost`. `FeedSession` is the part of a feed stream without threads. | Moving them into `history`, which would then depend on the wire format. |
+| Submit stream | A polling stand-in with the node's admission rule and receipts. | The real intake, which has its own threads. Its order and batching are therefore not simulated. |
+| Blocking calls | `QueryClient` runs in one simulated instant. | A second thread in lock step, which a seed would not control as simply. |
+| Journal | Real files in memory. A crash copies the directory before the queued writes. | A file system in the heap: the journal maps its files. |
+| Gateways | Additional ones in the genesis of half of the runs. | Adding them to every genesis changes the chain id, and with it the leaders of every scripted test. |
+
+In a profile of 64 runs of four replicas, the simulated calls, the bookkeepers and the final client audit had about a fifth of the samples.
+The block cache's weak values would have made a run depend on the garbage collector, so the simulator turns them off.
+
+## What it found
+
+The first seven appeared within the first 1,400 seeds. Each has a test in `JournalCheckTest`.
+
+| Fault | Fix |
+|---|---|
+| `cancel` of a number that another journal had used returned that foreign entry's rejection. The payer paid again. | The number keeps referring to the order, and `getSequence` follows a replacement. |
+| An order got the number of its own earlier, rejected attempt, and was reported as rejected although a later attempt had paid it. | A rejection waits for the journal's check. |
+| A restored journal's key of an earlier attempt claimed the applied entry. The current attempt's key found none, and paid twice. | An applied transfer answers every key. |
+| With `f + 1` answers, a liar hid a used number that a held submission had. That entry was never imported, and was paid twice. | The check needs a quorum's answers. |
+| A survey counted a number that turned out to be unused, and the client never believed the denial. | A stalled check surveys again. |
+| After a crash with a foreign receipt in the journal, the check waited for finality, and finality waited for a survey. | The survey comes first. |
+| A cancel removed an awaited entry from the outbox, and was itself held back. | A stalled check looks up what it awaits. |
+| Found on real processes, with four faulty replicas of six: a feed dropped every event below its final height, although the recovery had displaced those blocks. | After a recovery it follows a replica below that height, and sets `mayRepeat`. |
+
+Wrong guesses:
+
+- Counting only replicas that are not stale does not fix the hidden number. The failing run had one current honest answer and one lie.
+- The decision's displaced segments do not bound how far a feed must go back. With four proven replicas of six, one honest report suffices, and the decision can miss the other branch.
+- The first invariant rejected every saved receipt of a closed epoch. One that leads to the winner has survived.
+
+## Seeds needed with a fix taken out
+
+`--replicas 4 --malicious 2`, from seed 1. About half of the seeds have the library.
+
+| Taken out | First failing seeds | Invariant |
+|---|---|---|
+| A saved cancel or rejection does not complete `getFinal` | 6, 18 | `PAYER_GETS_THE_SURVIVING_OUTCOME` |
+| A saved result is withdrawn when its epoch closes | 6, 17 | `PAYER_GETS_THE_SURVIVING_OUTCOME` |
+| A replica takes a cursor's certificate as evidence, and refuses while it lacks the branch | 18, 37 | `BOOKS_EQUAL_THE_LEDGER` |
+
+The last one needed 121 seeds before twins also showed commit certificates only to clients.
+
+## Not covered
+
+- A lost journal with entries in flight, and two hosts that send at once. Both can pay twice, as documented.
+- After a restart, a cancel of an order's old number still returns the foreign entry's outcome.
+- A liar that keeps its seat can move a feed off a branch whose certificate only the cursor had. Keeping that certificate until the bank's own replica has seen it would close this.
