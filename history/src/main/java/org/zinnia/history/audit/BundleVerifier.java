@@ -301,11 +301,12 @@ public final class BundleVerifier {
     IncidentSummary summary = manifest.summary();
     for (DisplacedBranch branch : scope.branches()) {
       findings.add(
-          "Banks %s certified the displaced heights %d to %d."
+          "Banks %s certified the displaced heights %d to %d.%s"
               .formatted(
                   branch.certificate().signers(),
                   branch.listOwnBlocks().getFirst().height(),
-                  branch.chain().getLast().height()));
+                  branch.chain().getLast().height(),
+                  Findings.describeUnconfirmedSigners(branch.certificate(), history, anchor)));
     }
     findings.add(
         "Of the displaced entries, %d are kept, %d replayed and %d reverted, as of the %s block at height %d."

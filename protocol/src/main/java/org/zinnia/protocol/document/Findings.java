@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
@@ -111,23 +112,34 @@ public final class Findings {
   }
 
   static String describeCertificate(Receipt receipt, EpochHistory history, EpochHistory anchor) {
-    BankSet signers = receipt.blockProof().certificate().signers();
-    Committee committee = history.getCommittee(receipt.getEpoch());
-    BankSet unconfirmed =
-        signers.filter(
-            bank ->
-                !Attribution.isConfirmedKey(
-                    bank, committee.getKeys(bank).getFirst(), history, anchor));
+    Certificate certificate = receipt.blockProof().certificate();
     return "%d of the %d replicas of epoch %d certified it: banks %s.%s"
         .formatted(
-            signers.size(),
-            committee.getSize(),
+            certificate.signers().size(),
+            history.getCommittee(receipt.getEpoch()).getSize(),
             receipt.getEpoch(),
-            signers,
-            unconfirmed.isEmpty()
-                ? ""
-                : " Unconfirmed: the trusted file does not tie the keys of banks %s to them."
-                    .formatted(unconfirmed));
+            certificate.signers(),
+            describeUnconfirmedSigners(certificate, history, anchor));
+  }
+
+  /**
+   * Returns nothing, or a space and a sentence if {@code anchor} does not tie a signer's key to its
+   * bank.
+   */
+  public static String describeUnconfirmedSigners(
+      Certificate certificate, EpochHistory history, EpochHistory anchor) {
+    Committee committee = history.getCommittee(certificate.statement().epoch());
+    BankSet unconfirmed =
+        certificate
+            .signers()
+            .filter(
+                bank ->
+                    !Attribution.isConfirmedKey(
+                        bank, committee.getKeys(bank).getFirst(), history, anchor));
+    return unconfirmed.isEmpty()
+        ? ""
+        : " Unconfirmed: the trusted file does not tie the keys of banks %s to them."
+            .formatted(unconfirmed);
   }
 
   static String describeFinality(Receipt receipt, EpochHistory history) {
