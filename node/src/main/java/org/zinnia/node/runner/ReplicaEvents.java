@@ -49,6 +49,12 @@ final class ReplicaEvents implements ReplicaListener {
         : status;
   }
 
+  /** Returns why no replica is loaded. There is no status until the first load has succeeded. */
+  String getOutageReason() {
+    ReplicaStatus status = latestStatus;
+    return status == null ? "the replica has not been loaded" : status.reason();
+  }
+
   /** Records a status whose state has not changed, without an event. */
   void refreshStatus(ReplicaStatus status) {
     refreshMillis = MonotonicClock.getMillis();

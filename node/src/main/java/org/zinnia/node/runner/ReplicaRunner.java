@@ -118,7 +118,7 @@ public final class ReplicaRunner implements ReplicaHost {
           if (!result.isDone()) {
             result.completeExceptionally(
                 new ReplicaUnavailableException(
-                    isStopped ? "the node is stopping" : getStatus().reason()));
+                    isStopped ? "the node is stopping" : events.getOutageReason()));
           }
         };
     if (!threads.runOnCore(call)) {
