@@ -56,9 +56,11 @@ Our first scripts for the decoys, the backlog and the slow leader passed on the 
 - The misbehavior modes could run under a malicious leader only. They now also run under an honest one.
 - The cap on an epoch change's timeout was checked against twice its value.
 - A backup was no longer restored without the signer state.
+- One message type had no pinned code.
 
 ## What remains
 
 - [The guarantees](../docs/guarantees.md#limits) list what a leader inside its deadline can still do, and the untested floods.
 - A replica that falls 64 blocks behind restarts its waits. A leader that pushed 11 honest replicas that far in every deadline would never be timed out. We built no such schedule.
-- Of these attacks, random runs have only the decoys.
+- Of these attacks, random runs have only the decoys. Seeds 1 to 400 passed after the fixes, as did 68 seeds of mutated messages.
+- The changed backlog rule was measured only in the simulator.
