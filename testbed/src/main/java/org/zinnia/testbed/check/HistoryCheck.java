@@ -65,6 +65,18 @@ final class HistoryCheck {
     return chains;
   }
 
+  /** Returns whether two replicas hold different decisions for one epoch. */
+  boolean hasTwoSuccessors() {
+    List<Digest> reference = listDecisions(getReferenceChain());
+    return chains.values().stream()
+        .map(HistoryCheck::listDecisions)
+        .anyMatch(
+            decisions -> {
+              int count = Math.min(decisions.size(), reference.size());
+              return !decisions.subList(0, count).equals(reference.subList(0, count));
+            });
+  }
+
   /** Tips differ by the empty blocks that were in flight, but each must cover the last transfer. */
   void checkTips(long lastTransferHeight) {
     chains.forEach(

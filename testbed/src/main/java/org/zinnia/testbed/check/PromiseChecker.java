@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
@@ -82,6 +83,9 @@ public final class PromiseChecker {
         finalFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
         finalFeed.checkReversals(savedFeed, log.getTransfers(), verdicts);
       }
+    }
+    if (input.isBeyondFinalityBound() && histories.hasTwoSuccessors()) {
+      checkStop(running);
     }
     List<StatusTimeline> honestTimelines =
         Arrays.stream(input.getHonestReplicas().toArray()).mapToObj(timelines::get).toList();
@@ -186,6 +190,26 @@ public final class PromiseChecker {
     conflicts.checkReplays(replay.getLastReplayHeights(), reads);
     evidenceBytes += chain.getAllProofs().stream().mapToInt(proof -> proof.encode().length).sum();
     histories.checkTips(replay.getLastTransferHeight());
+  }
+
+  /**
+   * With two successors there is no history to compare with, and every honest replica must stop.
+   */
+  private void checkStop(BankSet running) {
+    verdicts.retainPromises(
+        EnumSet.of(
+            Promise.EXCLUSION_HAS_PROOF,
+            Promise.CONFLICT_REFUSES_WRITES,
+            Promise.RECORDS_ARE_COMPLETE));
+    for (int replica : running.toArray()) {
+      StatusSample last = timelines.get(replica).getSamples().getLast();
+      verdicts.checkCase(
+          Promise.CONFLICT_REFUSES_WRITES,
+          last.isFrozen() && last.isStale(),
+          () ->
+              "an epoch has two successors, and replica %d ends with state=%s"
+                  .formatted(replica, last.state()));
+    }
   }
 
   private void checkLiveness(BankSet running) {

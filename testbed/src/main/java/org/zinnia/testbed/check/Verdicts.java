@@ -2,6 +2,7 @@ package org.zinnia.testbed.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** How often each promise was tested and broken, with the first messages of each. */
@@ -24,6 +25,17 @@ public final class Verdicts {
 
   public void addViolation(Promise promise, String message) {
     checkCase(promise, false, () -> message);
+  }
+
+  /** Forgets the cases of every promise that is not in {@code promises}. */
+  void retainPromises(Set<Promise> promises) {
+    for (Promise promise : Promise.values()) {
+      if (!promises.contains(promise)) {
+        caseCounts[promise.ordinal()] = 0;
+        violationCounts[promise.ordinal()] = 0;
+      }
+    }
+    violations.removeIf(violation -> !promises.contains(violation.promise()));
   }
 
   public long getCaseCount(Promise promise) {

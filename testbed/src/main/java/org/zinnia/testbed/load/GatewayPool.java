@@ -107,6 +107,11 @@ final class GatewayPool implements AutoCloseable {
         getRuntime(gateways[0]), deriveCredentials(shape.toGatewayNumber(gatewayId)));
   }
 
+  /** Returns whether some gateways have stopped, because an epoch has two successors. */
+  boolean hasEpochConflict() {
+    return runtimes.stream().anyMatch(runtime -> runtime.findEpochConflict() != null);
+  }
+
   @Override
   public void close() {
     runtimes.forEach(ClientRuntime::close);

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
@@ -196,6 +197,9 @@ public final class LoadGenerator implements Closeable {
         isSent = false;
       }
     }
+    if (pool.hasEpochConflict()) {
+      return isSent;
+    }
     int epoch = getEpoch();
     List<ClientStatus> statuses = clients.values().stream().map(GatewayClient::getStatus).toList();
     boolean isSettled =
@@ -297,6 +301,11 @@ public final class LoadGenerator implements Closeable {
         submission.getSaved().thenRun(() -> recorder.recordLatency(scheduledMicros));
         int gateway = request.gateway();
         submission.getFinal().thenRun(() -> recorder.recordFinalLatency(scheduledMicros, gateway));
+      }
+    } catch (RejectedExecutionException exception) {
+      // The checker decides whether the scenario permits two successors.
+      if (!pool.hasEpochConflict()) {
+        throw exception;
       }
     }
   }
