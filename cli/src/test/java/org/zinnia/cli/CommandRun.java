@@ -18,18 +18,17 @@ record CommandRun(int exitCode, String output, String errorOutput) {
   static CommandRun execute(Path directory, String arguments) {
     var output = new StringWriter();
     var errorOutput = new StringWriter();
+    String[] words =
+        Stream.of(arguments.split(" "))
+            .map(
+                word ->
+                    word.startsWith("@") ? directory.resolve(word.substring(1)).toString() : word)
+            .toArray(String[]::new);
     int exitCode =
-        CommandRunner.createCommandLine(new ZinniaCommand())
+        CommandRunner.createCommandLine(new ZinniaCommand(), words)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errorOutput))
-            .execute(
-                Stream.of(arguments.split(" "))
-                    .map(
-                        argument ->
-                            argument.startsWith("@")
-                                ? directory.resolve(argument.substring(1)).toString()
-                                : argument)
-                    .toArray(String[]::new));
+            .execute(words);
     return new CommandRun(exitCode, output.toString(), errorOutput.toString());
   }
 

@@ -1,23 +1,11 @@
 package org.zinnia.io;
 
-import java.io.IOException;
-import java.math.BigInteger;
 import java.security.KeyPair;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
 import java.util.Collection;
-import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Domain;
@@ -36,14 +24,9 @@ public final class IdentityCertificates {
   private static final int FORMAT_VERSION = 1;
   private static final int PURPOSE = 0;
 
-  /** The value that RFC 5280 reserves for a certificate without an expiration date. */
-  private static final Instant NO_EXPIRATION = Instant.parse("9999-12-31T23:59:59Z");
-
   private IdentityCertificates() {}
 
-  @SuppressWarnings("JavaUtilDate")
-  public // The certificate builder has no overload for Instant.
-  static X509Certificate createCertificate(
+  public static X509Certificate createCertificate(
       KeyPair keyPair, SigningKey identityKey, byte[] attachment) {
     Signature signature =
         identityKey.sign(createSignedBytes(keyPair.getPublic().getEncoded(), attachment));
@@ -54,28 +37,8 @@ public final class IdentityCertificates {
             .writeSizedBytes(attachment)
             .writeSignature(signature)
             .toBytes();
-    GeneralName[] names = {
-      new GeneralName(GeneralName.dNSName, TlsIdentity.SERVER_NAME),
-      new GeneralName(
-          GeneralName.uniformResourceIdentifier, URI_PREFIX + HexFormat.of().formatHex(binding))
-    };
-    X500Name subject = new X500Name("CN=" + TlsIdentity.SERVER_NAME);
-    try {
-      return new JcaX509CertificateConverter()
-          .getCertificate(
-              new JcaX509v3CertificateBuilder(
-                      subject,
-                      BigInteger.ONE,
-                      Date.from(Instant.EPOCH),
-                      Date.from(NO_EXPIRATION),
-                      subject,
-                      keyPair.getPublic())
-                  .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
-                  .build(
-                      new JcaContentSignerBuilder("SHA256withECDSA").build(keyPair.getPrivate())));
-    } catch (CertificateException | IOException | OperatorCreationException exception) {
-      throw new IllegalStateException("cannot create a P-256 certificate", exception);
-    }
+    return CertificateIssuer.issueCertificate(
+        keyPair, URI_PREFIX + HexFormat.of().formatHex(binding));
   }
 
   public static RemoteIdentity verifyCertificate(X509Certificate certificate)

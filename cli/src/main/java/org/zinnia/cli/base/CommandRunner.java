@@ -14,6 +14,8 @@ import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -23,17 +25,38 @@ public final class CommandRunner {
 
   /** Runs {@code root} with {@code arguments}, and ends the process with its exit code. */
   public static void runAndExit(BaseCommand root, String[] arguments) {
-    System.exit(createCommandLine(root).execute(arguments));
+    System.exit(createCommandLine(root, arguments).execute(arguments));
   }
 
-  public static CommandLine createCommandLine(BaseCommand root) {
-    return new CommandLine(root)
+  /**
+   * Returns a command line that can execute {@code arguments}. Without arguments it has every
+   * command.
+   */
+  public static CommandLine createCommandLine(BaseCommand root, String... arguments) {
+    return createCommandPath(root, List.of(arguments))
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(CommandRunner::reportUsageError)
         .setExecutionExceptionHandler(
             (exception, commandLine, result) ->
                 reportError(commandLine, classifyException(exception), result.originalArgs()));
+  }
+
+  /**
+   * Builds only the commands that {@code arguments} begins with, because the reflection over all of
+   * them takes a third of a short command's time.
+   */
+  private static CommandLine createCommandPath(Object instanceOrType, List<String> arguments) {
+    Class<?> type = instanceOrType instanceof Class<?> given ? given : instanceOrType.getClass();
+    Command command = type.getAnnotation(Command.class);
+    for (Class<?> subcommand : command.subcommands()) {
+      if (!arguments.isEmpty()
+          && arguments.getFirst().equals(subcommand.getAnnotation(Command.class).name())) {
+        return new CommandLine(CommandSpec.create().name(command.name()))
+            .addSubcommand(createCommandPath(subcommand, arguments.subList(1, arguments.size())));
+      }
+    }
+    return new CommandLine(instanceOrType);
   }
 
   private static int reportUsageError(ParameterException exception, String[] arguments) {
