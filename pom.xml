@@ -22,6 +22,7 @@
   -->
   <modules>
     <module>protocol</module>
+    <module>pkcs11</module>
     <module>io</module>
     <module>transport</module>
     <module>ledger</module>
@@ -105,6 +106,11 @@
       <dependency>
         <groupId>org.zinnia</groupId>
         <artifactId>zinnia-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia</groupId>
+        <artifactId>zinnia-pkcs11</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,6 +17,11 @@
       <artifactId>zinnia-node</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-pkcs11</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -9,11 +9,17 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.tls.AccessToken;
+import org.zinnia.io.ThrottledLog;
 import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.KeyUnavailableException;
 import org.zinnia.protocol.entry.Ids;
 
 /** Makes calls as one gateway, or anonymously. Everything runs and completes on one loop. */
 final class Caller {
+  private static final ThrottledLog KEY_LOG = new ThrottledLog(Caller.class);
+
+  private volatile @Nullable String keyError;
   private final ClientRuntime runtime;
   private final ClientLoop loop;
   private final @Nullable Credentials credentials;
@@ -59,11 +65,32 @@ final class Caller {
         || getDelayMillis(bank, false) == LinkShaper.CUT;
   }
 
+  /** Returns why the key could not sign the last access token, or null. */
+  @Nullable String getKeyError() {
+    return keyError;
+  }
+
   Metadata createHeaders(ReplicaIdentity replica) {
-    return credentials == null
-        ? new Metadata()
-        : credentials.createHeaders(
-            runtime.getHistory().getChainId(), replica, runtime.getClock().instant());
+    if (credentials == null) {
+      return new Metadata();
+    }
+    try {
+      Metadata headers =
+          credentials.createHeaders(
+              runtime.getHistory().getChainId(), replica, runtime.getClock().instant());
+      keyError = null;
+      return headers;
+    } catch (KeyUnavailableException exception) {
+      // The replica refuses an invalid token, so the usual retry follows.
+      keyError = exception.getMessage();
+      KEY_LOG
+          .atWarn()
+          .addKeyValue("reason", exception.getMessage())
+          .log("cannot sign an access token");
+      Metadata headers = new Metadata();
+      headers.put(AccessToken.HEADER, "unsigned");
+      return headers;
+    }
   }
 
   /**

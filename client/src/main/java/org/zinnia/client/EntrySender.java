@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.KeyUnavailableException;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
@@ -25,6 +26,7 @@ final class EntrySender implements ReplicaSelector.Handler {
   private static final int LOOKUP_OMISSION_TIMEOUT_FACTOR = 15;
   private static final int MAXIMUM_INTERRUPTION_COUNT = 2;
   private static final long LOOKUP_PAUSE_MILLIS = 500;
+  private static final long KEY_RETRY_MILLIS = 1_000;
 
   /** A client that lives for a shorter time has no use for the replicas' distances. */
   private static final long SURVEY_DELAY_MILLIS = 1_000;
@@ -91,7 +93,7 @@ final class EntrySender implements ReplicaSelector.Handler {
   }
 
   String getLastError() {
-    return lastError;
+    return Objects.requireNonNullElse(caller.getKeyError(), lastError);
   }
 
   /** Sends after the tasks that are already queued, so that a burst becomes one message. */
@@ -171,7 +173,16 @@ final class EntrySender implements ReplicaSelector.Handler {
         caller.getLoop().scheduleAt(current.getNextRequestMillis(), this::flushOutbox);
         return;
       }
-      Wire.SubmitRequest request = outbox.createRequest(current, history.getEpoch(), nowMillis);
+      Wire.SubmitRequest request;
+      try {
+        request = outbox.createRequest(current, history.getEpoch(), nowMillis);
+      } catch (KeyUnavailableException exception) {
+        lastError = String.valueOf(exception.getMessage());
+        restartSending();
+        isFlushScheduled = true;
+        caller.getLoop().scheduleAt(nowMillis + KEY_RETRY_MILLIS, this::flushOutbox);
+        return;
+      }
       if (request != null) {
         current.sendRequest(request, nowMillis);
         flushIfUnsent();

@@ -43,6 +43,16 @@ public interface Environment {
   void syncStorage(byte @Nullable [] signerState, Runnable onDurable);
 
   /**
+   * Like {@link #syncStorage}, and also runs {@code signing} before {@code onDurable}. It can block
+   * on a hardware security module, so a host with threads runs it on another one.
+   */
+  default void signAndSyncStorage(
+      Runnable signing, byte @Nullable [] signerState, Runnable onDurable) {
+    signing.run();
+    syncStorage(signerState, onDurable);
+  }
+
+  /**
    * Makes the next {@link #syncStorage} write {@code trust} before the signer state. It is kept
    * beside that state, so that a loss of the store does not return the replica to a closed epoch.
    */

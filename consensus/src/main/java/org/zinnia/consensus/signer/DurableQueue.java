@@ -3,6 +3,9 @@ package org.zinnia.consensus.signer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Environment;
 
@@ -13,6 +16,7 @@ final class DurableQueue {
   private final Environment environment;
   private final ArrayDeque<Long> syncDurationsMillis = new ArrayDeque<>();
   private List<Runnable> waitingActions = new ArrayList<>();
+  private List<Runnable> waitingSignings = new ArrayList<>();
   private @Nullable SignerState syncedState;
   private boolean isSyncing;
   private long syncStartMillis;
@@ -25,6 +29,13 @@ final class DurableQueue {
     waitingActions.add(action);
   }
 
+  /** Runs {@code signing} with the next sync, off the core thread, and releases its result. */
+  <T> void enqueueSigning(Supplier<T> signing, Consumer<T> release) {
+    CompletableFuture<T> signed = new CompletableFuture<>();
+    waitingSignings.add(() -> signed.complete(signing.get()));
+    enqueue(() -> release.accept(signed.resultNow()));
+  }
+
   @SuppressWarnings("ReferenceEquality") // Every change makes a new state object.
   void flush(SignerState state) {
     if (isSyncing || waitingActions.isEmpty()) {
@@ -32,11 +43,14 @@ final class DurableQueue {
     }
     List<Runnable> actions = waitingActions;
     waitingActions = new ArrayList<>();
+    List<Runnable> signings = waitingSignings;
+    waitingSignings = new ArrayList<>();
     byte[] encodedState = state == syncedState ? null : state.encode();
     syncedState = state;
     isSyncing = true;
     syncStartMillis = environment.getTimeMillis();
-    environment.syncStorage(
+    environment.signAndSyncStorage(
+        () -> signings.forEach(Runnable::run),
         encodedState,
         () -> {
           syncDurationsMillis.addLast(getSyncAgeMillis());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Environment;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -36,7 +37,8 @@ import org.zinnia.protocol.hash.Digest;
  * that its state keeps, so that a loss of the data directory changes neither.
  *
  * <p>A signature is handed to its {@code release} callback only after the state that records it,
- * and every earlier store write, is durable.
+ * and every earlier store write, is durable. Votes are signed off the core thread. The epoch's one
+ * report is signed on it, because the state holds that signature.
  */
 public final class Signer {
   private final Digest chainId;
@@ -374,16 +376,18 @@ public final class Signer {
         new Report.Body(
             state.epoch(), culprits, change, committedTip, state.attested(), commitVoted);
     return new Report(
-        body, bank, createVote(body.createStatement(), Instance.EPOCH_CHANGE).signature());
+        body, bank, prepareVote(body.createStatement(), Instance.EPOCH_CHANGE).get().signature());
   }
 
   private SignResult signStatement(Statement statement, Consumer<Vote> release) {
-    Vote vote = createVote(statement, statement.instance());
-    durableQueue.enqueue(() -> release.accept(vote));
+    durableQueue.enqueueSigning(prepareVote(statement, statement.instance()), release);
     return new SignResult.Signed();
   }
 
-  private Vote createVote(Statement statement, Instance keyInstance) {
-    return Vote.sign(chainId, statement, bank, Objects.requireNonNull(activeKeys.get(keyInstance)));
+  /** Fixes the seat and the key now, because they can change before the signature is made. */
+  private Supplier<Vote> prepareVote(Statement statement, Instance keyInstance) {
+    int seat = bank;
+    SigningKey key = Objects.requireNonNull(activeKeys.get(keyInstance));
+    return () -> Vote.sign(chainId, statement, seat, key);
   }
 }

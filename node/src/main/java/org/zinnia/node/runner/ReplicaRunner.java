@@ -25,6 +25,7 @@ import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.node.host.ReplicaUnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.KeyUnavailableException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -255,7 +256,11 @@ public final class ReplicaRunner implements ReplicaHost {
     endSession();
     // A separate task, because the failure can occur inside a call from the transport.
     threads.runOnCore(() -> link.transport.setEnabled(false));
-    if (failure instanceof IOException || failure instanceof UncheckedIOException) {
+    if (failure instanceof KeyUnavailableException) {
+      events.publishOutage(
+          "signing failed: " + failure.getMessage(),
+          "Repair the hardware security module. The node tries it again by itself.");
+    } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {
       events.publishOutage(
           "storage failed: " + failure.getMessage(),
           "Free disk space or repair the disk. The node reopens its storage by itself.");

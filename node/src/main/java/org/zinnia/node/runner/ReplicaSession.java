@@ -108,6 +108,12 @@ final class ReplicaSession implements Environment {
 
   @Override
   public void syncStorage(byte @Nullable [] signerState, Runnable onDurable) {
+    signAndSyncStorage(() -> {}, signerState, onDurable);
+  }
+
+  @Override
+  public void signAndSyncStorage(
+      Runnable signing, byte @Nullable [] signerState, Runnable onDurable) {
     TrustState trust = unsavedTrust;
     unsavedTrust = null;
     runElsewhere(
@@ -117,6 +123,7 @@ final class ReplicaSession implements Environment {
             storage.saveTrustState(trust);
           }
           storage.sync(signerState);
+          signing.run();
           return onDurable;
         });
   }

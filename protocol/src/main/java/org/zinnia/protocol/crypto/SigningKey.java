@@ -4,5 +4,6 @@ package org.zinnia.protocol.crypto;
 public interface SigningKey {
   PublicKey getPublicKey();
 
+  /** Throws {@link KeyUnavailableException} while the device fails. */
   Signature sign(byte[] message);
 }

@@ -49,7 +49,12 @@ public final class KeyFiles {
 
   /** A URI can hold a PIN, so no error message repeats it. */
   private static SigningKey openReference(String scheme, String text) throws IOException {
-    for (SigningKeyProvider provider : ServiceLoader.load(SigningKeyProvider.class)) {
+    // The last provider of a scheme wins, so one in ZINNIA_CLASSPATH replaces the shipped one.
+    for (SigningKeyProvider provider :
+        ServiceLoader.load(SigningKeyProvider.class).stream()
+            .map(ServiceLoader.Provider::get)
+            .toList()
+            .reversed()) {
       if (provider.getScheme().equals(scheme)) {
         try {
           return provider.openKey(new URI(text));

@@ -1,0 +1,125 @@
+package org.zinnia.pkcs11;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.KeyUnavailableException;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.document.KeyFiles;
+
+/** Runs against SoftHSM. A login lasts for the process, so tests of a PIN have their own token. */
+class Pkcs11ProviderTest {
+  private static final Path MODULE = Path.of("/usr/lib/softhsm/libsofthsm2.so");
+  private static final String PIN = "secret+1";
+  private static final byte[] MESSAGE = {1, 2, 3};
+  private static final SoftwareSigningKey KEY = SoftwareSigningKey.generate();
+
+  @TempDir static Path directory;
+
+  @BeforeAll
+  static void createTokens() throws IOException, InterruptedException {
+    assumeTrue(Files.exists(MODULE) || "true".equals(System.getenv("CI")), "needs softhsm2");
+    Files.writeString(
+        Path.of(System.getenv("SOFTHSM2_CONF")),
+        "directories.tokendir = " + Files.createDirectory(directory.resolve("tokens")) + "\n");
+    KeyFiles.write(directory.resolve("key.pem"), KEY);
+    for (String token : new String[] {"alpha", "locked", "restarted"}) {
+      runUtility("--init-token --free --so-pin 12345678 --label " + token);
+      runUtility("--import key.pem --label replica --id 01ff --token " + token);
+    }
+    runUtility("--import key.pem --label twin --id 02 --token alpha");
+    runUtility("--import key.pem --label twin --id 03 --token alpha");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"object=replica;type=private", "id=%01%FF", "object=twin;id=%03;model=SoftHSM%20v2"})
+  void signsLikeTheSoftwareKeyOnManyThreads(String selector) throws IOException {
+    SigningKey key = openKey("token=alpha;" + selector, "pin-value=" + PIN);
+
+    assertThat(key.getPublicKey()).isEqualTo(KEY.getPublicKey());
+    IntStream.range(1, 200)
+        .parallel()
+        .mapToObj(byte[]::new)
+        .forEach(message -> assertThat(key.sign(message)).isEqualTo(KEY.sign(message)));
+  }
+
+  @Test
+  void logsInAgainAfterTheDeviceDropsItsSessionsButPresentsARefusedPinOnce() throws IOException {
+    Path pinFile = Files.writeString(directory.resolve("pin"), PIN + "\r\n");
+    TokenKey key =
+        (TokenKey) openKey("token=restarted;object=replica", "pin-source=file:" + pinFile);
+    dropSessions(key);
+    assertThat(key.sign(MESSAGE)).isEqualTo(KEY.sign(MESSAGE));
+
+    dropSessions(key);
+    Files.writeString(pinFile, "incorrect");
+    assertThatThrownBy(() -> key.sign(MESSAGE))
+        .isInstanceOf(KeyUnavailableException.class)
+        .hasMessageContaining("refuses the PIN");
+    assertThatThrownBy(() -> key.sign(MESSAGE)).hasMessageContaining("refused this PIN before");
+
+    Files.writeString(pinFile, PIN);
+    assertThat(key.sign(MESSAGE)).isEqualTo(KEY.sign(MESSAGE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "token=locked;object=replica, pin-value=secret-2, refuses the PIN",
+    "token=alpha;object=absent, pin-value=secret+1, no private Ed25519 key",
+    "token=alpha;object=twin, pin-value=secret+1, several private keys",
+    "object=replica, pin-value=secret+1, tokens match",
+    "token=alpha, pin-value=secret+1, needs object or id",
+    "token=alpha;object=replica;pin-value=secret, pin-value=secret+1, unknown or repeated",
+    "token=alpha;object=replica, pin-value=secret#1, write it as %23"
+  })
+  void refusesAnInvalidUriWithoutRepeatingThePin(
+      String path, String query, String expectedMessage) {
+    assertThatThrownBy(() -> openKey(path, query))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void reportsAnAbsentTokenAsUnavailable() {
+    assertThatThrownBy(() -> openKey("token=absent;object=replica", "pin-value=" + PIN))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("no token");
+  }
+
+  /** Closing the last session of a token also ends the login. */
+  private static void dropSessions(TokenKey key) throws IOException {
+    assertThat(key.idleSessions).hasSize(1);
+    Cryptoki.loadModule(MODULE).closeSession(key.idleSessions.element().handle());
+  }
+
+  private static SigningKey openKey(String path, String query) throws IOException {
+    return KeyFiles.read(
+        Files.writeString(
+            directory.resolve("reference.key"),
+            "pkcs11:%s?module-path=%s&%s%n".formatted(path, MODULE, query)));
+  }
+
+  private static void runUtility(String arguments) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(("softhsm2-util --pin " + PIN + " " + arguments).split(" "))
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+}
