@@ -1,5 +1,10 @@
 package org.zinnia.simulator.faultcases;
 
+import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.consensus.context.Timeouts;
+import org.zinnia.protocol.block.CompactBlock;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.consensus.message.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -68,6 +73,30 @@ class ContentTransferTest {
   }
 
   @Test
+  void asksASecondHolderBeforeTheTimeoutOfASilentOne() {
+    List<Long> requestMillis = new ArrayList<>();
+    List<Integer> holders = new ArrayList<>();
+    fork.healFork();
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          boolean isNeeded =
+              sender.getBank() == TwinFork.DISPLACED
+                  && message instanceof SyncMessage.ContentRequest request
+                  && request.ids().contains(winningId);
+          if (isNeeded) {
+            requestMillis.add(script.simulation.getTimeMillis());
+            holders.add(receiver.getBank());
+          }
+          return isNeeded && holders.size() == 1;
+        });
+    script.runUntil(() -> getDisk(TwinFork.DISPLACED).hasBlock(winningId));
+
+    assertThat(holders.get(1)).isNotEqualTo(holders.getFirst());
+    assertThat(requestMillis.get(1) - requestMillis.getFirst())
+        .isLessThan(Timeouts.of(ClusterOptions.DEFAULT_CONFIG, 0).getRequestMillis());
+  }
+
+  @Test
   void proposesOnlyTheHeadersOfReplayBlocks() {
     fork.healFork();
     List<Block> replayBlocks = new ArrayList<>();
@@ -120,6 +149,37 @@ class ContentTransferTest {
 
     assertBothTransfersAreApplied();
     script.runUntilAll(HONEST, ContentTransferTest::hasAllSignatures);
+  }
+
+  @Test
+  void keepsReadsStaleWhileTheCertificateOfALateReplicaPrecedesTheReplay() {
+    int late = 1;
+    script.getHost(late).crashReplica();
+    fork.healFork();
+    script.runUntilWritable(HONEST.subtract(BankSet.of(late)), 1);
+    long heldHeight = script.getHeight(TwinFork.WINNER) + 1;
+    script.runUntil(() -> script.getHeight(TwinFork.WINNER) > heldHeight + 5);
+    script.rewriteMessages(HONEST, message -> removeBlocksAbove(heldHeight, message));
+    script.getHost(late).startReplica();
+    script.runUntil(() -> script.getHeight(late) == heldHeight);
+    script.simulation.runFor(1_000);
+
+    assertThat(script.getHeight(late)).isEqualTo(heldHeight);
+    assertThat(script.getHead(late).isStale()).isTrue();
+
+    script.removeFilters();
+    script.runUntilWritable(HONEST, 1);
+    assertBothTransfersAreApplied();
+  }
+
+  private static Message removeBlocksAbove(long height, Message message) {
+    return switch (message) {
+      case SyncMessage.BlockResponse(BlockId firstId, List<FullBlock> blocks) ->
+          new SyncMessage.BlockResponse(firstId, blocks.stream().filter(block -> block.getHeader().height() <= height).toList());
+      case SyncMessage.ContentResponse(BlockId firstId, List<CompactBlock> blocks) ->
+          new SyncMessage.ContentResponse(firstId, blocks.stream().filter(block -> block.getBlock().header().height() <= height).toList());
+      default -> message;
+    };
   }
 
   private static boolean hasAllSignatures(ReplicaStatus status) {
