@@ -25,9 +25,10 @@ final class DerivedBlock {
 
   private final List<Batch> batches;
   private final byte[] outcomes;
-  private @Nullable Summary summary;
+  private volatile @Nullable Summary summary;
 
-  private DerivedBlock(List<Batch> batches, byte[] outcomes) {
+  /** Takes a replay block that the ledger has executed. */
+ DerivedBlock(List<Batch> batches, byte[] outcomes) {
     this.batches = batches;
     this.outcomes = outcomes;
   }
@@ -46,7 +47,11 @@ final class DerivedBlock {
     ledger.undo(batches, outcomes);
   }
 
-  /** Any thread. The first call does the hashing. */
+  boolean isHashed() {
+ return summary != null;
+ }
+
+ /** Any thread. The first call does the hashing. */
   synchronized Summary getSummary() {
     if (summary == null) {
       MerkleTree results = ResultsTree.build(batches, outcomes);

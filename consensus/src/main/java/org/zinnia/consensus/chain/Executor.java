@@ -193,17 +193,24 @@ public final class Executor {
         || !replayGuard.tryRunStep(ledger::getReplayBatches)) {
       return false;
     }
-    derivedBlocks.addLast(DerivedBlock.execute(ledger));
-    hashInBackground(derivedBlocks.getLast());
-    return true;
+    addDerivedBlock();
+ return true;
   }
 
-  /** Returns the replay block that follows the head. {@link #prepareNextBlock} has succeeded. */
-  DerivedBlock getNextReplayBlock() {
+  /**
+   * Returns the replay block that follows the head, or null until a worker has hashed it. This
+   * thread derives further blocks meanwhile. {@link #prepareNextBlock} has succeeded.
+   */
+  @Nullable DerivedBlock pollNextReplayBlock() {
     if (derivedBlocks.isEmpty()) {
-      derivedBlocks.addLast(DerivedBlock.execute(ledger));
+      addDerivedBlock();
     }
-    return derivedBlocks.getFirst();
+    return derivedBlocks.getFirst().isHashed() ? derivedBlocks.getFirst() : null;
+  }
+
+  /** Returns the height up to which the ledger has executed. */
+  long getDerivedHeight() {
+    return getHeadId().height() + derivedBlocks.size();
   }
 
   void hashInBackground(DerivedBlock block) {
@@ -229,9 +236,14 @@ public final class Executor {
   /** Undoes the speculative blocks above {@code height}. */
   void undoAbove(long height) {
     while (!speculativeBlocks.isEmpty() && getHeadId().height() > height) {
-      undoDerivedBlocks();
       FullBlock block = speculativeBlocks.removeLast().block();
-      ledger.undo(block.batches(), block.getOutcomes());
+      if (block.getHeader().hasFlag(BlockHeader.REPLAY)) {
+        // The next leader's block at this height has the same entries.
+        derivedBlocks.addFirst(new DerivedBlock(block.batches(), block.getOutcomes()));
+        hashInBackground(derivedBlocks.getFirst());
+      } else {
+        ledger.undo(block.batches(), block.getOutcomes());
+      }
       pool.onBlockUndone(block);
     }
   }
@@ -341,7 +353,12 @@ public final class Executor {
     return isEqual;
   }
 
-  private void replaceLedger(Ledger nextLedger) {
+  private void addDerivedBlock() {
+ derivedBlocks.addLast(DerivedBlock.execute(ledger));
+ hashInBackground(derivedBlocks.getLast());
+ }
+
+ private void replaceLedger(Ledger nextLedger) {
     undoUncommittedBlocks();
     nextLedger.moveGatewayKeys(ledger.getGatewayKeys());
     ledger = nextLedger;
@@ -349,11 +366,7 @@ public final class Executor {
   }
 
   private void undoUncommittedBlocks() {
-    undoDerivedBlocks();
     undoAbove(committedId.height());
-  }
-
-  private void undoDerivedBlocks() {
     while (!derivedBlocks.isEmpty()) {
       derivedBlocks.removeLast().undo(ledger);
     }

@@ -127,7 +127,7 @@ public final class MainChain implements InstanceChain {
   @Override
   public long getDerivedHeight() {
     return executor.isReplaying() && isReady()
-        ? getCommittedHeight() + ReplayWait.WINDOW_BLOCK_COUNT
+        ? executor.getDerivedHeight()
         : 0;
   }
 
@@ -220,6 +220,9 @@ public final class MainChain implements InstanceChain {
     }
     if (executor.isReplayingAtHead()) {
       BuiltBlock built = buildReplayBlock(slot);
+ if (built == null) {
+ return null;
+ }
       storeBlock(built.block.getHeader().computeId(), built);
       return built.block.block().omitPayload();
     }
@@ -329,7 +332,10 @@ public final class MainChain implements InstanceChain {
     }
     BuiltBlock built =
         isReplay ? buildReplayBlock(slot) : executeBlock(slot, batches, header.isCheckpoint());
-    if (!built.block.getHeader().equals(header)) {
+    if (built == null) {
+ return Validity.VERIFYING;
+ }
+ if (!built.block.getHeader().equals(header)) {
       if (!isReplay) {
         executor.getLedger().undo(batches, built.block.getOutcomes());
       }
@@ -403,8 +409,12 @@ public final class MainChain implements InstanceChain {
         null);
   }
 
-  private BuiltBlock buildReplayBlock(BlockSlot slot) {
-    DerivedBlock derived = executor.getNextReplayBlock();
+  /** Returns null while the block is being hashed. */
+ private @Nullable BuiltBlock buildReplayBlock(BlockSlot slot) {
+ DerivedBlock derived = executor.pollNextReplayBlock();
+ if (derived == null) {
+ return null;
+ }
     DerivedBlock.Summary summary = derived.getSummary();
     int flags =
         BlockHeader.REPLAY | computeFlags(derived.getBatches(), summary.payload().outcomes());

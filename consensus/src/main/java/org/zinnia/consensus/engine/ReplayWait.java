@@ -10,8 +10,8 @@ import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.protocol.committee.Committee;
 
 /**
- * The wait during a replay. Each heartbeat states up to which height its sender can derive replay
- * blocks, and a block is due once a quorum can. So the leader is not blamed while replicas
+ * The wait during a replay. Each heartbeat states up to which height its sender has derived replay
+ * blocks, and a block is due once a quorum has. So the leader is not blamed while replicas
  * reconcile, and cannot pace the replay at one block for each deadline.
  */
 public final class ReplayWait {

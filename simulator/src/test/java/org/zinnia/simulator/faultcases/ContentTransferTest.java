@@ -154,8 +154,8 @@ class ContentTransferTest {
   @Test
   void keepsReadsStaleWhileTheCertificateOfALateReplicaPrecedesTheReplay() {
     int late = 1;
-    script.getHost(late).crashReplica();
     fork.healFork();
+ script.getHost(late).crashReplica();
     script.runUntilWritable(HONEST.subtract(BankSet.of(late)), 1);
     long heldHeight = script.getHeight(TwinFork.WINNER) + 1;
     script.runUntil(() -> script.getHeight(TwinFork.WINNER) > heldHeight + 5);
