@@ -28,7 +28,7 @@ final class DerivedBlock {
   private volatile @Nullable Summary summary;
 
   /** Takes a replay block that the ledger has executed. */
- DerivedBlock(List<Batch> batches, byte[] outcomes) {
+  DerivedBlock(List<Batch> batches, byte[] outcomes) {
     this.batches = batches;
     this.outcomes = outcomes;
   }
@@ -48,10 +48,10 @@ final class DerivedBlock {
   }
 
   boolean isHashed() {
- return summary != null;
- }
+    return summary != null;
+  }
 
- /** Any thread. The first call does the hashing. */
+  /** Any thread. The first call does the hashing. */
   synchronized Summary getSummary() {
     if (summary == null) {
       MerkleTree results = ResultsTree.build(batches, outcomes);

@@ -194,7 +194,7 @@ public final class Executor {
       return false;
     }
     addDerivedBlock();
- return true;
+    return true;
   }
 
   /**
@@ -354,11 +354,11 @@ public final class Executor {
   }
 
   private void addDerivedBlock() {
- derivedBlocks.addLast(DerivedBlock.execute(ledger));
- hashInBackground(derivedBlocks.getLast());
- }
+    derivedBlocks.addLast(DerivedBlock.execute(ledger));
+    hashInBackground(derivedBlocks.getLast());
+  }
 
- private void replaceLedger(Ledger nextLedger) {
+  private void replaceLedger(Ledger nextLedger) {
     undoUncommittedBlocks();
     nextLedger.moveGatewayKeys(ledger.getGatewayKeys());
     ledger = nextLedger;

@@ -126,9 +126,7 @@ public final class MainChain implements InstanceChain {
 
   @Override
   public long getDerivedHeight() {
-    return executor.isReplaying() && isReady()
-        ? executor.getDerivedHeight()
-        : 0;
+    return executor.isReplaying() && isReady() ? executor.getDerivedHeight() : 0;
   }
 
   @Override
@@ -220,9 +218,9 @@ public final class MainChain implements InstanceChain {
     }
     if (executor.isReplayingAtHead()) {
       BuiltBlock built = buildReplayBlock(slot);
- if (built == null) {
- return null;
- }
+      if (built == null) {
+        return null;
+      }
       storeBlock(built.block.getHeader().computeId(), built);
       return built.block.block().omitPayload();
     }
@@ -333,9 +331,9 @@ public final class MainChain implements InstanceChain {
     BuiltBlock built =
         isReplay ? buildReplayBlock(slot) : executeBlock(slot, batches, header.isCheckpoint());
     if (built == null) {
- return Validity.VERIFYING;
- }
- if (!built.block.getHeader().equals(header)) {
+      return Validity.VERIFYING;
+    }
+    if (!built.block.getHeader().equals(header)) {
       if (!isReplay) {
         executor.getLedger().undo(batches, built.block.getOutcomes());
       }
@@ -410,11 +408,11 @@ public final class MainChain implements InstanceChain {
   }
 
   /** Returns null while the block is being hashed. */
- private @Nullable BuiltBlock buildReplayBlock(BlockSlot slot) {
- DerivedBlock derived = executor.pollNextReplayBlock();
- if (derived == null) {
- return null;
- }
+  private @Nullable BuiltBlock buildReplayBlock(BlockSlot slot) {
+    DerivedBlock derived = executor.pollNextReplayBlock();
+    if (derived == null) {
+      return null;
+    }
     DerivedBlock.Summary summary = derived.getSummary();
     int flags =
         BlockHeader.REPLAY | computeFlags(derived.getBatches(), summary.payload().outcomes());

@@ -15,7 +15,7 @@ import org.zinnia.protocol.epoch.EpochRecord;
 public final class Backfill {
   private static final long MAXIMUM_SIGNATURE_DELAY_MILLIS = 30_000;
 
-  /** The whole blocks of this much content are one window of the backfill. */
+  /** The whole blocks of this much content are too few to delay the backlog. */
   private static final long NEGLIGIBLE_CONTENT_BYTES = 1 << 20;
 
   private final ReplicaContext context;

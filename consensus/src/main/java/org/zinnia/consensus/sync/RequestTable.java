@@ -22,7 +22,10 @@ final class RequestTable<K, V> {
   /** The same during a backfill, whose answers share the links with live batches. */
   private static final int BACKFILL_QUEUEING_DIVISOR = 16;
 
-  /** A request is slow after this many times the usual latency, and at least one timeout unit. Before the first answer, the usual latency is one unit. */
+  /**
+   * A request is slow after this many times the usual latency, and at least one timeout unit.
+   * Before the first answer, the usual latency is one unit.
+   */
   private static final int SLOW_LATENCY_FACTOR = 3;
 
   private record Request<V>(
@@ -123,7 +126,12 @@ final class RequestTable<K, V> {
   void repeatSlowRequests(Predicate<V> isNeeded) {
     long nowMillis = context.getTimeMillis();
     long slowMillis =
-        Math.max(context.getTimeouts().unitMillis(), SLOW_LATENCY_FACTOR * (smoothedLatencyMillis == 0 ? context.getTimeouts().unitMillis() : smoothedLatencyMillis));
+        Math.max(
+            context.getTimeouts().unitMillis(),
+            SLOW_LATENCY_FACTOR
+                * (smoothedLatencyMillis == 0
+                    ? context.getTimeouts().unitMillis()
+                    : smoothedLatencyMillis));
     requests.forEach(
         (key, slow) -> {
           Peer peer =

@@ -18,8 +18,8 @@ import org.zinnia.protocol.epoch.EpochRecord;
  * ones. It works in passes, so a block that no peer holds whole delays no other.
  */
 final class SignatureBackfill {
-  /** About 4 MB in flight, which leaves the links and the disk to new writes. */
-  private static final int WINDOW_ENTRY_COUNT = 32_768;
+  /** About 16 MB in flight, which leaves the links and the disk to new writes. */
+  private static final int WINDOW_ENTRY_COUNT = 131_072;
 
   private static final int STEP_BLOCK_COUNT = 256;
   private static final int MAXIMUM_BACKOFF_EXPONENT = 6;

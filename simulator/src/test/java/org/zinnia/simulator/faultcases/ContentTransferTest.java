@@ -1,10 +1,5 @@
 package org.zinnia.simulator.faultcases;
 
-import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.consensus.context.Timeouts;
-import org.zinnia.protocol.block.CompactBlock;
-import org.zinnia.protocol.block.FullBlock;
-import org.zinnia.consensus.message.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,9 +8,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.context.Timeouts;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.CompactBlock;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.EntryPayload;
@@ -23,6 +22,7 @@ import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 
@@ -155,7 +155,7 @@ class ContentTransferTest {
   void keepsReadsStaleWhileTheCertificateOfALateReplicaPrecedesTheReplay() {
     int late = 1;
     fork.healFork();
- script.getHost(late).crashReplica();
+    script.getHost(late).crashReplica();
     script.runUntilWritable(HONEST.subtract(BankSet.of(late)), 1);
     long heldHeight = script.getHeight(TwinFork.WINNER) + 1;
     script.runUntil(() -> script.getHeight(TwinFork.WINNER) > heldHeight + 5);
@@ -175,9 +175,15 @@ class ContentTransferTest {
   private static Message removeBlocksAbove(long height, Message message) {
     return switch (message) {
       case SyncMessage.BlockResponse(BlockId firstId, List<FullBlock> blocks) ->
-          new SyncMessage.BlockResponse(firstId, blocks.stream().filter(block -> block.getHeader().height() <= height).toList());
+          new SyncMessage.BlockResponse(
+              firstId,
+              blocks.stream().filter(block -> block.getHeader().height() <= height).toList());
       case SyncMessage.ContentResponse(BlockId firstId, List<CompactBlock> blocks) ->
-          new SyncMessage.ContentResponse(firstId, blocks.stream().filter(block -> block.getBlock().header().height() <= height).toList());
+          new SyncMessage.ContentResponse(
+              firstId,
+              blocks.stream()
+                  .filter(block -> block.getBlock().header().height() <= height)
+                  .toList());
       default -> message;
     };
   }

@@ -16,7 +16,7 @@ import org.zinnia.protocol.chain.BlockId;
 /** Reads and decodes blocks ahead of a sequential reader. Each result is handed over once. */
 final class BlockPrefetcher implements Closeable {
   private static final int CAPACITY_BYTES = 32 << 20;
-  private static final int THREAD_COUNT = 2;
+  private static final int THREAD_COUNT = 4;
   private static final int QUEUE_LENGTH = 64;
 
   private record Read(int length, CompletableFuture<@Nullable FullBlock> result) {}
