@@ -1,5 +1,6 @@
 package org.zinnia.simulator;
 
+import org.zinnia.simulator.world.ClusterOptions;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -56,17 +57,18 @@ final class ClientScenario implements AutoCloseable {
   void auditClients() {
     boolean hasFinality =
         new FinalAudit(simulation.getCluster(), simulation.getMonitor()).isFinalityRequired();
-    long deadlineMillis = simulation.getTimeMillis() + COMPLETION_MILLIS;
-    while (!isComplete(hasFinality)
-        && simulation.getTimeMillis() < deadlineMillis
-        && Invariant.BOOKS_EQUAL_THE_LEDGER.isPromised(simulation.getCluster().getOptions())) {
+    ClusterOptions options = simulation.getCluster().getOptions();
+// A client gives up a displaced receipt or event only for a reversal proof.
+boolean isCompletionPromised = Invariant.BOOKS_EQUAL_THE_LEDGER.isPromised(options) && Invariant.REVERSAL_HAS_PROOF.isPromised(options);
+long deadlineMillis = simulation.getTimeMillis() + COMPLETION_MILLIS;
+    while (isCompletionPromised && !isComplete(hasFinality) && simulation.getTimeMillis() < deadlineMillis) {
       simulation.runFor(AUDIT_INTERVAL_MILLIS);
     }
     ClientAudit audit = createAudit();
     audit.checkOrders(payer);
     audit.checkReads(payer);
-    bookkeepers.forEach(bookkeeper -> audit.checkBooks(bookkeeper, hasFinality));
-    if (hasFinality) {
+    if (isCompletionPromised) { bookkeepers.forEach(bookkeeper -> audit.checkBooks(bookkeeper, hasFinality)); }
+if (isCompletionPromised && hasFinality) {
       audit.checkNoOrderIsOpen(payer);
     }
   }
