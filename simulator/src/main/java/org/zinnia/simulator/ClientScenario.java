@@ -1,6 +1,5 @@
 package org.zinnia.simulator;
 
-import org.zinnia.simulator.world.ClusterOptions;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,6 +11,7 @@ import org.zinnia.simulator.invariant.ClientAudit;
 import org.zinnia.simulator.invariant.FinalAudit;
 import org.zinnia.simulator.invariant.Invariant;
 import org.zinnia.simulator.world.Cluster;
+import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Consortium;
 
 /** The payer and the bookkeeper of one run, and their audit. */
@@ -58,17 +58,23 @@ final class ClientScenario implements AutoCloseable {
     boolean hasFinality =
         new FinalAudit(simulation.getCluster(), simulation.getMonitor()).isFinalityRequired();
     ClusterOptions options = simulation.getCluster().getOptions();
-// A client gives up a displaced receipt or event only for a reversal proof.
-boolean isCompletionPromised = Invariant.BOOKS_EQUAL_THE_LEDGER.isPromised(options) && Invariant.REVERSAL_HAS_PROOF.isPromised(options);
-long deadlineMillis = simulation.getTimeMillis() + COMPLETION_MILLIS;
-    while (isCompletionPromised && !isComplete(hasFinality) && simulation.getTimeMillis() < deadlineMillis) {
+    // A client gives up a displaced receipt or event only for a reversal proof.
+    boolean isCompletionPromised =
+        Invariant.BOOKS_EQUAL_THE_LEDGER.isPromised(options)
+            && Invariant.REVERSAL_HAS_PROOF.isPromised(options);
+    long deadlineMillis = simulation.getTimeMillis() + COMPLETION_MILLIS;
+    while (isCompletionPromised
+        && !isComplete(hasFinality)
+        && simulation.getTimeMillis() < deadlineMillis) {
       simulation.runFor(AUDIT_INTERVAL_MILLIS);
     }
     ClientAudit audit = createAudit();
     audit.checkOrders(payer);
     audit.checkReads(payer);
-    if (isCompletionPromised) { bookkeepers.forEach(bookkeeper -> audit.checkBooks(bookkeeper, hasFinality)); }
-if (isCompletionPromised && hasFinality) {
+    if (isCompletionPromised) {
+      bookkeepers.forEach(bookkeeper -> audit.checkBooks(bookkeeper, hasFinality));
+    }
+    if (isCompletionPromised && hasFinality) {
       audit.checkNoOrderIsOpen(payer);
     }
   }

@@ -51,10 +51,18 @@ final class ConflictCheck {
     }
   }
 
-  void checkRead(GatewayRecord.Read read) {
+  /** Beyond the bound for finality, a recovery can displace the replica's checkpoint. */
+  void checkRead(GatewayRecord.Read read, boolean isBeyondFinalityBound) {
     StatusTimeline.Freeze freeze =
         timelines.get(read.replica()).findFreeze(read.requestMicros(), read.timeMicros());
-    if (freeze != null) {
+    if (freeze != null
+        && isBeyondFinalityBound
+        && freeze.last().checkpointHeight() < freeze.first().checkpointHeight()) {
+      verdicts.checkCase(
+          Promise.CONFLICT_READS_ARE_STALE,
+          read.isStale(),
+          () -> read + " came during a conflict and is not stale");
+    } else if (freeze != null) {
       verdicts.checkCase(
           Promise.CONFLICT_READS_ARE_STALE,
           read.isStale()

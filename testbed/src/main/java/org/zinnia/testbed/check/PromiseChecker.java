@@ -165,7 +165,7 @@ public final class PromiseChecker {
         log.getReads().stream()
             .filter(read -> input.getHonestReplicas().contains(read.replica()))
             .toList();
-    reads.forEach(conflicts::checkRead);
+    reads.forEach(read -> conflicts.checkRead(read, input.isBeyondFinalityBound()));
     LedgerReplay replay =
         new LedgerReplay(
             input.shape(),
