@@ -18,8 +18,8 @@ final class DisseminationRouter {
 
   void routeMessage(Peer peer, DisseminationMessage message) {
     switch (message) {
-      case DisseminationMessage.BatchMessage(Batch batch, _) ->
-          parts.dissemination.onBatch(peer, batch);
+      case DisseminationMessage.BatchMessage(Batch batch, _, Digest predecessor) ->
+          parts.dissemination.onBatch(peer, batch, predecessor);
       case DisseminationMessage.BatchRequest(List<Digest> digests) ->
           parts.dissemination.onBatchRequest(peer, digests);
       case DisseminationMessage.Heartbeat heartbeat -> heartbeats.onHeartbeat(peer, heartbeat);

@@ -1,5 +1,6 @@
 package org.zinnia.simulator;
 
+import org.zinnia.protocol.hash.Digest;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.zinnia.consensus.api.ReplicaStatus;
@@ -142,7 +143,8 @@ public final class SelectiveAttacker implements MessageFilter {
   }
 
   private void deliverBatch(Batch batch, BankSet holders, BankSet informed) {
-    injectMessage(batch.getOrigin(), holders.union(malicious), new BatchMessage(batch));
+    // The predecessor never arrives, so the leader waits for as long as it may.
+    injectMessage(batch.getOrigin(), holders.union(malicious), new BatchMessage(batch, false, Digest.ZERO));
     acknowledgeBatch(batch, informed);
   }
 

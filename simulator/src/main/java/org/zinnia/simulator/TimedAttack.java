@@ -112,7 +112,7 @@ public final class TimedAttack {
   private MessageFilter.Verdict recordSubmission(Host sender, Host receiver, Message message) {
     if (isRunning
         && !sender.isMalicious()
-        && message instanceof BatchMessage(Batch batch, boolean isRequested)
+        && message instanceof BatchMessage(Batch batch, boolean isRequested, _)
         && !isRequested) {
       submissions.putIfAbsent(
           batch.getDigest(), new Submission(sender, simulation.getTimeMillis()));

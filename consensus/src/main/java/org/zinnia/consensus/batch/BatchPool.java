@@ -209,6 +209,10 @@ public final class BatchPool {
     acknowledgements.getDigests().stream().filter(this::isNeeded).forEach(onMissing);
   }
 
+  @Nullable PooledBatch findUncommittedBatch(Digest digest) {
+    return batches.get(digest);
+  }
+
   /** Returns a batch that is uncommitted or was committed recently. */
   @Nullable PooledBatch findServedBatch(Digest digest) {
     PooledBatch uncommitted = batches.get(digest);

@@ -38,6 +38,7 @@ public final class Dissemination {
   private final LateArrivals lateArrivals = new LateArrivals();
   private long nextExpiryMillis = Long.MIN_VALUE;
   private boolean isCatchingUp;
+  private @Nullable Digest lastSubmitted;
 
   public Dissemination(ReplicaContext context, BatchPool pool) {
     this.context = context;
@@ -54,13 +55,18 @@ public final class Dissemination {
   public boolean submitBatch(Batch batch) {
     PooledBatch pooled = addFromOrigin(batch, BatchQuotas.Reason.SUBMITTED);
     if (pooled != null) {
+      if (!pooled.isFromOrigin) {
+        boolean isLastPending = lastSubmitted != null && pool.getBatch(lastSubmitted) != null;
+        pooled.predecessor = isLastPending ? lastSubmitted : null;
+        lastSubmitted = batch.getDigest();
+      }
       pool.markFromOrigin(pooled);
-      context.getPeers().broadcast(new BatchMessage(batch));
+      context.getPeers().broadcast(pooled.createMessage(false));
     }
     return pooled != null;
   }
 
-  public void onBatch(Peer peer, Batch batch) {
+  public void onBatch(Peer peer, Batch batch, @Nullable Digest predecessor) {
     if (peer.getBank() < 0 || batch.getEpoch() != context.getEpoch()) {
       return;
     }
@@ -78,6 +84,12 @@ public final class Dissemination {
       long delayMillis = fetcher.removeItem(batch.getDigest());
       if (delayMillis > 0 && isFromOrigin) {
         lateArrivals.recordArrival(peer.getBank(), context.getTimeMillis(), delayMillis);
+      }
+      PooledBatch held = pool.findUncommittedBatch(batch.getDigest());
+      // The origin's own message takes precedence over a holder's copy.
+      if (held != null && (isFromOrigin || !held.isFromOrigin)) {
+        held.predecessor = predecessor;
+        held.knownMillis = Math.min(held.knownMillis, context.getTimeMillis() - delayMillis);
       }
     }
   }
@@ -120,7 +132,7 @@ public final class Dissemination {
     sessions.put(peer, session);
     pool.getBatches().stream()
         .filter(this::isOwn)
-        .forEach(pooled -> context.getPeers().send(peer, new BatchMessage(pooled.batch)));
+        .forEach(pooled -> context.getPeers().send(peer, pooled.createMessage(false)));
     return createAcknowledgements(pool.getBatches());
   }
 
@@ -250,7 +262,7 @@ public final class Dissemination {
           && pooled.arrivalMillis < beforeMillis
           && !pool.getAcknowledgements().hasCorrectHolder(pooled.getDigest())) {
         pooled.isResent = true;
-        BatchMessage message = new BatchMessage(pooled.batch);
+        BatchMessage message = pooled.createMessage(false);
         idlePeers.forEach(peer -> context.getPeers().send(peer, message));
       }
     }

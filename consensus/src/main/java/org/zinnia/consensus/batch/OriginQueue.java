@@ -70,6 +70,11 @@ final class OriginQueue {
     return oldestDue != null && oldest.arrivalMillis < staleMillis ? oldestDue : oldest;
   }
 
+  /** Returns whether {@code pooled} is of this origin, and waits for a leader to take it. */
+  boolean isWaiting(PooledBatch pooled) {
+    return unordered.contains(pooled);
+  }
+
   /** Keeps the newest commits that together weigh less than one share. */
   void recordCommit(long nowMillis, int weight) {
     recentCommits.addLast(new Commit(nowMillis, weight));

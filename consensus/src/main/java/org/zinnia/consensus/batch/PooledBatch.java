@@ -1,5 +1,6 @@
 package org.zinnia.consensus.batch;
 
+import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
@@ -29,6 +30,12 @@ final class PooledBatch {
 
   boolean isResent;
 
+  /** The batch that its origin formed before it, or null if that is committed or was not named. */
+  @Nullable Digest predecessor;
+
+  /** When it arrived, or when this replica began to request it. */
+  long knownMillis;
+
   /** The seats that have acknowledged it. Unlike the tally, this outlives the commit. */
   BankSet holders = BankSet.EMPTY;
 
@@ -41,11 +48,16 @@ final class PooledBatch {
     this.batch = batch;
     this.sequence = sequence;
     this.arrivalMillis = arrivalMillis;
+    knownMillis = arrivalMillis;
     this.expiryMillis = expiryMillis;
   }
 
   Digest getDigest() {
     return batch.getDigest();
+  }
+
+  BatchMessage createMessage(boolean isRequested) {
+    return new BatchMessage(batch, isRequested, predecessor);
   }
 
   boolean isDue() {

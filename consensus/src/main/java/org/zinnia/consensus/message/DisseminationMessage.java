@@ -1,5 +1,6 @@
 package org.zinnia.consensus.message;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.ByteReader;
@@ -17,19 +18,23 @@ public sealed interface DisseminationMessage extends Message {
         new MessageType(31, Heartbeat.class, Heartbeat::read));
   }
 
-  /** A batch from its origin, or if {@code isRequested} the answer to a {@link BatchRequest}. */
-  record BatchMessage(Batch batch, boolean isRequested) implements DisseminationMessage {
+  /**
+   * A batch from its origin, or if {@code isRequested} the answer to a {@link BatchRequest}.
+   *
+   * @param predecessor the origin's previous batch, if that was uncommitted when this one was formed
+   */
+  record BatchMessage(Batch batch, boolean isRequested, @Nullable Digest predecessor) implements DisseminationMessage {
     public BatchMessage(Batch batch) {
-      this(batch, false);
+      this(batch, false, null);
     }
 
     static BatchMessage read(ByteReader reader) {
-      return new BatchMessage(Batch.read(reader), reader.readBoolean());
+      return new BatchMessage(Batch.read(reader), reader.readBoolean(), reader.readOptional(Digest::read));
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.write(batch).writeBoolean(isRequested);
+      writer.write(batch).writeBoolean(isRequested).writeOptional(predecessor);
     }
 
     @Override

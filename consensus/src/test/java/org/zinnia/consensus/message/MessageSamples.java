@@ -59,7 +59,7 @@ final class MessageSamples {
         new GossipMessage.EpochRecordMessage(record),
         new GossipMessage.CommitteeChangeMessage(record.decision().change()),
         new GossipMessage.WaiverMessage(record.waiver()),
-        new DisseminationMessage.BatchMessage(batch),
+        new DisseminationMessage.BatchMessage(batch, false, batch.getDigest()),
         new DisseminationMessage.BatchRequest(digests),
         new Heartbeat(
             new Heartbeat.State(3, Instance.EPOCH_CHANGE, true, false, 170, 12),

@@ -18,7 +18,7 @@ final class BatchWithholding extends LeaderMisbehavior {
 
   @Override
   void sendOutbound(List<PublicKey> peers, Message message) {
-    if (message instanceof DisseminationMessage.BatchMessage(Batch batch, _)) {
+    if (message instanceof DisseminationMessage.BatchMessage(Batch batch, _, _)) {
       int leader = context.getLeader(context.getView());
       boolean isForLeader = (batch.getDigest().word0() & 1) == 0;
       sendAltered(

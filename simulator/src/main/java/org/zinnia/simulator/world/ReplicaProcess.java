@@ -146,7 +146,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
         () -> {
           if ((adversary == null || adversary.acceptInbound(peer, message))
               && !replica.isQuarantined(peer)) {
-            if (message instanceof DisseminationMessage.BatchMessage(Batch batch, _)) {
+            if (message instanceof DisseminationMessage.BatchMessage(Batch batch, _, _)) {
               replica.getGatewayKeys().checkSignatures(batch);
             }
             replica.onMessage(peer, message);

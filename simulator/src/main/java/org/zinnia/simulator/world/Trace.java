@@ -83,7 +83,7 @@ public final class Trace {
                       status.nonce(), status.epoch(), status.provenSeats(), status.reporters());
           case OrderingMessage.Proposal proposal ->
               " results=" + proposal.block().header().resultCount();
-          case DisseminationMessage.BatchMessage(Batch batch, _) -> " " + batch.getDigest();
+          case DisseminationMessage.BatchMessage(Batch batch, _, _) -> " " + batch.getDigest();
           case SyncMessage.BlockResponse response ->
               " " + response.firstId() + " count=" + response.blocks().size();
           case SyncMessage.ContentResponse response ->

@@ -59,7 +59,7 @@ class DueBatchTest {
 
     sendAcknowledgements(MALICIOUS.add(LEADERS[0]), honest, List.of(batch));
     simulation.runFor(100);
-    script.injectMessage(LEADERS[4], honest, new BatchMessage(batch, true));
+    script.injectMessage(LEADERS[4], honest, new BatchMessage(batch, true, null));
     simulation.runFor(3_000);
 
     assertLeaderIsKept();
