@@ -35,6 +35,9 @@ final class ReplicaSelector {
   private static final long MINIMUM_BUSY_SUSPENSION_MILLIS = 30_000;
   private static final long MAXIMUM_BUSY_SUSPENSION_MILLIS = 60_000;
 
+  /** If no other replica is found in this time, the one that redirected is asked again. */
+  private static final long REDIRECT_SEARCH_MILLIS = 3_000;
+
   /**
    * After an outage the replicas become writable one after another, so the first choice may be far.
    */
@@ -81,6 +84,11 @@ final class ReplicaSelector {
 
   /** When the client stops waiting for its standby, or -1 while no other replica is writable. */
   private long standbyDeadlineMillis = -1;
+
+  /** The bank whose redirect started the current search, or -1. */
+  private int redirectingBank = -1;
+
+  private long redirectMillis;
 
   /**
    * {@code order} has each bank once; the first is the home. The first {@code preferredCount} keep
@@ -134,6 +142,9 @@ final class ReplicaSelector {
     }
     nextSearchMillis = nowMillis + addJitter(backoffMillis);
     backoffMillis = Math.min(2 * backoffMillis, MAXIMUM_BACKOFF_MILLIS);
+    if (redirectingBank >= 0 && nowMillis - redirectMillis >= REDIRECT_SEARCH_MILLIS) {
+      suspendedUntilMillis[redirectingBank] = 0;
+    }
     ProbeRound search =
         startRound(listOthers(currentBank, nowMillis), probes -> selectReplica(probes, isStandby));
     search.probeBest(PARALLEL_PROBE_COUNT);
@@ -190,6 +201,8 @@ final class ReplicaSelector {
 
   /** Avoids a replica that has asked for that. */
   void recordBusy(int bank, long requestedMillis, long nowMillis) {
+    redirectingBank = bank;
+    redirectMillis = nowMillis;
     suspendedUntilMillis[bank] =
         nowMillis
             + Math.clamp(
@@ -202,6 +215,7 @@ final class ReplicaSelector {
     round = null;
     previousRound = null;
     standbyDeadlineMillis = -1;
+    redirectingBank = -1;
     nextReturnMillis = nowMillis + addJitter(returnIntervalMillis);
   }
 

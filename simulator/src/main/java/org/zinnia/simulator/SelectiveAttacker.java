@@ -1,6 +1,5 @@
 package org.zinnia.simulator;
 
-import org.zinnia.protocol.hash.Digest;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.zinnia.consensus.api.ReplicaStatus;
@@ -15,6 +14,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.adversary.Forgery;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.Host;
@@ -144,7 +144,8 @@ public final class SelectiveAttacker implements MessageFilter {
 
   private void deliverBatch(Batch batch, BankSet holders, BankSet informed) {
     // The predecessor never arrives, so the leader waits for as long as it may.
-    injectMessage(batch.getOrigin(), holders.union(malicious), new BatchMessage(batch, false, Digest.ZERO));
+    injectMessage(
+        batch.getOrigin(), holders.union(malicious), new BatchMessage(batch, false, Digest.ZERO));
     acknowledgeBatch(batch, informed);
   }
 

@@ -91,7 +91,8 @@ public final class BatchSelector {
               || !knowsAncestors
               || !context.getPeers().isReachable(queue.origin);
       PooledBatch next =
-          OriginOrder.findNextBatch(pool, queue, mustBeDue, nowMillis - context.getTimeouts().unitMillis());
+          OriginOrder.findNextBatch(
+              pool, queue, mustBeDue, nowMillis - context.getTimeouts().unitMillis());
       if (next == null
           || unpreparedWeights.getOrDefault(queue.origin, 0) >= BatchWeight.ORIGIN_SHARE
           || pool.isRepeated(next.getDigest(), height)) {

@@ -49,7 +49,8 @@ final class OriginOrder {
       }
       if (predecessor == null
           || !queue.isWaiting(predecessor)
-          || !(predecessor.isDue() || (!mustBeDue && canPrecede(predecessor, start, staleMillis)))) {
+          || !(predecessor.isDue()
+              || (!mustBeDue && canPrecede(predecessor, start, staleMillis)))) {
         return canWait ? null : current;
       }
       current = predecessor;

@@ -1,7 +1,7 @@
 package org.zinnia.consensus.batch;
 
-import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;

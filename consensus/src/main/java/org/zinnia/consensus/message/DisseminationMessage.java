@@ -1,7 +1,7 @@
 package org.zinnia.consensus.message;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
@@ -21,15 +21,18 @@ public sealed interface DisseminationMessage extends Message {
   /**
    * A batch from its origin, or if {@code isRequested} the answer to a {@link BatchRequest}.
    *
-   * @param predecessor the origin's previous batch, if that was uncommitted when this one was formed
+   * @param predecessor the origin's previous batch, if that was uncommitted when this one was
+   *     formed
    */
-  record BatchMessage(Batch batch, boolean isRequested, @Nullable Digest predecessor) implements DisseminationMessage {
+  record BatchMessage(Batch batch, boolean isRequested, @Nullable Digest predecessor)
+      implements DisseminationMessage {
     public BatchMessage(Batch batch) {
       this(batch, false, null);
     }
 
     static BatchMessage read(ByteReader reader) {
-      return new BatchMessage(Batch.read(reader), reader.readBoolean(), reader.readOptional(Digest::read));
+      return new BatchMessage(
+          Batch.read(reader), reader.readBoolean(), reader.readOptional(Digest::read));
     }
 
     @Override
