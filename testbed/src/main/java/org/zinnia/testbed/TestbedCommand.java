@@ -5,6 +5,7 @@ import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.testbed.command.CheckCommand;
 import org.zinnia.testbed.command.ClusterCommand;
 import org.zinnia.testbed.command.DemoCommand;
+import org.zinnia.testbed.command.LifetimeCommand;
 import org.zinnia.testbed.command.LoadCommand;
 import org.zinnia.testbed.command.LookupCommand;
 import org.zinnia.testbed.command.RunCommand;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DemoCommand.class,
       RunCommand.class,
+      LifetimeCommand.class,
       ClusterCommand.class,
       LoadCommand.class,
       LookupCommand.class,

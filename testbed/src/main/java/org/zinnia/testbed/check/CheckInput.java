@@ -1,5 +1,7 @@
 package org.zinnia.testbed.check;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
@@ -9,8 +11,10 @@ import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.invariant.Invariant;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.RecordDirectory;
+import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.Event;
+import org.zinnia.testbed.scenario.Machines;
 import org.zinnia.testbed.scenario.Scenario;
 
 /**
@@ -26,6 +30,27 @@ public record CheckInput(
     RecordDirectory records) {
   public BankSet getMaliciousReplicas() {
     return scenario == null ? BankSet.EMPTY : scenario.getMaliciousReplicas();
+  }
+
+  BankSet getMaliciousMachines() {
+    return scenario == null ? BankSet.EMPTY : scenario.getMaliciousMachines();
+  }
+
+  Machines getMachines() {
+    return scenario == null ? Machines.createInitial(shape) : scenario.getMachines();
+  }
+
+  /** Returns the samples of each machine of {@code bank}, until the next one started. */
+  StatusTimeline readTimeline(int bank) throws IOException {
+    List<StatusSample> samples = new ArrayList<>();
+    for (int replica : getMachines().listMachines(bank)) {
+      List<StatusSample> later = records.getStatusFile(replica).readSamples();
+      if (!later.isEmpty()) {
+        samples.removeIf(sample -> sample.timeMicros() >= later.getFirst().timeMicros());
+      }
+      samples.addAll(later);
+    }
+    return new StatusTimeline(samples);
   }
 
   public BankSet getHonestReplicas() {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Offense;
@@ -76,9 +77,28 @@ final class ExclusionCheck {
           "an honest replica holds an invalid proof: " + exception.getMessage());
       return;
     }
-    BankSet culprits = history.getCommittee(0).findBanks(Proof.collectKeys(List.of(proof)));
-    provenReplicas = provenReplicas.union(culprits);
-    checkAccused("a valid proof names", culprits);
+    BankSet machines = BankSet.EMPTY;
+    for (PublicKey key : Proof.collectKeys(List.of(proof))) {
+      Integer bank = history.findBank(key);
+      if (bank != null) {
+        provenReplicas = provenReplicas.add(bank);
+        machines = machines.add(bank + listKeys(bank).indexOf(key) * input.shape().replicaCount());
+      }
+    }
+    BankSet honest = machines.subtract(input.getMaliciousMachines());
+    verdicts.checkCase(
+        Promise.EXCLUSION_HAS_PROOF,
+        honest.isEmpty(),
+        () -> "a valid proof names the honest replicas " + honest);
+  }
+
+  /** Returns the replica key of each machine of {@code bank}, the oldest first. */
+  private List<PublicKey> listKeys(int bank) {
+    return IntStream.rangeClosed(0, history.getEpoch())
+        .boxed()
+        .flatMap(epoch -> history.getCommittee(epoch).getKeys(bank).stream())
+        .distinct()
+        .toList();
   }
 
   private void checkAccused(String accusation, BankSet accused) {

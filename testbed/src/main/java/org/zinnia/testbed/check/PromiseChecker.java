@@ -38,7 +38,7 @@ public final class PromiseChecker {
   private PromiseChecker(CheckInput input) throws IOException {
     this.input = input;
     for (int replica = 0; replica < input.shape().replicaCount(); replica++) {
-      timelines.add(new StatusTimeline(input.records().getStatusFile(replica).readSamples()));
+      timelines.add(input.readTimeline(replica));
     }
     log = new GatewayLog(input, verdicts);
     window = log.getWindow();
@@ -59,7 +59,10 @@ public final class PromiseChecker {
                 replica ->
                     !timelines.get(replica).listSamplesFrom(window.finishMicros()).isEmpty());
     HistoryCheck histories =
-        new HistoryCheck(input, running.union(SeatChangeCheck.listStandbys(input)), verdicts);
+        new HistoryCheck(
+            input,
+            input.getMachines().getCurrent(running).union(SeatChangeCheck.listStandbys(input)),
+            verdicts);
     ChainExport chain = histories.getReferenceChain();
     ExclusionCheck exclusions = new ExclusionCheck(input, histories, timelines, verdicts);
     log.visitReceipts(this::noteReceiptTime);
@@ -127,7 +130,7 @@ public final class PromiseChecker {
   /** Returns whether the last epoch has a checkpoint, or enough running honest seats for one. */
   private boolean isCheckpointExpected(EpochHistory history, BankSet running, int referenceReplica)
       throws IOException {
-    // The reference can be a standby, which has no timeline.
+
     StatusSample lastSample = input.records().getStatusFile(referenceReplica).readLastSample();
     return history.getCommittee().getCheckpointRule().isSufficient(running)
         || Objects.requireNonNull(lastSample).checkpointHeight()

@@ -21,20 +21,27 @@ import org.zinnia.testbed.scenario.Scenario;
  */
 record SeatChangeCheck(
     CheckInput input, EpochHistory history, List<StatusTimeline> timelines, Verdicts verdicts) {
-  /** Returns the replica numbers of the machines that the scenario adds. */
+  /** Returns the honest machines that the scenario adds and does not replace again. */
   static BankSet listStandbys(CheckInput input) {
-    return BankSet.of(
-        listChanges(input).stream()
-            .flatMapToInt(change -> Arrays.stream(change.replicas().toArray()))
-            .map(input.shape()::toStandby)
-            .toArray());
+    BankSet banks = input.shape().getAllBanks();
+    return input
+        .getMachines()
+        .getCurrent(banks)
+        .subtract(banks)
+        .subtract(input.getMaliciousMachines());
   }
 
   void checkChanges() throws IOException {
+    // Each record counts for one event, because a scenario can repeat a change.
+    List<EpochRecord> records = new ArrayList<>(history.getRecords());
     for (Event.ChangeSeats change : listChanges(input)) {
       verdicts.checkCase(
           Promise.HONEST_REPLICAS_RECOVER,
-          history.getRecords().stream().anyMatch(record -> isDecidedBy(change, record)),
+          records.stream()
+              .filter(record -> isDecidedBy(change, record))
+              .findFirst()
+              .map(records::remove)
+              .isPresent(),
           () -> change.formatDescription() + ": no epoch record holds this change");
     }
     for (int standby : listStandbys(input).toArray()) {

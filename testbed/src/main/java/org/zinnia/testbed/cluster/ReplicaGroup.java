@@ -22,6 +22,7 @@ import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.replica.ControlMessage;
 import org.zinnia.testbed.replica.ReplicaMain;
 import org.zinnia.testbed.scenario.Event;
+import org.zinnia.testbed.scenario.Machines;
 import org.zinnia.testbed.wan.NetworkState;
 
 /**
@@ -36,18 +37,16 @@ public final class ReplicaGroup implements Closeable {
   private final BankSet maliciousReplicas;
   private volatile BankSet standbys = BankSet.EMPTY;
 
+  private Machines machines;
   private NetworkState network = NetworkState.INITIAL;
 
   public ReplicaGroup(ReplicaLauncher launcher, BankSet replicas, BankSet maliciousReplicas) {
     this.launcher = launcher;
     this.replicas = replicas;
     this.maliciousReplicas = maliciousReplicas;
+    machines = Machines.createInitial(launcher.specification().shape());
     for (int replica : replicas.toArray()) {
-      ReplicaMain.Role role =
-          maliciousReplicas.contains(replica)
-              ? ReplicaMain.Role.MALICIOUS
-              : ReplicaMain.Role.HONEST;
-      processes.put(replica, new ReplicaProcess(launcher, replica, role));
+      addProcess(replica);
     }
   }
 
@@ -57,6 +56,7 @@ public final class ReplicaGroup implements Closeable {
 
   public void applyEvent(Event event) throws IOException {
     network = network.applyEvent(event);
+    machines = machines.applyEvent(event);
     if (event instanceof Event.ProcessFault fault) {
       applyProcessFault(fault);
       return;
@@ -67,21 +67,15 @@ public final class ReplicaGroup implements Closeable {
     }
     BankSet nextLeaders =
         event instanceof Event.Misbehave misbehave ? misbehave.getNextLeaders() : BankSet.EMPTY;
-    for (int standby : standbys.toArray()) {
-      getProcess(standby)
-          .sendMessage(
-              ControlMessage.create(
-                      network, launcher.specification().shape().getBank(standby), null)
-                  .withNextLeaders(nextLeaders));
-    }
-    for (int replica : replicas.toArray()) {
+    for (int replica : replicas.union(standbys).toArray()) {
       AdversaryCommand attack = createAttack(event, replica);
       if (attack instanceof AdversaryCommand.Misbehave) {
         misbehaviors.put(replica, attack);
       }
       getProcess(replica)
           .sendMessage(
-              ControlMessage.create(network, replica, attack).withNextLeaders(nextLeaders));
+              ControlMessage.create(network, machines.shape().getBank(replica), attack)
+                  .withNextLeaders(nextLeaders));
     }
   }
 
@@ -120,16 +114,16 @@ public final class ReplicaGroup implements Closeable {
    */
   private void changeSeats(BankSet banks) throws IOException {
     ClusterSpecification specification = launcher.specification();
-    String standbyHost = specification.getHost(specification.shape().toStandby(0));
+    String standbyHost = specification.getHost(specification.shape().replicaCount());
     if (replicas.filter(replica -> specification.getHost(replica).equals(standbyHost)).isEmpty()) {
       return;
     }
-    SeatCeremony ceremony = new SeatCeremony(launcher, banks);
+    SeatCeremony ceremony = new SeatCeremony(launcher, banks, machines);
     ceremony.createStandbys();
     BankSet added = BankSet.EMPTY;
     for (int bank : banks.toArray()) {
-      int standby = specification.shape().toStandby(bank);
-      processes.put(standby, new ReplicaProcess(launcher, standby, ReplicaMain.Role.HONEST));
+      int standby = machines.getCurrent(bank);
+      addProcess(standby);
       added = added.add(standby);
       standbys = standbys.union(added);
       getProcess(standby).startProcess(ControlMessage.create(network, bank, null));
@@ -144,16 +138,23 @@ public final class ReplicaGroup implements Closeable {
     ceremony.submitChange();
   }
 
+  private void addProcess(int replica) {
+    ReplicaMain.Role role =
+        maliciousReplicas.contains(replica) ? ReplicaMain.Role.MALICIOUS : ReplicaMain.Role.HONEST;
+    processes.put(replica, new ReplicaProcess(launcher, replica, role));
+  }
+
   private @Nullable AdversaryCommand createAttack(Event event, int replica) {
     return switch (event) {
-      case Event.Fork fork when fork.malicious().contains(replica) ->
+      case Event.Fork fork when machines.getCurrent(fork.malicious()).contains(replica) ->
           new AdversaryCommand.Fork(
               fork.mode(),
               fork.malicious(),
               fork.sides().get(0),
               fork.sides().get(1),
               fork.oneSideOnly());
-      case Event.Misbehave misbehave when misbehave.replicas().contains(replica) ->
+      case Event.Misbehave misbehave
+          when machines.getCurrent(misbehave.replicas()).contains(replica) ->
           new AdversaryCommand.Misbehave(
               misbehave.mode(),
               AdversaryCommand.Misbehave.DEFAULT_FLOOD_RATE,
@@ -166,14 +167,18 @@ public final class ReplicaGroup implements Closeable {
 
   private void applyProcessFault(Event.ProcessFault fault) throws IOException {
     BankSet targets =
-        replicas.intersect(fault.replicas() == null ? findLeader() : fault.replicas());
+        replicas
+            .union(standbys)
+            .intersect(
+                machines.getCurrent(fault.replicas() == null ? findLeader() : fault.replicas()));
     for (int replica : targets.toArray()) {
       ReplicaProcess process = getProcess(replica);
       switch (fault.action()) {
         case KILL -> killReplicas(targets);
         case START ->
             process.startProcess(
-                ControlMessage.create(network, replica, misbehaviors.get(replica)));
+                ControlMessage.create(
+                    network, machines.shape().getBank(replica), misbehaviors.get(replica)));
         case PAUSE -> process.pauseProcess();
         case RESUME -> process.resumeProcess();
         case WIPE -> process.wipeDisk(fault.keepsSignerState());

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.layout.TestKeys;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Machines;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -42,8 +44,11 @@ final class SeatCeremony {
   private final ClusterShape shape;
   private final TestKeys keys;
   private final BankSet banks;
+  private final Machines machines;
 
-  SeatCeremony(ReplicaLauncher launcher, BankSet banks) {
+  /** {@code machines} already has the new machines of {@code banks}. */
+  SeatCeremony(ReplicaLauncher launcher, BankSet banks, Machines machines) {
+    this.machines = machines;
     cluster = launcher.cluster();
     specification = launcher.specification();
     shape = specification.shape();
@@ -54,9 +59,11 @@ final class SeatCeremony {
   /** Creates a node for each bank, with new keys and ports and the options of its first node. */
   void createStandbys() throws IOException {
     Genesis genesis = cluster.readGenesis();
-    ClusterSpecification addresses = specification.findStandbyPorts();
+    ClusterSpecification addresses =
+        specification.findStandbyPorts(
+            Arrays.stream(machines.started().toArray()).max().orElseThrow());
     for (int bank : banks.toArray()) {
-      int standby = shape.toStandby(bank);
+      int standby = machines.getCurrent(bank);
       SoftwareSigningKey replicaKey = keys.deriveKey(TestKeys.Role.REPLICA, standby);
       SoftwareSigningKey transportKey = keys.deriveKey(TestKeys.Role.TRANSPORT, standby);
       Map<String, Object> options =
@@ -95,7 +102,7 @@ final class SeatCeremony {
               getFile(bank, "member.json"),
               "--fresh",
               "--config",
-              cluster.getConfigFile(shape.toStandby(bank)),
+              cluster.getConfigFile(machines.getCurrent(bank)),
               "--output",
               getFile(bank, "seat.json"),
               "--timeout",
@@ -112,7 +119,7 @@ final class SeatCeremony {
   }
 
   private Path getFile(int bank, String name) {
-    return cluster.getReplicaDirectory(shape.toStandby(bank)).resolve(name);
+    return cluster.getReplicaDirectory(machines.getCurrent(bank)).resolve(name);
   }
 
   /** Repeats the command after exit code 3, as an operator would, and logs it with its output. */

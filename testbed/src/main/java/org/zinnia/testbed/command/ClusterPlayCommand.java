@@ -60,7 +60,7 @@ final class ClusterPlayCommand extends BaseCommand {
         new ReplicaGroup(
             new ReplicaLauncher(cluster, specification),
             hostOption.findReplicas(specification),
-            scenario.getMaliciousReplicas())) {
+            scenario.getMaliciousMachines())) {
       playEvents(scenario, startMicros, replicas);
       running = replicas.getRunningHonestReplicas();
       crashes = replicas.listCrashes();

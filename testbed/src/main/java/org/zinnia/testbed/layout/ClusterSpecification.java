@@ -128,9 +128,9 @@ public record ClusterSpecification(
    * Returns the specification from which the standbys take their addresses. On one machine, another
    * cluster may use the ports above this one's.
    */
-  public ClusterSpecification findStandbyPorts() throws IOException {
+  public ClusterSpecification findStandbyPorts(int highestReplica) throws IOException {
     int standbyBasePort =
-        hosts.isEmpty() ? PortRanges.findFreeBasePort(2 * shape.replicaCount()) : basePort;
+        hosts.isEmpty() ? PortRanges.findFreeBasePort(highestReplica + 1) : basePort;
     return new ClusterSpecification(formatVersion, shape, wan, hosts, standbyBasePort, keySeed);
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramLogWriter;
 import org.HdrHistogram.Recorder;
@@ -24,6 +25,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -38,7 +40,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
   private static final long SAMPLE_INTERVAL_MICROS = 2_000_000;
 
   private final ClusterShape shape;
-  private final Committee firstCommittee;
+  private final Supplier<EpochHistory> historySource;
   private final GatewayRecordWriter writer;
   private final ReceiptSamples samples;
   private final long warmupEndMicros;
@@ -52,21 +54,21 @@ final class GatewayRecorder implements GatewayListener, Closeable {
   private final @Nullable CachedBlock[] blockCache = new CachedBlock[256];
 
   private volatile long nextSampleMicros;
-  private volatile CachedCulprits culpritCache = new CachedCulprits(List.of(), BankSet.EMPTY);
+  private volatile CachedCulprits culpritCache = new CachedCulprits(List.of(), 0, BankSet.EMPTY);
 
   private record CachedBlock(BlockHeader header, GatewayRecord.CertifiedBlock block) {}
 
-  private record CachedCulprits(List<Proof> proofs, BankSet banks) {}
+  private record CachedCulprits(List<Proof> proofs, int epoch, BankSet banks) {}
 
   GatewayRecorder(
       ClusterShape shape,
-      Committee firstCommittee,
+      Supplier<EpochHistory> historySource,
       Path file,
       ReceiptSamples samples,
       GatewayRecord.Started started)
       throws IOException {
     this.shape = shape;
-    this.firstCommittee = firstCommittee;
+    this.historySource = historySource;
     this.samples = samples;
     warmupEndMicros = started.warmupEndMicros();
     writer = new GatewayRecordWriter(file);
@@ -117,7 +119,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
               WallClock.getMicros(),
               shape.toGatewayNumber(content.gatewayId()),
               content.sequence(),
-              findCulprits(proof.proofs())));
+              findCulprits(proof.proofs(), proof.displacedReceipt().getEpoch())));
     }
   }
 
@@ -238,10 +240,11 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     return cached.block;
   }
 
-  private BankSet findCulprits(List<Proof> proofs) {
+  private BankSet findCulprits(List<Proof> proofs, int epoch) {
     CachedCulprits cached = culpritCache;
-    if (cached.proofs != proofs) {
-      cached = new CachedCulprits(proofs, firstCommittee.findBanks(Proof.collectKeys(proofs)));
+    if (cached.proofs != proofs || cached.epoch != epoch) {
+      Committee committee = historySource.get().getCommittee(epoch);
+      cached = new CachedCulprits(proofs, epoch, committee.findBanks(Proof.collectKeys(proofs)));
       culpritCache = cached;
     }
     return cached.banks;

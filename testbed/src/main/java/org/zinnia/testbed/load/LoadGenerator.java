@@ -135,7 +135,7 @@ public final class LoadGenerator implements Closeable {
     GatewayRecorder recorder =
         new GatewayRecorder(
             scenario.shape(),
-            pool.getHistory().getCommittee(0),
+            pool::getHistory,
             cluster.getRecords().getGatewayFile(name),
             samples,
             started);

@@ -10,6 +10,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.node.hook.MessageInterceptor;
 import org.zinnia.node.hook.PeerAccess;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.layout.TestKeys;
 import org.zinnia.testbed.scenario.ClusterShape;
@@ -43,7 +44,7 @@ final class EmulatedNetwork implements SocketHook {
     isPermanentlyIdeal = !receivesEvents && profile.equals(WanProfile.NONE);
     this.conditions = conditions;
     TestKeys keys = new TestKeys(specification.keySeed());
-    for (int peer = 0; peer < shape.toStandby(shape.replicaCount()); peer++) {
+    for (int peer = 0; peer < Ids.MAXIMUM_BANK_COUNT; peer++) {
       banksByTransportKey.put(
           keys.deriveKey(TestKeys.Role.TRANSPORT, peer).getPublicKey(), shape.getBank(peer));
     }

@@ -48,7 +48,8 @@ public final class ReplicaMain {
 
   private void runReplica(Role role) throws IOException, InterruptedException {
     cluster.getProcessFile(replica).lockForThisProcess();
-    ControlMessage first =
+    int bank = cluster.readSpecification().shape().getBank(replica);
+ControlMessage first =
         role == Role.DETACHED
             ? ControlMessage.create(NetworkState.INITIAL, replica, null)
             : readControlMessage();
@@ -60,7 +61,7 @@ public final class ReplicaMain {
             ? new AdversaryInterceptor(
                 KeyFiles.read(config.replicaKeyFiles().getFirst()),
                 new TestKeys(cluster.readSpecification().keySeed())
-                    .deriveKey(TestKeys.Role.ADMIN, replica),
+                    .deriveKey(TestKeys.Role.ADMIN, bank),
                 config.replica(),
                 cluster.getHiddenReceiptFile())
             : null;
@@ -84,7 +85,7 @@ public final class ReplicaMain {
       if (adversary != null && message.attack() != null) {
         adversary.executeCommand(message.attack());
       }
-      if (!message.nextLeaders().isEmpty() && !message.nextLeaders().contains(replica)) {
+      if (!message.nextLeaders().isEmpty() && !message.nextLeaders().contains(bank)) {
         LeadHandover handover = new LeadHandover(node.getHost(), message.nextLeaders());
         Thread.ofVirtual().start(() -> runOrHalt(handover::declineUntilReplaced));
       }

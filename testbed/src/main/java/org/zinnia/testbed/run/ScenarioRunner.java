@@ -67,7 +67,7 @@ public final class ScenarioRunner {
         new ReplicaGroup(
             new ReplicaLauncher(cluster, specification),
             scenario.shape().getAllBanks(),
-            scenario.getMaliciousReplicas());
+            scenario.getMaliciousMachines());
     Thread cleanup = new Thread(() -> removeCluster(replicas));
     Runtime.getRuntime().addShutdownHook(cleanup);
     List<String> crashes;

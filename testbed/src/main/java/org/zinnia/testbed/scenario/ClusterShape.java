@@ -54,11 +54,6 @@ public record ClusterShape(
     return number % replicaCount;
   }
 
-  /** Returns the replica number of the machine that readmits or replaces {@code bank}. */
-  public int toStandby(int bank) {
-    return replicaCount + bank;
-  }
-
   public BankSet getAllBanks() {
     return BankSet.of(IntStream.range(0, replicaCount).toArray());
   }

@@ -33,13 +33,16 @@ record EventParser(ClusterShape shape) {
     List<Scenario.TimedEvent> events = new ArrayList<>(field.readList(this::readTimedEvent));
     events.sort(Comparator.comparingDouble(Scenario.TimedEvent::atSeconds));
     boolean hasHiddenCertificate = false;
-    BankSet changedSeats = BankSet.EMPTY;
+    Machines machines = Machines.createInitial(shape);
     for (Scenario.TimedEvent timed : events) {
       if (timed.event() instanceof Event.ChangeSeats change) {
-        field.require(
-            changedSeats.intersect(change.replicas()).isEmpty(),
-            "gives a bank a new replica twice");
-        changedSeats = changedSeats.union(change.replicas());
+        for (int replica : machines.getCurrent(change.replicas()).toArray()) {
+          field.require(
+              replica + shape.replicaCount() < Ids.MAXIMUM_BANK_COUNT,
+              "gives bank %d a replica number above %d"
+                  .formatted(shape.getBank(replica), Ids.MAXIMUM_BANK_COUNT - 1));
+        }
+        machines = machines.applyEvent(change);
       }
       hasHiddenCertificate |=
           timed.event() instanceof Event.Fork fork && fork.mode() == ForkMode.HIDDEN_CERTIFICATE;

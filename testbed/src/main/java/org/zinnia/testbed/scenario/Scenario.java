@@ -78,14 +78,31 @@ public record Scenario(
     return replicas;
   }
 
-  /** Returns every replica that any event makes malicious. */
+  /** Returns the machines after the last event. */
+  public Machines getMachines() {
+    Machines machines = Machines.createInitial(shape);
+    for (TimedEvent timed : events) {
+      machines = machines.applyEvent(timed.event());
+    }
+    return machines;
+  }
+
+  /** Returns every bank that has one of {@link #getMaliciousMachines}. */
   public BankSet getMaliciousReplicas() {
+    return BankSet.of(
+        Arrays.stream(getMaliciousMachines().toArray()).map(shape::getBank).toArray());
+  }
+
+  /** Returns every machine that any event makes malicious. */
+  public BankSet getMaliciousMachines() {
+    Machines machines = Machines.createInitial(shape);
     BankSet malicious = BankSet.EMPTY;
     for (TimedEvent timed : events) {
+      machines = machines.applyEvent(timed.event());
       if (timed.event() instanceof Event.Fork fork) {
-        malicious = malicious.union(fork.malicious());
+        malicious = malicious.union(machines.getCurrent(fork.malicious()));
       } else if (timed.event() instanceof Event.Misbehave misbehave) {
-        malicious = malicious.union(misbehave.replicas());
+        malicious = malicious.union(machines.getCurrent(misbehave.replicas()));
       }
     }
     return malicious;
