@@ -62,7 +62,7 @@ public final class ReplicaGroup implements Closeable {
       return;
     }
     if (event instanceof Event.ChangeSeats change) {
-      changeSeats(change.replicas());
+      changeSeats(change.replicas(), change.waiverSeats());
       return;
     }
     BankSet nextLeaders =
@@ -112,7 +112,7 @@ public final class ReplicaGroup implements Closeable {
    * On the standbys' host, blocks until the new epoch has begun. The banks' earlier processes stay
    * as they are.
    */
-  private void changeSeats(BankSet banks) throws IOException {
+  private void changeSeats(BankSet banks, BankSet waiverSeats) throws IOException {
     ClusterSpecification specification = launcher.specification();
     String standbyHost = specification.getHost(specification.shape().replicaCount());
     if (replicas.filter(replica -> specification.getHost(replica).equals(standbyHost)).isEmpty()) {
@@ -135,7 +135,7 @@ public final class ReplicaGroup implements Closeable {
       }
       LockSupport.parkNanos(200_000_000);
     }
-    ceremony.submitChange();
+    ceremony.submitChange(waiverSeats);
   }
 
   private void addProcess(int replica) {

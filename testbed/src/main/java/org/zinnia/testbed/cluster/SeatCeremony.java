@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.zinnia.cli.ZinniaCommand;
 import org.zinnia.cli.base.CommandRunner;
@@ -89,7 +90,7 @@ final class SeatCeremony {
   }
 
   /** The standbys must be running. Returns once the epoch with their seats has begun. */
-  void submitChange() throws IOException {
+  void submitChange(BankSet waiverSeats) throws IOException {
     Path proposalFile = getFile(banks.toArray()[0], "proposal.json");
     List<Object> creation =
         new ArrayList<>(
@@ -110,20 +111,42 @@ final class SeatCeremony {
       creation.add(getFile(bank, "seat.json"));
     }
     runCommand(creation);
-    for (int bank : shape.getAllBanks().toArray()) {
-      Path keyFile = proposalFile.resolveSibling("admin-" + bank + ".key");
-      KeyFiles.write(keyFile, keys.deriveKey(TestKeys.Role.ADMIN, bank));
-      runCommand(List.of("proposal", "sign", proposalFile, "--admin-key", keyFile));
+    signProposal(proposalFile);
+    if (!waiverSeats.isEmpty()) {
+      runCommand(
+          List.of("proposal", "submit", proposalFile, "--timeout", 1), ExitCodes.UNAVAILABLE);
+      Path waiverFile = proposalFile.resolveSibling("waiver.json");
+      String seats =
+          Arrays.stream(waiverSeats.toArray())
+              .mapToObj(Integer::toString)
+              .collect(Collectors.joining(","));
+      runCommand(List.of("proposal", "create", "waiver", "--seats", seats, "--output", waiverFile));
+      signProposal(waiverFile);
+      runCommand(List.of("proposal", "submit", waiverFile, "--timeout", TIMEOUT_SECONDS));
     }
     runCommand(List.of("proposal", "submit", proposalFile, "--timeout", TIMEOUT_SECONDS));
+  }
+
+  private void signProposal(Path proposalFile) throws IOException {
+    for (int bank : shape.getAllBanks().toArray()) {
+      Path keyFile = cluster.getReplicaRoot().resolve("admin-" + bank + ".key");
+      if (!Files.exists(keyFile)) {
+        KeyFiles.write(keyFile, keys.deriveKey(TestKeys.Role.ADMIN, bank));
+      }
+      runCommand(List.of("proposal", "sign", proposalFile, "--admin-key", keyFile));
+    }
   }
 
   private Path getFile(int bank, String name) {
     return cluster.getReplicaDirectory(machines.getCurrent(bank)).resolve(name);
   }
 
-  /** Repeats the command after exit code 3, as an operator would, and logs it with its output. */
   private void runCommand(List<Object> arguments) throws IOException {
+    runCommand(arguments, ExitCodes.SUCCESS);
+  }
+
+  /** Repeats the command after exit code 3, as an operator would, and logs it with its output. */
+  private void runCommand(List<Object> arguments, int expectedExitCode) throws IOException {
     String[] words =
         Stream.concat(arguments.stream(), Stream.of("--genesis", cluster.getGenesisFile()))
             .map(Object::toString)
@@ -143,7 +166,7 @@ final class SeatCeremony {
         header + output,
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
-    if (exitCode != ExitCodes.SUCCESS) {
+    if (exitCode != expectedExitCode) {
       throw new IOException(
           "the ceremony for banks " + banks + " failed: " + output.toString().strip());
     }

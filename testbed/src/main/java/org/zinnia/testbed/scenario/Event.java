@@ -45,9 +45,9 @@ public sealed interface Event {
 
   /**
    * Starts a clean machine with new keys for each of {@code replicas}, and seats them by one
-   * proposal.
+   * proposal. Unless {@code waiverSeats} is empty, a waiver for them follows.
    */
-  record ChangeSeats(SeatAction action, BankSet replicas) implements Event {}
+  record ChangeSeats(SeatAction action, BankSet replicas, BankSet waiverSeats) implements Event {}
 
   record Reveal() implements Event {}
 

@@ -111,14 +111,16 @@ record EventParser(ClusterShape shape) {
   }
 
   private Event readSeatChange(JsonFields field) {
-    field.requireKeys("at_s", "action", "replicas");
+    field.requireKeys("at_s", "action", "replicas", "waiver");
     BankSet replicas = readReplicas(field.getField("replicas"));
     field.require(!replicas.isEmpty(), "names no replica");
     field.require(
         2 * shape.replicaCount() <= Ids.MAXIMUM_BANK_COUNT,
         "needs a cluster of at most " + Ids.MAXIMUM_BANK_COUNT / 2 + " replicas");
     return new Event.ChangeSeats(
-        field.getField("action").readEnum(Event.SeatAction.values()), replicas);
+        field.getField("action").readEnum(Event.SeatAction.values()),
+        replicas,
+        field.readOptional("waiver", BankSet.EMPTY, this::readReplicas));
   }
 
   private Event readFork(JsonFields field) {
