@@ -229,7 +229,8 @@ public final class EpochChange {
 
   private void detectShortage() {
     BankSet reporters = reports.getReporters();
-    BankSet usable = rule.isSufficient(collectFrozenSeats()) ? reporters : collectFrozenSeats();
+    // A seat that froze and then fell silent will not report, so a remedy must not count on it.
+BankSet usable = rule.isSufficient(collectFrozenSeats()) ? reporters : collectFrozenSeats().filter(context.getPeers()::isReachable);
     if (committer.isReconciled() && !reporters.isEmpty()) {
       usable =
           usable

@@ -74,7 +74,21 @@ class LostBranchTest {
     script.runUntilWritable(INTACT, 1);
   }
 
-  private static ScriptedCluster loseData(boolean isForked) {
+  @Test
+void doesNotCountOnSeatsThatFrozeAndThenFellSilent() {
+var script = new ScriptedCluster(7, MALICIOUS);
+script.runUnderLoad(5);
+script.cluster.getHosts(WIPED).forEach(Host::crashReplica);
+script.freezeEpoch();
+script.runUntil(() -> script.getStatus(0).recovery() != null && script.getStatus(0).recovery().signers().containsAll(MALICIOUS));
+script.cluster.getHosts(MALICIOUS).forEach(Host::crashReplica);
+
+script.simulation.runFor(30_000);
+
+assertThat(script.getStatus(0).nextAction()).endsWith("banks [1, 3, 4] and propose fresh seats for them, and propose a waiver for seats [0, 1, 2, 3, 4].");
+}
+
+private static ScriptedCluster loseData(boolean isForked) {
     var script = new ScriptedCluster(7, MALICIOUS);
     script.runUnderLoad(5);
     if (isForked) {
