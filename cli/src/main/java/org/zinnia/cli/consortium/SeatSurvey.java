@@ -143,7 +143,17 @@ public final class SeatSurvey {
 
   /** Returns why {@code waiver} would not finish an epoch change now, or null. */
   public @Nullable String findObstacle(Waiver waiver) {
-    BankSet missing = waiver.seats().subtract(getAvailableSeats());
+    // A fresh seat's machine has an address that the committee lacks, but its peers reach it.
+    BankSet missing =
+        waiver
+            .seats()
+            .subtract(getAvailableSeats())
+            .filter(
+                bank ->
+                    statuses.containsKey(bank)
+                        || provenSeats.contains(bank)
+                        || !isMajorityClaim(
+                            status -> !status.getUnreachableBanksList().contains(bank)));
     if (!isFrozen()) {
       return "epoch %d is not being closed, so there is nothing to waive".formatted(getEpoch());
     }
