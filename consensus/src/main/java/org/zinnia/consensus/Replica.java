@@ -46,6 +46,9 @@ public final class Replica {
   private volatile ChainHead head;
   private long nextTickMillis;
 
+  /** The highest checkpoint that was known while nothing committed. */
+  private long stalledCheckpointHeight;
+
   /** Loads the store; an empty store starts at the genesis block. */
   public Replica(ReplicaSetup setup) {
     parts = new ReplicaParts(setup);
@@ -285,7 +288,13 @@ public final class Replica {
     }
     boolean hasMoreWork = parts.committer.runTasks(epochs.isFrozen());
     Certificate checkpoint = parts.checkpointer.getHighestCertificate();
-    if (epochs.isFrozen() && checkpoint != null) {
+    // The highest commit certificate can be of a branch that no replica holds any more.
+    if (checkpoint != null && statusTracker.isStalled()) {
+      stalledCheckpointHeight = checkpoint.getRank().height();
+    }
+    if (checkpoint != null
+        && (epochs.isFrozen()
+            || parts.executor.getCommittedId().height() < stalledCheckpointHeight)) {
       hasMoreWork |= parts.committer.reachCheckpoint(checkpoint);
     }
     epochs.applyPendingChanges();

@@ -311,7 +311,7 @@ final class StatusTracker {
         >= committee.getQuorum();
   }
 
-  private boolean isStalled() {
+  boolean isStalled() {
     return context.getTimeMillis() - parts.lastCommitMillis
         > context.getTimeouts().getStallMillis();
   }

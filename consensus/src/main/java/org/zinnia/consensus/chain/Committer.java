@@ -253,9 +253,9 @@ public final class Committer {
   }
 
   /**
-   * Extends the chain of a frozen replica to a certified checkpoint, which every decision keeps.
-   * Reads and a seat's readiness need that state before the epoch change ends. Returns whether more
-   * work is ready at once.
+   * Extends the chain of a frozen or stalled replica to a certified checkpoint, which every
+   * decision keeps. Reads and a seat's readiness need that state before the epoch change ends.
+   * Returns whether more work is ready at once.
    */
   public boolean reachCheckpoint(Certificate checkpoint) {
     if (!isReconciled()

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.Governor;
 import org.zinnia.simulator.adversary.AdversaryCommand;
@@ -26,7 +27,7 @@ class LostBranchTest {
 
   @Test
   void namesTheFewestFreshSeatsAndRecoversWithThem() {
-    ScriptedCluster script = loseData(/* isForked= */ true);
+    ScriptedCluster script = loseData(startCluster(/* isForked= */ true));
     script.proveEquivocation(MALICIOUS, 0);
 
     script.runUntil(() -> script.getStatus(0).nextAction().contains("stop the replicas"));
@@ -45,7 +46,7 @@ class LostBranchTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void namesAWaiverOnlyIfTheFreshSeatsAreTooFew(boolean areWipedReplicasStopped) {
-    ScriptedCluster script = loseData(/* isForked= */ false);
+    ScriptedCluster script = loseData(startCluster(/* isForked= */ false));
     if (areWipedReplicasStopped) {
       script.cluster.getHosts(WIPED).forEach(Host::crashReplica);
     }
@@ -75,28 +76,54 @@ class LostBranchTest {
   }
 
   @Test
-void doesNotCountOnSeatsThatFrozeAndThenFellSilent() {
-var script = new ScriptedCluster(7, MALICIOUS);
-script.runUnderLoad(5);
-script.cluster.getHosts(WIPED).forEach(Host::crashReplica);
-script.freezeEpoch();
-script.runUntil(() -> script.getStatus(0).recovery() != null && script.getStatus(0).recovery().signers().containsAll(MALICIOUS));
-script.cluster.getHosts(MALICIOUS).forEach(Host::crashReplica);
-
-script.simulation.runFor(30_000);
-
-assertThat(script.getStatus(0).nextAction()).endsWith("banks [1, 3, 4] and propose fresh seats for them, and propose a waiver for seats [0, 1, 2, 3, 4].");
-}
-
-private static ScriptedCluster loseData(boolean isForked) {
+  void doesNotCountOnSeatsThatFrozeAndThenFellSilent() {
     var script = new ScriptedCluster(7, MALICIOUS);
     script.runUnderLoad(5);
+    script.cluster.getHosts(WIPED).forEach(Host::crashReplica);
+    script.freezeEpoch();
+    script.runUntil(
+        () ->
+            script.getStatus(0).recovery() != null
+                && script.getStatus(0).recovery().signers().containsAll(MALICIOUS));
+    script.cluster.getHosts(MALICIOUS).forEach(Host::crashReplica);
+
+    script.simulation.runFor(30_000);
+
+    assertThat(script.getStatus(0).nextAction())
+        .endsWith(
+            "banks [1, 3, 4] and propose fresh seats for them, and propose a waiver for seats [0, 1, 2, 3, 4].");
+  }
+
+  @Test
+  void bringsACleanMachineToTheCheckpointAlthoughItFirstLearnsOfTheLostBranch() {
+    ScriptedCluster script = startCluster(/* isForked= */ true);
+    Certificate lost = script.getHead(4).commitCertificate();
+    loseData(script);
+    script.simulation.getGovernor().addCleanMachine(1, 0);
+    Host machine = script.cluster.getHosts().getLast();
+
+    machine.callReplica(replica -> replica.submitCertificate(lost));
+
+    long checkpointHeight = script.getStatus(0).checkpointHeight();
+    assertThat(checkpointHeight).isPositive();
+    script.runUntil(() -> machine.getReplica().getStatus().checkpointHeight() >= checkpointHeight);
+    assertThat(machine.getReplica().getStatus().recovery()).isNull();
+  }
+
+  private static ScriptedCluster startCluster(boolean isForked) {
+    var script = new ScriptedCluster(7, MALICIOUS);
+    script.runUnderLoad(5);
+    script.runUntil(() -> script.getStatus(0).checkpointHeight() > 0);
     if (isForked) {
       script.simulation.startFork(
           new AdversaryCommand.Fork(ForkMode.SAME_VIEW, MALICIOUS, INTACT, WIPED, BankSet.EMPTY));
       script.runUntil(script.simulation.getMonitor()::hasForked);
       script.simulation.runFor(5_000);
     }
+    return script;
+  }
+
+  private static ScriptedCluster loseData(ScriptedCluster script) {
     script.cluster.getHosts(MALICIOUS).forEach(Host::crashReplica);
     for (Host host : script.cluster.getHosts(WIPED)) {
       script.restartWithDisk(host.getBank(), new MemoryDisk(host.getDisk().getSignerState()));
