@@ -2,7 +2,9 @@ package org.zinnia.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -236,8 +238,12 @@ final class ReceiptAuditor {
             caller.getLoop());
   }
 
-  /** Runs on a worker. Returns the highest block that the replica reports as conflicting. */
-  private @Nullable Claim verifyResolutions(
+  /**
+   * Runs on a worker. Returns the lowest and the highest block that the replica reports as
+   * conflicting. The highest can outrank the replica's chain, and is then evidence only with its
+   * branch, which may be lost.
+   */
+  private List<Claim> verifyResolutions(
       int bank, List<Claim> claimed, Wire.ResolveBlocksResponse response) {
     caller.acceptView(bank, response.getView());
     InvalidDataException.require(
@@ -258,7 +264,7 @@ final class ReceiptAuditor {
               : null;
     }
     List<Proof> proofs = WireCodec.decodeProofs(response.getProofsList());
-    Claim highestConflicting = null;
+    NavigableMap<Long, Claim> conflicting = new TreeMap<>();
     for (int index = 0; index < claimed.size(); index++) {
       Claim claim = claimed.get(index);
       Wire.BlockResolution resolution = response.getResolutions(index);
@@ -273,21 +279,26 @@ final class ReceiptAuditor {
                 WireCodec.decodeDisplacement(resolution.getDisplacement()), proofs),
             getHistory());
       } else if (status == Wire.BlockResolution.Status.STATUS_CONFLICTING) {
-        highestConflicting = selectHigher(highestConflicting, claim);
+        conflicting.put(claim.block.getId().height(), claim);
       }
     }
-    return highestConflicting;
+    return conflicting.size() <= 2
+        ? List.copyOf(conflicting.values())
+        : List.of(conflicting.firstEntry().getValue(), conflicting.lastEntry().getValue());
   }
 
   private void finishQuery(
-      int bank, List<Claim> claimed, @Nullable Claim conflicting, @Nullable Throwable failure) {
+      int bank,
+      List<Claim> claimed,
+      @Nullable List<Claim> conflicting,
+      @Nullable Throwable failure) {
     if (isClosed) {
       return;
     }
     isQueryOutstanding = false;
     nextRoundMillis = failure == null ? nextRoundMillis : 0;
     if (conflicting != null) {
-      presentReceipt(bank, conflicting.receipt);
+      conflicting.forEach(claim -> presentReceipt(bank, claim.receipt));
     }
     long overdueMillis = caller.getLoop().getNowMillis() - OVERDUE_MILLIS;
     boolean isOverdue =
