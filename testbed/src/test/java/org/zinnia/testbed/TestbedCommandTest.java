@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
 
 class TestbedCommandTest {
   private static final String SHAPE =
-      "\"replicas\": 4, \"gateways\": 8, \"accounts\": 100, \"opening_balance\": 9000";
+      "\"gateways\": 8, \"accounts\": 100, \"opening_balance\": 9000";
 
   @TempDir Path directory;
 
@@ -122,6 +122,44 @@ class TestbedCommandTest {
   }
 
   @Test
+  void recoversWithAFreshSeatAfterOneSideOfAForkLosesItsData() throws IOException {
+    var events =
+        """
+        {"at_s": 1, "action": "fork", "mode": "same-view", "malicious": [1, 3, 5], "sides": [[0, 2], [4, 6]]},
+        {"at_s": 7, "action": "wipe", "replicas": [4, 6], "keep_signer_state": true},
+        {"at_s": 7, "action": "kill", "replicas": [1, 3, 5]},
+        {"at_s": 7, "action": "heal"},
+        {"at_s": 7, "action": "replace", "replicas": [4, 6]}
+        """;
+
+    // The checker reports that nobody can withdraw the lost branch's feed events.
+    var report = runCommand(1, "run", "--output-dir=" + directory, writeScenario(7, events));
+
+    assertThat(report.path("epoch").asInt()).isOne();
+    assertThat(report.path("excluded").toString()).isEqualTo("[1,3,5]");
+    assertThat(report.path("pending_count").asInt()).isZero();
+    assertThat(report.path("violations").findValuesAsString("check"))
+        .doesNotContain(
+            "reversal_has_proof",
+            "exclusion_has_proof",
+            "history_is_identical",
+            "honest_replicas_recover");
+  }
+
+  @Test
+  void closesAnEpochWithFreshSeatsAndAWaiverThatNamesThem() throws IOException {
+    var events =
+        """
+        {"at_s": 1, "action": "kill", "replicas": [1, 2, 3]},
+        {"at_s": 1, "action": "replace", "replicas": [1, 2], "waiver": [0, 1, 2]}
+        """;
+
+    var report = runCommand(0, "run", "--output-dir=" + directory, writeScenario(events));
+
+    assertThat(report.path("epoch").asInt()).isOne();
+  }
+
+  @Test
   void leavesNoReplicaBehindWhenItIsKilledDuringAPause() throws Exception {
     var runner =
         new ProcessBuilder(
@@ -154,8 +192,14 @@ class TestbedCommandTest {
   }
 
   private String writeScenario(String events) throws IOException {
+    return writeScenario(4, events);
+  }
+
+  private String writeScenario(int replicaCount, String events) throws IOException {
     var text =
-        "{"
+        "{\"replicas\": "
+            + replicaCount
+            + ", "
             + SHAPE
             + ", \"load\": {\"rate\": 50, \"duration_s\": 8}, \"events\": ["
             + events

@@ -114,7 +114,8 @@ final class SeatCeremony {
     signProposal(proposalFile);
     if (!waiverSeats.isEmpty()) {
       runCommand(
-          List.of("proposal", "submit", proposalFile, "--timeout", 1), ExitCodes.UNAVAILABLE);
+          List.of("proposal", "submit", proposalFile, "--force", "--timeout", 1),
+          ExitCodes.UNAVAILABLE);
       Path waiverFile = proposalFile.resolveSibling("waiver.json");
       String seats =
           Arrays.stream(waiverSeats.toArray())
