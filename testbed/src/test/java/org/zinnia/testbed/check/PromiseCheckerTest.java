@@ -335,9 +335,10 @@ class PromiseCheckerTest {
   @Test
   void findsACurrentReadDuringTheReplay() throws IOException {
     long winnerHeight = run.history().getStartHeader(1).height();
+    // Reads during the conflict would fill the ten reported violations with another message.
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.BalanceRead read
+            record instanceof GatewayRecord.BalanceRead read && !read.isStale()
                 ? new GatewayRecord.BalanceRead(
                     read.timeMicros(),
                     read.requestMicros(),
