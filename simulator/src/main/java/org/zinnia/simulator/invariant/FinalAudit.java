@@ -275,10 +275,13 @@ public final class FinalAudit {
    */
   private static boolean isSkippedAfterRotation(Host host, Receipt receipt) {
     EpochHistory history = host.getReplica().getHead().history();
-    int bank = Ids.getGatewayBank(receipt.content().gatewayId());
+    int gatewayId = receipt.content().gatewayId();
+    int bank = Ids.getGatewayBank(gatewayId);
     PublicKey adminKey = host.getReplica().getGatewayKeys().getKey(Ids.createAdminId(bank));
     BlockId id = receipt.blockProof().header().computeId();
     return receipt.getEpoch() < history.getEpoch()
+        && (gatewayId == Ids.createAdminId(bank)
+            || host.getReplica().readGateway(gatewayId) == null)
         && !history.getCommittee(receipt.getEpoch()).getAdminKeys().get(bank).equals(adminKey)
         && history.getRecords().get(receipt.getEpoch()).decision().displaced().stream()
             .filter(segment -> !segment.isCommitted() && segment.parentHeight() < id.height())
