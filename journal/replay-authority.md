@@ -40,7 +40,6 @@ if there are fewer numbers than blocks. The result is the same, so no rule chang
 | Invalid keys | 256 curve checks in every block | One |
 | 8,192 gateways | Took every precomputed table | 64 reserved for each bank, and at most half of the free ones |
 | One account in each page | Over 6 KiB each | Under 2 KiB allocated, by test; full arrays from the 65th account |
-| Entries right after a key change | Verified one by one on the executing thread | In windows of 512, on all cores |
+| Entries right after a key change | Verified one by one on the executing thread | In the background, before the block executes |
 
-The last is only reduced. A rule that limits the entries of a young key would remove it, but would also throttle a bank that opens accounts after a rotation. Parallel verification was not timed.
-`ExecutionCostTest` compares the processor time of a block in a large and a small state, instead of asserting a duration.
+[The second reading](governance-review.md) has the options for the last row.

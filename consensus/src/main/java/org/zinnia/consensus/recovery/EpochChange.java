@@ -230,7 +230,10 @@ public final class EpochChange {
   private void detectShortage() {
     BankSet reporters = reports.getReporters();
     // A seat that froze and then fell silent will not report, so a remedy must not count on it.
-BankSet usable = rule.isSufficient(collectFrozenSeats()) ? reporters : collectFrozenSeats().filter(context.getPeers()::isReachable);
+    BankSet usable =
+        rule.isSufficient(collectFrozenSeats())
+            ? reporters
+            : collectFrozenSeats().filter(context.getPeers()::isReachable);
     if (committer.isReconciled() && !reporters.isEmpty()) {
       usable =
           usable

@@ -49,7 +49,7 @@ public final class ReplicaMain {
   private void runReplica(Role role) throws IOException, InterruptedException {
     cluster.getProcessFile(replica).lockForThisProcess();
     int bank = cluster.readSpecification().shape().getBank(replica);
-ControlMessage first =
+    ControlMessage first =
         role == Role.DETACHED
             ? ControlMessage.create(NetworkState.INITIAL, replica, null)
             : readControlMessage();
