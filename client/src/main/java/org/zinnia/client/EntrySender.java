@@ -115,7 +115,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     }
     SubmitStream current = stream;
     if (current != null && outbox.entries.hasUnsent()) {
-      // A replica answers lookups after a backlog, so their silence counts from its end.
+      // Lookups follow a backlog, so their silence counts from its end.
       current.lookupSilenceStartMillis = nowMillis;
     }
     if (current == null || !current.isWritable) {
@@ -175,7 +175,9 @@ final class EntrySender implements ReplicaSelector.Handler {
       }
       Wire.SubmitRequest request;
       try {
-        request = outbox.createRequest(current, history.getEpoch(), nowMillis);
+        request =
+            outbox.createRequest(
+                current, history.getEpoch(), nowMillis < backlogEndMillis, nowMillis);
       } catch (KeyUnavailableException exception) {
         lastError = String.valueOf(exception.getMessage());
         restartSending();

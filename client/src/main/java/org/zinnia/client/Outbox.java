@@ -59,13 +59,19 @@ final class Outbox {
     lookups.requeueAll();
   }
 
-  /** Returns null if there is nothing to send within the windows. */
-  Wire.@Nullable SubmitRequest createRequest(SubmitStream stream, int epoch, long nowMillis) {
+  /**
+   * Returns null if there is nothing to send within the windows.
+   *
+   * @param defersLookups whether lookups wait until every entry has been sent
+   */
+  Wire.@Nullable SubmitRequest createRequest(
+      SubmitStream stream, int epoch, boolean defersLookups, long nowMillis) {
     List<Submission> submitted =
         entries.takeUnsent(window.getSize(nowMillis), GAP_BOUND, nowMillis);
     // Large groups of lookups share their block reads at the replica.
     boolean sendsLookups =
         stream.isWritable
+            && !(defersLookups && entries.hasUnsent())
             && nowMillis >= stream.nextLookupMillis
             && lookups.hasUnsent()
             && lookups.getInFlightCount() <= LOOKUP_WINDOW / 2;

@@ -199,6 +199,22 @@ class FailoverTest {
     assertThat(submissions).allMatch(submission -> submission.getSaved().isDone());
   }
 
+  @Test
+  void sendsItsBacklogBeforeItLooksUpDisplacedReceipts() {
+    var client = openClient();
+    process.awaitSaved(client.submit(createTransfer(1)));
+    cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+    submitTransfers(client, 200);
+    cluster.chain.recoverFromFork(0);
+    process.runFor(8_000);
+    assertThat(client.getStatus().epoch()).isEqualTo(1);
+    assertThat(cluster.replicas).allMatch(replica -> replica.lookupCount.get() == 0);
+
+    cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
+    process.runUntil(
+        () -> cluster.replicas.stream().anyMatch(replica -> replica.lookupCount.get() > 0));
+  }
+
   private GatewayClient openClient() {
     cluster.shaper = (_, bank, _) -> delayMillis[bank];
     process = new SimulatedProcess(cluster);

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ public final class ReceiptLookup {
   /** The answers of one intake task share one message for each stream. */
   private static final int FLUSH_ANSWER_COUNT = 2_048;
 
+  /** Lookups pause at this many unfinished intake tasks, which new receipts would wait behind. */
+  private static final int MAXIMUM_FLUSH_COUNT = 2;
+
   /** A longer sweep does not return to a block while the cache would still hold it. */
   private static final int LONG_SWEEP_BLOCK_COUNT = 128;
 
@@ -53,6 +57,7 @@ public final class ReceiptLookup {
   private final BacklogPhase backlog;
   private final Lane resubmissions = new Lane();
   private final Lane lookups = new Lane();
+  private final AtomicInteger flushCount = new AtomicInteger();
 
   // Lookup thread only.
   private final List<Runnable> answers = new ArrayList<>();
@@ -102,7 +107,10 @@ public final class ReceiptLookup {
   /** Each step is a task of its own, so that a shutdown does not wait for the sweep. */
   private void answerNextBlocks() {
     boolean hasResubmissions = advanceLane(resubmissions);
-    boolean hasLookups = !backlog.isDeferringReads() && advanceLane(lookups);
+    boolean hasLookups =
+        !backlog.isDeferringReads()
+            && flushCount.get() < MAXIMUM_FLUSH_COUNT
+            && advanceLane(lookups);
     if (hasResubmissions || hasLookups) {
       resumeSweeps();
     }
@@ -114,8 +122,17 @@ public final class ReceiptLookup {
       List<Runnable> flushed = List.copyOf(answers);
       answers.clear();
       lastFlushNanos = System.nanoTime();
-      intakeThread.execute(() -> flushed.forEach(Runnable::run));
+      flushCount.incrementAndGet();
+      intakeThread.execute(() -> sendAnswers(flushed));
     }
+  }
+
+  /** Runs on the intake thread. */
+  private void sendAnswers(List<Runnable> flushed) {
+    if (flushCount.getAndDecrement() == MAXIMUM_FLUSH_COUNT) {
+      resumeSweeps();
+    }
+    flushed.forEach(Runnable::run);
   }
 
   /** Answers the next block of {@code lane}, and returns whether there was one. */

@@ -157,6 +157,36 @@ class BacklogTest {
   }
 
   @Test
+  void pausesLookupsWhileTheIntakeThreadIsBehind() {
+    Queue<Runnable> lookupTasks = new ArrayDeque<>();
+    Queue<Runnable> intakeTasks = new ArrayDeque<>();
+    var pending = new PendingTable();
+    var sessions = new SessionTable(new ReplicaViews(host));
+    var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
+    var lookup =
+        new ReceiptLookup(
+            host,
+            new ChainAccess(host),
+            responder,
+            new BacklogPhase(),
+            lookupTasks::add,
+            intakeTasks::add);
+    for (int sequence = 0; sequence < 10; sequence++) {
+      var entry = new PendingEntry(session, sequence, PendingEntry.Stage.LOOKUP, 0);
+      pending.addEntry(entry);
+      lookup.queueLookups(List.of(entry));
+      runTasks(lookupTasks);
+    }
+    assertThat(intakeTasks).hasSize(2);
+
+    while (!intakeTasks.isEmpty()) {
+      runTasks(intakeTasks);
+      runTasks(lookupTasks);
+    }
+    assertThat(pending.listEntries(_ -> true)).isEmpty();
+  }
+
+  @Test
   void resumesLookupsWithoutAFurtherRequest() {
     showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.REPLAYING);
     session.onNext(createRequest(0, 0).build());
