@@ -80,7 +80,12 @@ class CommandsAcrossForkTest {
     assertThat(repeated.get("previous_outcome").asString()).isEqualTo("CANCELLED");
     assertThat(banks.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
         .isEqualTo("600");
-    assertThat(banks.runJson(0, "transfer reversals @reversals" + CALLER).get("files")).hasSize(1);
+    var reversals = banks.runJson(0, "transfer reversals @reversals" + CALLER);
+    assertThat(reversals.get("files")).hasSize(1);
+    assertThat(reversals.at("/counts/NOW_APPLIED").asInt()).isOne();
+    assertThat(directory.resolve("reversals/changed-payments.csv"))
+        .content()
+        .contains(",CANCELLED,APPLIED,EUR,-400,");
   }
 
   @Test

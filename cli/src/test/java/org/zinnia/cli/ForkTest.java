@@ -33,6 +33,14 @@ class ForkTest {
       int payee = listReversals(banks, 0).isEmpty() ? 1 : 0;
       assertThat(listReversals(banks, payee)).hasSize(1);
       assertThat(listReversals(banks, 1 - payee)).isEmpty();
+      assertThat(directory.resolve("reversals" + payee + "/changed-payments.csv"))
+          .content()
+          .contains("REVERSED,0,2,1,", ",EUR,-1000,");
+      assertThat(directory.resolve("reversals" + payee + "/changed-payments.camt.054.xml"))
+          .content()
+          .contains("10.00</Amt><CdtDbtInd>DBIT</CdtDbtInd><RvslInd>true");
+      assertThat(directory.resolve("reversals" + (1 - payee) + "/changed-payments.camt.054.xml"))
+          .doesNotExist();
 
       banks.runJson(0, "incident export 0 @incident.bundle --config @bank0/node.toml");
       JsonNode incident =

@@ -19,6 +19,7 @@ import org.zinnia.history.audit.LogFinality;
 import org.zinnia.history.audit.LogVerifier;
 import org.zinnia.history.audit.StoredChain;
 import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.report.EntryColumns;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;

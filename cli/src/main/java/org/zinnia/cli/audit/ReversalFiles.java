@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.csv.CsvFile;
 import org.zinnia.history.incident.Reversal;
 import org.zinnia.history.receipt.ResultReader;
+import org.zinnia.node.report.EntryColumns;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.entry.Currency;

@@ -3,8 +3,8 @@ package org.zinnia.cli.payment;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.zinnia.cli.csv.CsvFile;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.node.report.CsvWriter;
 import org.zinnia.protocol.receipt.Receipt;
 import tools.jackson.dataformat.csv.CsvMapper;
 
@@ -39,7 +39,7 @@ public final class ResultsCsv {
     SubmissionResult result = row.result();
     Receipt receipt = result.receipt();
     return List.of(
-        CsvFile.escapeFormula(payment.id()),
+        CsvWriter.escapeFormula(payment.id()),
         row.getStatus().name(),
         row.getOutcome().name(),
         row.isDuplicate() ? "DUPLICATE_UETR" : Objects.toString(result.getReason(), ""),

@@ -1,6 +1,8 @@
 package org.zinnia.cli.transfer;
 
 import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,16 +12,18 @@ import java.util.Set;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.base.ThrottledProgress;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.QueryClient;
+import org.zinnia.node.report.ChangedPayment;
+import org.zinnia.node.report.ChangedPayments;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReversalDocument;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.file.PendingFile;
 import org.zinnia.protocol.receipt.ReversalProof;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,37 +33,79 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "reversals",
     description = {
-      "Write a reversal proof for each reverted entry that the caller's bank sent, or whose credit to it changed.",
+      "List the changed payments of the caller's bank as CSV and camt.054, with a reversal proof for each.",
+      "They are the reverted entries that the bank sent, and the credits to it that changed.",
       "Each proof is verified. One replica supplies the list."
     },
     footer =
         "  zinnia transfer reversals reversals --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class TransferReversalsCommand extends BaseCommand {
-  @Parameters(paramLabel = "DIR", description = "Where to write the files for 'zinnia verify'.")
+  @Parameters(
+      paramLabel = "DIR",
+      description = "Where to write the lists, and the proofs for 'zinnia verify'.")
   private Path directory;
 
   @Mixin private CallerOptions caller;
+
+  private record Listing(Set<String> proofFiles, ChangedPayments payments) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ClientRuntime runtime = caller.createRuntime()) {
       int epoch = new QueryClient(runtime, null).listEpochs().getEpoch();
       Files.createDirectories(directory);
-      Set<String> files =
-          caller.readFromOneReplica(runtime, client -> writeProofs(client, runtime));
+      Listing listing = caller.readFromOneReplica(runtime, client -> writeProofs(client, runtime));
       ObjectNode json = createObject().put("epoch", epoch);
-      files.forEach(json.putArray("files")::add);
-      List<String> lines = new ArrayList<>(files);
-      lines.add("Reverted transfers up to epoch %d: %d.".formatted(epoch, files.size()));
-      printResult(json, lines);
+      listing.proofFiles.forEach(json.putArray("files")::add);
+      ObjectNode counts = listing.payments.describeCounts();
+      json.set("counts", counts);
+      List<String> lines = new ArrayList<>(listing.proofFiles);
+      lines.add(
+          "Reverted transfers up to epoch %d: %d.".formatted(epoch, listing.payments.getCount()));
+      lines.addAll(FieldTable.formatFields(counts));
+      ObjectNode files = writeLists(listing.payments);
+      lines.addAll(FieldTable.formatFields(files));
+      long appliedCount = counts.path(ChangedPayment.Kind.NOW_APPLIED.name()).asLong();
+      if (appliedCount > 0) {
+        lines.add(
+            "Rejected or cancelled before, and now applied: %d. Check first whether these were paid again."
+                .formatted(appliedCount));
+      }
+      printResult(json.setAll(files), lines);
     }
     return ExitCodes.SUCCESS;
   }
 
+  /** Replaces the lists of an earlier run, and returns their names. */
+  private ObjectNode writeLists(ChangedPayments payments) throws IOException {
+    Path csvPath = directory.resolve(ChangedPayments.CSV_FILE_NAME);
+    Path notificationPath = directory.resolve(ChangedPayments.NOTIFICATION_FILE_NAME);
+    Files.deleteIfExists(csvPath);
+    Files.deleteIfExists(notificationPath);
+    try (PendingFile file = new PendingFile(csvPath)) {
+      payments.writeCsv(new OutputStreamWriter(file.getOutput(), StandardCharsets.UTF_8));
+      file.publishFile();
+    }
+    if (payments.hasBookings()) {
+      try (PendingFile file = new PendingFile(notificationPath)) {
+        payments.writeNotification(
+            new OutputStreamWriter(file.getOutput(), StandardCharsets.UTF_8));
+        file.publishFile();
+      }
+    }
+    return createObject()
+        .put("csv_file", csvPath.toString())
+        .put("notification_file", payments.hasBookings() ? notificationPath.toString() : null);
+  }
+
   /** A final feed has only the reverted entries, and delivers them before its first block. */
-  private Set<String> writeProofs(QueryClient client, ClientRuntime runtime)
+  private Listing writeProofs(QueryClient client, ClientRuntime runtime)
       throws IOException, InterruptedException {
     Set<String> files = new LinkedHashSet<>();
+    ChangedPayments payments =
+        new ChangedPayments(
+            Ids.getGatewayBank(caller.getGatewayId()),
+            new AccountCurrencies(runtime.getHistory().getGenesis(), client)::findCurrency);
     ThrottledProgress progress = new ThrottledProgress(this::printProgress);
     try (FeedScan feed = new FeedScan(runtime, client, 0)) {
       EventFeed.Batch batch;
@@ -71,24 +117,15 @@ final class TransferReversalsCommand extends BaseCommand {
               "the replica has not finished its epoch change, or is cut off; repeat the command when it is ACTIVE");
         }
         for (ReversalProof proof : batch.reversals()) {
-          Path file = directory.resolve(formatFileName(proof.displacedReceipt()));
+          Path file =
+              directory.resolve(ChangedPayment.formatProofFileName(proof.displacedReceipt()));
           Documents.write(file, ReversalDocument.of(proof, runtime.getHistory()));
           files.add(file.toString());
+          payments.addProof(proof);
         }
         progress.accept("Wrote " + files.size() + " proofs");
       } while (batch.hasMoreReversals());
     }
-    return files;
-  }
-
-  /** An entry can be displaced on several branches, so the name has the block's hash. */
-  private static String formatFileName(Receipt displaced) {
-    EntryContent content = displaced.content();
-    return "reversal-%d-%d-%d-%s.json"
-        .formatted(
-            Ids.getGatewayBank(content.gatewayId()),
-            Ids.getGatewayIndex(content.gatewayId()),
-            content.sequence(),
-            displaced.blockProof().header().computeId().hash());
+    return new Listing(files, payments);
   }
 }

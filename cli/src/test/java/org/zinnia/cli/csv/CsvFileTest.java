@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.node.report.CsvWriter;
 
 class CsvFileTest {
   @TempDir Path directory;
@@ -34,7 +35,7 @@ class CsvFileTest {
 
   @Test
   void escapesAFormulaAfterTheDelimiterOfAnotherLocale() {
-    assertThat(CsvFile.escapeFormula("x;=A1; @B\t+C;d")).isEqualTo("x;'=A1;' @B\t'+C;d");
+    assertThat(CsvWriter.escapeFormula("x;=A1; @B\t+C;d")).isEqualTo("x;'=A1;' @B\t'+C;d");
   }
 
   @Test

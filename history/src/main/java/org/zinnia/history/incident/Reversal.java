@@ -1,6 +1,7 @@
 package org.zinnia.history.incident;
 
 import org.zinnia.history.branch.DisplacedEntry;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
@@ -15,7 +16,11 @@ public record Reversal(DisplacedEntry entry, int direction, int currency) {
 
   /** Returns the change of the balances of {@code bank}, in minor units. */
   public long computeNetChange(int bank) {
-    if (!(entry.previous().getContent().operation() instanceof Operation.Transfer transfer)) {
+    return computeNetChange(entry.previous().getContent(), direction, bank);
+  }
+
+  public static long computeNetChange(EntryContent content, int direction, int bank) {
+    if (!(content.operation() instanceof Operation.Transfer transfer)) {
       return 0;
     }
     int creditSign = Ids.getAccountBank(transfer.creditAccount()) == bank ? 1 : 0;

@@ -49,6 +49,14 @@ public final class IncidentService implements AutoCloseable {
         : null;
   }
 
+  /** Returns null if {@code epoch} has no incident, or if this node has no seat and so no bank. */
+  public @Nullable ReversalExport createReversalExport(int epoch) {
+    Integer bank = host.findLocalSeat(host.getStatus());
+    return bank != null && hasIncident(host.getHead(), epoch)
+        ? new ReversalExport(host, epoch, bank)
+        : null;
+  }
+
   /** Call before the replica stops, because queued writes need its core thread. */
   @Override
   public void close() {

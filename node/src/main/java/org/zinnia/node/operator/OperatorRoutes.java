@@ -1,5 +1,7 @@
 package org.zinnia.node.operator;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,7 +28,10 @@ public final class OperatorRoutes {
   /** Loading can take minutes, and a supervisor must not restart the process for that. */
   public static List<Route> createLoadingRoutes() {
     Route.Handler refusal = (_, _) -> Response.ofError(503, "the replica is loading");
-    return List.of(LIVENESS, new Route("GET", "/*", refusal), new Route("POST", "/*", refusal));
+    List<Route> routes = new ArrayList<>(ConsoleRoutes.createFileRoutes());
+    Collections.addAll(
+        routes, LIVENESS, new Route("GET", "/*", refusal), new Route("POST", "/*", refusal));
+    return routes;
   }
 
   public static List<Route> createRoutes(ReplicaHost host, NodeMetrics metrics) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.io.SocketAddresses;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.host.ReplicaUnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 
@@ -80,18 +81,38 @@ public final class OperatorServer implements AutoCloseable {
     executor.shutdown();
   }
 
+  /** After an exception the server closes the connection, so no truncated body looks complete. */
   private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Response response = createResponse(exchange);
+    Response response = createResponse(exchange);
+    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+    exchange.getResponseHeaders().set("Cache-Control", "no-store");
+    exchange.getResponseHeaders().set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    boolean isHead = exchange.getRequestMethod().equals("HEAD");
+    ChunkedBody chunks = new ChunkedBody(exchange);
+    if (response.download() != null && !isHead) {
       exchange.getResponseHeaders().set("Content-Type", response.contentType());
-      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-      exchange.getResponseHeaders().set("Cache-Control", "no-store");
-      exchange.getResponseHeaders().set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-      boolean hasBody = response.body().length > 0 && !exchange.getRequestMethod().equals("HEAD");
+      response = writeDownload(response, chunks);
+    }
+    if (!chunks.isStarted()) {
+      exchange.getResponseHeaders().set("Content-Type", response.contentType());
+      boolean hasBody = response.body().length > 0 && !isHead;
       exchange.sendResponseHeaders(response.statusCode(), hasBody ? response.body().length : -1);
       if (hasBody) {
         exchange.getResponseBody().write(response.body());
       }
+    }
+    exchange.close();
+  }
+
+  /** Returns {@code response}, or the error of a failure before the first byte. */
+  private Response writeDownload(Response response, ChunkedBody chunks) throws IOException {
+    try {
+      return gate.writeDownload(response, chunks);
+    } catch (Exception exception) {
+      if (chunks.isStarted()) {
+        throw new IOException("the download failed after its first byte", exception);
+      }
+      return describeFailure(exception);
     }
   }
 
@@ -150,7 +171,8 @@ public final class OperatorServer implements AutoCloseable {
   private static Response describeFailure(Throwable failure) {
     return switch (failure) {
       case InvalidDataException _ -> Response.ofError(400, failure.getMessage());
-      case ReplicaUnavailableException _ -> Response.ofError(503, failure.getMessage());
+      case ReplicaUnavailableException _, DataUnavailableException _ ->
+          Response.ofError(503, failure.getMessage());
       case TimeoutException _ ->
           Response.ofError(503, "the replica did not answer within the timeout");
       default -> {

@@ -3,7 +3,9 @@ package org.zinnia.node.operator;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +30,7 @@ final class RequestGate {
   private static final JsonFactory JSON = new JsonFactory();
 
   private final Semaphore largeBodyPermits = new Semaphore(1, true);
+  private final Semaphore downloadPermits = new Semaphore(1, true);
   private final Semaphore getPermits = new Semaphore(4, true);
 
   /** A POST can wait for the core thread, and must not delay the status meanwhile. */
@@ -61,6 +64,15 @@ final class RequestGate {
                 handler,
                 uri,
                 Bytes.concat(prefix, readBytes(input, MAXIMUM_BODY_LENGTH + 1 - prefix.length))));
+  }
+
+  Response writeDownload(Response response, OutputStream output) throws Exception {
+    return callWithPermit(
+        downloadPermits,
+        () -> {
+          Objects.requireNonNull(response.download()).writeBody(output);
+          return response;
+        });
   }
 
   private Response handleBody(Route.Handler handler, URI uri, byte[] body) throws Exception {

@@ -1,12 +1,30 @@
 package org.zinnia.node.operator;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.document.Documents;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
-public record Response(int statusCode, String contentType, byte[] body) {
+/** A response with a {@code download} has no {@code body}. */
+public record Response(
+    int statusCode, String contentType, byte[] body, @Nullable Download download) {
+  /** A body that is expensive to compute or too large to hold. One is written at a time. */
+  @FunctionalInterface
+  public interface Download {
+    void writeBody(OutputStream output) throws IOException;
+  }
+
+  public Response(int statusCode, String contentType, byte[] body) {
+    this(statusCode, contentType, body, null);
+  }
+
+  public static Response ofDownload(String contentType, Download download) {
+    return new Response(200, contentType, new byte[0], download);
+  }
+
   public static Response ofJson(int statusCode, JsonNode json) {
     return new Response(
         statusCode,

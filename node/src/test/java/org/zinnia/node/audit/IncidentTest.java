@@ -7,14 +7,19 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.xml.sax.SAXException;
 import org.zinnia.history.audit.BundleExporter;
 import org.zinnia.history.audit.BundleFile.FrameType;
 import org.zinnia.history.audit.BundleVerifier;
@@ -34,8 +40,12 @@ import org.zinnia.history.incident.Reversal;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.node.report.CamtMessages;
+import org.zinnia.node.report.ChangedPayments;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Culprit;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.ReversalDocument;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.storage.FileChainStore;
@@ -100,6 +110,72 @@ class IncidentTest {
         .containsSubsequence("DECIDED", "ROLLED_BACK", "WRITES_RESUMED");
     assertThat(cluster.getJson(0, "/v1/incidents").at("/incidents/0/cause").asString())
         .isEqualTo("FORK");
+  }
+
+  @Test
+  void servesTheChangedPaymentsWithTheNewlyAppliedOneFirst() throws IOException, SAXException {
+    waitForSummary();
+
+    List<String> rows =
+        cluster.sendRequest(0, "/v1/incidents/0/reversals.csv", null).body().lines().toList();
+    String xml = cluster.sendRequest(0, "/v1/incidents/0/reversals.xml", null).body();
+
+    assertThat(rows).hasSize(5);
+    assertThat(rows.get(1))
+        .startsWith("NOW_APPLIED,0,0,1,4,transfer,")
+        .contains("APPLIED,EUR,-1500000,");
+    assertThat(rows.get(2)).startsWith("REVERSED,").contains("OTHER_CONTENT", ",EUR,2,");
+    CamtMessages.checkMessage(xml, "camt.054.001.08");
+    // The last transfer is between two accounts of the bank.
+    assertThat(CamtMessages.listValues(xml, "Amt|CdtDbtInd|RvslInd"))
+        .containsExactly(
+            "15000.00",
+            "DBIT",
+            "0.02",
+            "CRDT",
+            "true",
+            "6000.00",
+            "CRDT",
+            "true",
+            "3000.00",
+            "CRDT",
+            "true",
+            "3000.00",
+            "DBIT",
+            "true");
+    assertThat(cluster.getJson(1, "/v1/incidents/0/reversals").findValuesAsString("net_change"))
+        .containsExactly("1500000", "-2");
+  }
+
+  @Test
+  void servesAnArchiveWithAValidProofForEachChangedPayment() throws IOException {
+    waitForSummary();
+    var url =
+        URI.create(
+            "http://"
+                + cluster.readConfig(0).operatorListenAddress()
+                + "/v1/incidents/0/reversals.zip");
+    Map<String, byte[]> files = new HashMap<>();
+
+    try (var archive = new ZipInputStream(url.toURL().openStream())) {
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        files.put(entry.getName(), archive.readAllBytes());
+      }
+    }
+
+    assertThat(files.remove(ChangedPayments.NOTIFICATION_FILE_NAME)).isNotEmpty();
+    assertThat(files.remove(ChangedPayments.CSV_FILE_NAME))
+        .asString(StandardCharsets.UTF_8)
+        .contains(files.keySet());
+    assertThat(files.values())
+        .hasSize(4)
+        .allSatisfy(
+            content ->
+                assertThat(
+                        Documents.verify(
+                            Documents.parse(content, ReversalDocument.class),
+                            cluster.network.genesis()))
+                    .anyMatch(finding -> finding.contains("REVERTED")));
   }
 
   static Stream<Tampering> listTamperings() {
@@ -214,6 +290,7 @@ class IncidentTest {
     "/console/../logback.xml, 404",
     "/console/absent.js, 404",
     "/v1/incidents/1, 404",
+    "/v1/incidents/1/reversals.csv, 404",
     "/v1/incidents/-1, 404"
   })
   void servesOnlyExistingResourcesUnderAStrictPolicy(String path, int expectedStatus) {

@@ -1,15 +1,22 @@
 package org.zinnia.node.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.document.Documents;
 
 class OperatorServerTest {
@@ -17,6 +24,37 @@ class OperatorServerTest {
       List.of(
           new Route("GET", "/files/*", (uri, _) -> Response.ofText(200, uri.getPath())),
           new Route("POST", "/json", (_, body) -> Response.ofJson(200, Documents.parseJson(body))));
+
+  @Test
+  void reportsADownloadThatFailsBeforeOrAfterItsFirstByte()
+      throws IOException, InterruptedException {
+    Route route =
+        new Route(
+            "GET",
+            "/*",
+            (uri, _) ->
+                Response.ofDownload(
+                    "text/csv",
+                    output -> {
+                      if (uri.getPath().equals("/after")) {
+                        output.write('a');
+                      }
+                      throw new DataUnavailableException("the block is missing");
+                    }));
+    try (var server = OperatorServer.start("127.0.0.1:0", List.of(route));
+        var client = HttpClient.newHttpClient()) {
+      URI root = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      var handler = HttpResponse.BodyHandlers.ofString();
+
+      var response = client.send(HttpRequest.newBuilder(root.resolve("/before")).build(), handler);
+
+      assertThat(response.statusCode()).isEqualTo(503);
+      assertThat(response.body()).contains("the block is missing");
+      assertThatIOException()
+          .isThrownBy(
+              () -> client.send(HttpRequest.newBuilder(root.resolve("/after")).build(), handler));
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({

@@ -1,4 +1,4 @@
-package org.zinnia.cli.audit;
+package org.zinnia.node.report;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,8 +12,8 @@ import org.zinnia.protocol.entry.Operation;
  * The CSV columns that describe an entry. Ids are split, because a spreadsheet reads 2:30 as a
  * time.
  */
-final class EntryColumns {
-  static final List<String> NAMES =
+public final class EntryColumns {
+  public static final List<String> NAMES =
       List.of(
           "gateway_bank",
           "gateway_index",
@@ -28,7 +28,7 @@ final class EntryColumns {
 
   private EntryColumns() {}
 
-  static List<Object> listCells(EntryContent content) {
+  public static List<Object> listCells(EntryContent content) {
     List<Object> cells = new ArrayList<>();
     Collections.addAll(
         cells,

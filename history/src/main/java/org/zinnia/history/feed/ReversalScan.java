@@ -1,0 +1,34 @@
+package org.zinnia.history.feed;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.history.branch.BranchListing;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.history.branch.ChainSource;
+import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/** Reads the reversals that a bank's final feed delivers from height 0, without its transfers. */
+public final class ReversalScan {
+  private final ChainHead head;
+  private final BranchListing listing;
+  private final ReversalReader reader;
+
+  /** Throws {@link DataUnavailableException} during a recovery. */
+  public ReversalScan(ChainSource chain, ChainHead head, int bank) {
+    if (!chain.createReader(head).isReconciled()) {
+      throw new DataUnavailableException("the epoch change is not finished");
+    }
+    this.head = head;
+    listing = new BranchRegistry(chain).listBranches(head);
+    reader = new ReversalReader(chain, new FeedFilter(bank, false, true), 0, Map.of());
+  }
+
+  /** Returns the next proofs, which may be none, or null at the end. */
+  public @Nullable List<ReversalProof> readProofs() {
+    FeedBatch batch = reader.readBatch(head, listing, _ -> false);
+    return batch.state() == FeedBatch.State.REVERSING ? batch.reversals() : null;
+  }
+}

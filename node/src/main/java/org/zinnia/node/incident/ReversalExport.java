@@ -1,0 +1,144 @@
+package org.zinnia.node.incident;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.history.feed.ReversalScan;
+import org.zinnia.history.incident.IncidentAnalysis;
+import org.zinnia.ledger.api.Account;
+import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.node.report.CamtWriter;
+import org.zinnia.node.report.ChangedPayment;
+import org.zinnia.node.report.ChangedPayments;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.document.ReversalDocument;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.receipt.ReversalProof;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The payments of this replica's bank that one incident changed, as they stand now. */
+public final class ReversalExport {
+  /** Bounds the heap, at about 400 bytes for each. */
+  private static final int MAXIMUM_PAYMENT_COUNT = 100_000;
+
+  private static final int MAXIMUM_TABLE_ROW_COUNT = 200;
+
+  @FunctionalInterface
+  private interface ProofWriter {
+    void writeProof(ReversalProof proof) throws IOException;
+  }
+
+  private final ReplicaHost host;
+  private final ChainHead head;
+  private final int epoch;
+  private final int bank;
+
+  ReversalExport(ReplicaHost host, int epoch, int bank) {
+    this.host = host;
+    this.epoch = epoch;
+    this.bank = bank;
+    head = host.getHead();
+  }
+
+  /** Writes the counts and the first rows as JSON. */
+  public void writeTable(OutputStream output) throws IOException {
+    ChangedPayments payments = collectPayments(_ -> {});
+    ObjectNode json = JsonNodeFactory.instance.objectNode().put("count", payments.getCount());
+    json.put("has_bookings", payments.hasBookings()).set("counts", payments.describeCounts());
+    ArrayNode rows = json.putArray("payments");
+    payments.listPayments().stream()
+        .limit(MAXIMUM_TABLE_ROW_COUNT)
+        .forEach(payment -> describePayment(rows.addObject(), payment));
+    output.write(Documents.formatJson(json).getBytes(StandardCharsets.UTF_8));
+  }
+
+  public void writeCsv(OutputStream output) throws IOException {
+    collectPayments(_ -> {}).writeCsv(createWriter(output));
+  }
+
+  public void writeNotification(OutputStream output) throws IOException {
+    ChangedPayments payments = collectPayments(_ -> {});
+    InvalidDataException.require(
+        payments.hasBookings(), "incident %d changed no booking of bank %d", epoch, bank);
+    payments.writeNotification(createWriter(output));
+  }
+
+  /** Writes a ZIP file with the proofs, the CSV file and the notification. */
+  public void writeArchive(OutputStream output) throws IOException {
+    // Not closed, because that would complete the archive after a failure too.
+    ZipOutputStream archive = new ZipOutputStream(output);
+    ChangedPayments payments =
+        collectPayments(
+            proof -> {
+              archive.putNextEntry(
+                  new ZipEntry(ChangedPayment.formatProofFileName(proof.displacedReceipt())));
+              archive.write(Documents.format(ReversalDocument.of(proof, head.history())));
+            });
+    archive.putNextEntry(new ZipEntry(ChangedPayments.CSV_FILE_NAME));
+    payments.writeCsv(createWriter(archive));
+    if (payments.hasBookings()) {
+      archive.putNextEntry(new ZipEntry(ChangedPayments.NOTIFICATION_FILE_NAME));
+      payments.writeNotification(createWriter(archive));
+    }
+    archive.close();
+  }
+
+  private ChangedPayments collectPayments(ProofWriter proofWriter) throws IOException {
+    ReversalScan scan = new ReversalScan(new ChainAccess(host), head, bank);
+    LedgerSnapshot state = IncidentAnalysis.selectState(head.checkpoint(), head.history());
+    ChangedPayments payments =
+        new ChangedPayments(
+            bank,
+            accountId -> {
+              Account account = state.getAccount(accountId);
+              return account == null ? 0 : account.currency();
+            });
+    for (List<ReversalProof> proofs = scan.readProofs();
+        proofs != null;
+        proofs = scan.readProofs()) {
+      if (host.getHead().isStale()) {
+        throw new DataUnavailableException("another epoch change has begun");
+      }
+      for (ReversalProof proof : proofs) {
+        if (proof.displacedReceipt().getEpoch() == epoch) {
+          payments.addProof(proof);
+          proofWriter.writeProof(proof);
+        }
+      }
+      InvalidDataException.require(
+          payments.getCount() <= MAXIMUM_PAYMENT_COUNT,
+          "more than %d payments changed; use 'zinnia transfer reversals'",
+          MAXIMUM_PAYMENT_COUNT);
+    }
+    return payments;
+  }
+
+  private void describePayment(ObjectNode json, ChangedPayment payment) {
+    json.put("kind", payment.kind().name())
+        .put("previous_outcome", payment.previousOutcome().name())
+        .put("current_outcome", payment.currentOutcome())
+        .put("net_change", Long.toString(payment.computeNetChange(bank)))
+        .set("content", RecordMapper.toJson(payment.content()));
+    if (payment.currency() != 0) {
+      json.put("currency", Currency.formatCode(payment.currency()))
+          .put("minor_digits", CamtWriter.getDecimalCount(payment.currency()));
+    }
+  }
+
+  private static Writer createWriter(OutputStream output) {
+    return new OutputStreamWriter(output, StandardCharsets.UTF_8);
+  }
+}

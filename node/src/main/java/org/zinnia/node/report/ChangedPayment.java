@@ -1,0 +1,120 @@
+package org.zinnia.node.report;
+
+import java.time.Instant;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.history.incident.Reversal;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * An entry whose saved receipt no longer holds.
+ *
+ * @param content the displaced entry, or the transfer that applied in place of a displaced cancel
+ * @param currentOutcome an {@link Outcome}, SEQUENCE_USED_BY_OTHER_CONTENT or NO_RECEIPT
+ * @param currency 0 if no money is affected or the account does not exist any more
+ * @param currentTime the time of the surviving receipt's block
+ */
+public record ChangedPayment(
+    Kind kind,
+    int incident,
+    EntryContent content,
+    Outcome previousOutcome,
+    String currentOutcome,
+    int currency,
+    @Nullable Instant currentTime,
+    String proofFileName) {
+
+  /** In the order of urgency. */
+  public enum Kind {
+    /** Was rejected or cancelled, and is applied. The payer may have paid it again. */
+    NOW_APPLIED(1),
+    /** Was applied, and its sequence number now has another result. */
+    REVERSED(-1),
+    /** Was applied, and has no receipt that the bank may see. It may still execute. */
+    NOT_EXECUTED(-1),
+    /** Is not a transfer or a cancel. */
+    ADMINISTRATIVE(0),
+    /** Moved no money before, and moves none now. */
+    NO_EFFECT(0);
+
+    private final int direction;
+
+    Kind(int direction) {
+      this.direction = direction;
+    }
+
+    boolean hasBooking() {
+      return direction != 0;
+    }
+  }
+
+  /** {@code findCurrency} is called for a transfer that moves money on one of the branches. */
+  static ChangedPayment of(ReversalProof proof, ToIntFunction<Operation.Transfer> findCurrency) {
+    Receipt previous = proof.displacedReceipt();
+    Receipt current = proof.current();
+    EntryContent content = previous.content();
+    if (content.operation() instanceof Operation.Cancel
+        && current != null
+        && current.outcome() == Outcome.APPLIED
+        && current.content().operation() instanceof Operation.Transfer) {
+      content = current.content();
+    }
+    Kind kind = classifyChange(content, previous.outcome(), current);
+    return new ChangedPayment(
+        kind,
+        previous.getEpoch(),
+        content,
+        previous.outcome(),
+        describeOutcome(content, current),
+        kind.hasBooking() ? findCurrency.applyAsInt((Operation.Transfer) content.operation()) : 0,
+        current == null
+            ? null
+            : Instant.ofEpochMilli(current.blockProof().header().timestampMillis()),
+        formatProofFileName(previous));
+  }
+
+  /** An entry can be displaced on several branches, so the name has the block's hash. */
+  public static String formatProofFileName(Receipt displaced) {
+    EntryContent content = displaced.content();
+    return "reversal-%d-%d-%d-%s.json"
+        .formatted(
+            Ids.getGatewayBank(content.gatewayId()),
+            Ids.getGatewayIndex(content.gatewayId()),
+            content.sequence(),
+            displaced.blockProof().header().computeId().hash());
+  }
+
+  /** Returns the change of the balances of {@code bank}, in minor units. */
+  public long computeNetChange(int bank) {
+    return Reversal.computeNetChange(content, kind.direction, bank);
+  }
+
+  private static Kind classifyChange(
+      EntryContent content, Outcome previousOutcome, @Nullable Receipt current) {
+    if (!(content.operation() instanceof Operation.Transfer)) {
+      return content.operation() instanceof Operation.Cancel ? Kind.NO_EFFECT : Kind.ADMINISTRATIVE;
+    }
+    if (previousOutcome == Outcome.APPLIED) {
+      return current == null ? Kind.NOT_EXECUTED : Kind.REVERSED;
+    }
+    return current != null
+            && current.content().equals(content)
+            && current.outcome() == Outcome.APPLIED
+        ? Kind.NOW_APPLIED
+        : Kind.NO_EFFECT;
+  }
+
+  private static String describeOutcome(EntryContent content, @Nullable Receipt current) {
+    if (current == null) {
+      return "NO_RECEIPT";
+    }
+    return current.content().equals(content)
+        ? current.outcome().name()
+        : "SEQUENCE_USED_BY_OTHER_CONTENT";
+  }
+}

@@ -1,0 +1,150 @@
+package org.zinnia.node.report;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongToIntFunction;
+import java.util.stream.Stream;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Collects one bank's reversal proofs, and writes them as CSV and as camt.054. */
+public final class ChangedPayments {
+  public static final String CSV_FILE_NAME = "changed-payments.csv";
+  public static final String NOTIFICATION_FILE_NAME = "changed-payments.camt.054.xml";
+
+  /** The ISO 4217 code for no currency. */
+  private static final int UNKNOWN_CURRENCY = Currency.parseCode("XXX");
+
+  private static final List<String> COLUMNS =
+      Stream.of(
+              List.of("kind", "incident"),
+              EntryColumns.NAMES,
+              List.of(
+                  "previous_outcome", "current_outcome", "currency", "net_change", "proof_file"))
+          .flatMap(List::stream)
+          .toList();
+
+  /** An entry that several branches displaced needs one correction. */
+  private record Change(EntryContent content, ChangedPayment.Kind kind) {}
+
+  private final int bank;
+  private final LongToIntFunction findAccountCurrency;
+  private final Map<Long, Integer> displacedCurrencies = new HashMap<>();
+  private final Map<Change, ChangedPayment> payments = new LinkedHashMap<>();
+
+  /** {@code findAccountCurrency} returns 0 for an account of {@code bank} that is not open. */
+  public ChangedPayments(int bank, LongToIntFunction findAccountCurrency) {
+    this.bank = bank;
+    this.findAccountCurrency = findAccountCurrency;
+  }
+
+  /** Takes the verified proofs of reverted entries, in log order. */
+  public void addProof(ReversalProof proof) {
+    Receipt displaced = proof.displacedReceipt();
+    boolean wasApplied = displaced.outcome() == Outcome.APPLIED;
+    if (wasApplied && displaced.content().operation() instanceof Operation.OpenAccount opening) {
+      displacedCurrencies.put(opening.accountId(), opening.currency());
+    }
+    ChangedPayment payment =
+        ChangedPayment.of(proof, transfer -> findCurrency(transfer, wasApplied));
+    payments.putIfAbsent(new Change(payment.content(), payment.kind()), payment);
+  }
+
+  public int getCount() {
+    return payments.size();
+  }
+
+  /** Returns the most urgent kind first, and each kind in log order. */
+  public List<ChangedPayment> listPayments() {
+    return payments.values().stream().sorted(Comparator.comparing(ChangedPayment::kind)).toList();
+  }
+
+  /** Returns the number of payments of every kind. */
+  public ObjectNode describeCounts() {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    for (ChangedPayment.Kind kind : ChangedPayment.Kind.values()) {
+      json.put(
+          kind.name(),
+          payments.values().stream().filter(payment -> payment.kind() == kind).count());
+    }
+    return json;
+  }
+
+  /** The schema admits no notification without an account. */
+  public boolean hasBookings() {
+    return payments.values().stream().anyMatch(payment -> payment.kind().hasBooking());
+  }
+
+  public void writeCsv(Writer output) {
+    CsvWriter writer = new CsvWriter(output, COLUMNS);
+    for (ChangedPayment payment : listPayments()) {
+      List<Object> cells = new ArrayList<>(List.of(payment.kind().name(), payment.incident()));
+      cells.addAll(EntryColumns.listCells(payment.content()));
+      Collections.addAll(
+          cells,
+          payment.previousOutcome().name(),
+          payment.currentOutcome(),
+          payment.currency() == 0 ? "" : Currency.formatCode(payment.currency()),
+          payment.computeNetChange(bank),
+          payment.proofFileName());
+      writer.writeRow(cells);
+    }
+    writer.finishTable();
+  }
+
+  /** Writes one notification for each account and change. Requires {@link #hasBookings}. */
+  public void writeNotification(Writer output) throws IOException {
+    CamtWriter writer = new CamtWriter(output, CamtWriter.MessageType.NOTIFICATION);
+    for (ChangedPayment payment : listPayments()) {
+      if (payment.kind().hasBooking()) {
+        Operation.Transfer transfer = (Operation.Transfer) payment.content().operation();
+        writeBooking(writer, payment, transfer.debitAccount(), true);
+        writeBooking(writer, payment, transfer.creditAccount(), false);
+      }
+    }
+    writer.finishMessage();
+  }
+
+  private void writeBooking(
+      CamtWriter writer, ChangedPayment payment, long accountId, boolean isDebitSide)
+      throws IOException {
+    if (Ids.getAccountBank(accountId) == bank) {
+      writer.startAccount(
+          accountId, payment.currency() == 0 ? UNKNOWN_CURRENCY : payment.currency(), null);
+      writer.writeBooking(
+          new CamtWriter.Booking(
+              payment.content(),
+              isDebitSide,
+              payment.kind() != ChangedPayment.Kind.NOW_APPLIED,
+              payment.currentTime(),
+              payment.kind().name()));
+      writer.finishAccount();
+    }
+  }
+
+  /** A displaced branch can have opened an account alone, or in another currency. */
+  private int findCurrency(Operation.Transfer transfer, boolean wasApplied) {
+    long accountId =
+        Ids.getAccountBank(transfer.debitAccount()) == bank
+            ? transfer.debitAccount()
+            : transfer.creditAccount();
+    Integer displacedCurrency = wasApplied ? displacedCurrencies.get(accountId) : null;
+    return displacedCurrency == null
+        ? findAccountCurrency.applyAsInt(accountId)
+        : displacedCurrency;
+  }
+}
