@@ -1,31 +1,13 @@
 import assert from "node:assert/strict";
-import { existsSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { delimiter, join } from "node:path";
-import { type TestContext, test } from "node:test";
+import { join } from "node:path";
+import { test } from "node:test";
 import { pathToFileURL } from "node:url";
-import { chromium } from "playwright-core";
+import { openPage, skip } from "./browser.js";
 import { readVector, resolveRepositoryPath, resolveVectorPath, VECTORS } from "./fixtures.js";
 
 const PAGE_URL = pathToFileURL(resolveRepositoryPath("verifier-ts/page/")).href;
-
-const executablePath =
-  process.env.CHROMIUM ??
-  process.env.PATH?.split(delimiter)
-    .flatMap((directory) =>
-      ["chromium", "chromium-browser", "google-chrome"].map((name) => join(directory, name)),
-    )
-    .find((file) => existsSync(file));
-
-const skip = !executablePath && "Chromium is not in PATH or CHROMIUM";
-
-async function openPage(context: TestContext) {
-  const browser = await chromium.launch({ executablePath: executablePath as string });
-  context.after(() => browser.close());
-  const page = await browser.newPage();
-  page.setDefaultTimeout(120_000);
-  return page;
-}
 
 test("the page gives the verdict of every vector without an outside request", {
   skip,

@@ -1,6 +1,6 @@
 // The picture of a fork. It is a diagram: distances are not to scale.
 
-import { createSvg, formatCount, formatHash, formatInteger } from "./dom.js";
+import { createElement, createSvg, formatCount, formatHash, formatInteger } from "./dom.js";
 
 const WIDTH = 860;
 const TOP_Y = 50;
@@ -37,16 +37,33 @@ function createBranch({ className, heading, detail, tip }, index, forkY) {
   );
 }
 
+/** The same facts for a narrow screen and for a screen reader. */
+function createBranchList(trunkDetail, branches) {
+  const trunk = { className: "trunk", heading: "Common history", detail: trunkDetail, tip: null };
+  return createElement(
+    "ul",
+    { class: "branch-list" },
+    [trunk, ...branches].map(({ className, heading, detail, tip }) =>
+      createElement(
+        "li",
+        { class: className },
+        createElement("strong", {}, heading),
+        createElement("div", {}, detail),
+        tip && createElement("div", {}, tip),
+      ),
+    ),
+  );
+}
+
 function createDiagram(trunkDetail, branches, continuation) {
   const forkY = TOP_Y + ((branches.length - 1) * ROW_HEIGHT) / 2;
   const height = TOP_Y + (branches.length - 1) * ROW_HEIGHT + 32;
-  return createSvg(
+  const diagram = createSvg(
     "svg",
     {
       class: "branches",
       viewBox: `0 0 ${WIDTH} ${height}`,
-      role: "img",
-      "aria-label": "The branches",
+      "aria-hidden": true,
     },
     continuation,
     branches.map((branch, index) => createBranch(branch, index, forkY)),
@@ -58,6 +75,7 @@ function createDiagram(trunkDetail, branches, continuation) {
       createLabel(0, forkY - 33, "start", "Common history", trunkDetail),
     ),
   );
+  return [diagram, createBranchList(trunkDetail, branches)];
 }
 
 function describeLength(blockCount, entryCount) {

@@ -1,5 +1,6 @@
 // Polls this replica's operator API and renders the page. It sends only GET requests.
 
+import { fetchJson } from "./api.js";
 import {
   createElement,
   formatClockTime,
@@ -11,10 +12,13 @@ import {
 } from "./dom.js";
 import { renderIncident } from "./incident.js";
 import { renderMembers } from "./members.js";
+import { renderPayments } from "./payments.js";
 import { renderPlots } from "./plots.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
-const REQUEST_TIMEOUT_MILLIS = 10000;
+/** The console stores nothing, so it cannot know when the runbook's steps are done. */
+const FOLLOW_UP_MILLIS = 7 * 24 * 3600 * 1000;
+const LOADING_ERROR = "the replica is loading";
 const SEVERITY_BY_STATE = {
   SYNCING: "neutral",
   ACTIVE: "healthy",
@@ -26,23 +30,25 @@ const SEVERITY_BY_STATE = {
 };
 
 let lastAnswerMillis = null;
+let recentForkId = null;
 
-async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-  if (!response.ok) {
-    throw new Error(`${path} answered with status ${response.status}`);
-  }
-  return response.json();
-}
-
-function renderBanner(severity, state, duration, reason, nextAction) {
+function renderBanner(severity, state, duration, reason, nextAction, forkId = null) {
   document.getElementById("banner").className = `banner ${severity}`;
   document.title = `${state} · Zinnia`;
   renderText("state", state);
   renderText("duration", duration);
-  renderContent("diagnosis", [reason, nextAction], () => [
+  renderContent("diagnosis", [reason, nextAction, forkId], () => [
     createElement("p", {}, reason),
-    createElement("p", {}, createElement("strong", {}, "Next action: "), nextAction),
+    createElement(
+      "p",
+      {},
+      createElement("strong", {}, "Next action: "),
+      forkId !== null && [
+        createElement("a", { href: `#incident-${forkId}` }, `Incident ${forkId} was a fork`),
+        ": follow the runbook's steps after an incident. ",
+      ],
+      forkId !== null && nextAction === "None." ? null : nextAction,
+    ),
   ]);
 }
 
@@ -50,13 +56,17 @@ function renderStatus(status, members, nowMillis) {
   const hasSeat = status.bank !== null;
   const isImpaired = hasSeat && !(status.writable && status.signing);
   const isDegraded = status.state === "ACTIVE" && (isImpaired || status.finality.delayed);
+  const isDelayed = status.state === "ACTIVE" && status.finality.delayed;
   const duration = formatDuration(nowMillis - Date.parse(status.since));
   renderBanner(
     isDegraded ? "warning" : SEVERITY_BY_STATE[status.state],
-    status.state.replace("_", " "),
-    `for ${duration}, since ${formatClockTime(status.since)} UTC`,
+    isDelayed ? "FINALITY DELAYED" : status.state.replace("_", " "),
+    isDelayed
+      ? `by ${formatDuration(status.finality.lag * 1000)}; the state is ACTIVE`
+      : `for ${duration}, since ${formatClockTime(status.since)} UTC`,
     status.reason,
     status.next_action,
+    status.state === "ACTIVE" ? recentForkId : null,
   );
   const owner = hasSeat ? `${members[status.bank].name} (bank ${status.bank})` : "No seat";
   renderText("identity", `${owner} · chain ${formatHash(status.chain_id)}`);
@@ -85,31 +95,51 @@ function listFacts(status) {
     ["Final height", formatInteger(status.finality.height), status.finality.delayed],
     ["Checkpoint", formatInteger(status.checkpoint.height)],
     ["Entries", formatInteger(status.entry_count)],
-    ["Quorum", `${status.committee.quorum} of ${status.committee.size} seats`],
+    ["Seats", formatInteger(status.committee.size)],
+    ["Votes required", formatInteger(status.committee.quorum)],
     ["Free disk", `${(status.disk_free_bytes / 2 ** 30).toFixed(1)} GiB`],
   ];
 }
 
 async function refreshStatus() {
   const [status, { members }, series] = await Promise.all(
-    ["v1/status", "v1/members", "v1/series"].map(fetchJson),
+    ["v1/status", "v1/members", "v1/series"].map((path) => fetchJson(path)),
   );
   renderStatus(status, members, series.now_ms);
   renderPlots(series);
   renderMembers(members, status);
-  return { status, members };
+  return { status, members, nowMillis: series.now_ms };
 }
 
-/** Shows the incident that the URL fragment names, or else the newest. */
-async function refreshIncident(status, members) {
+/** Shows the incident that the URL fragment names, an open one, a recent fork, or the newest. */
+async function refreshIncident({ status, members, nowMillis }) {
   const { incidents } = await fetchJson("v1/incidents");
+  const recentFork = incidents.findLast(
+    ({ cause, resumed }) => cause === "FORK" && nowMillis - Date.parse(resumed) < FOLLOW_UP_MILLIS,
+  );
+  recentForkId = recentFork?.id ?? null;
+  renderStatus(status, members, nowMillis);
   const selected =
-    incidents.find((incident) => location.hash === `#incident-${incident.id}`) ?? incidents.at(-1);
+    incidents.find(({ id }) => location.hash === `#incident-${id}`) ??
+    incidents.findLast(({ state }) => state === "OPEN") ??
+    recentFork ??
+    incidents.at(-1);
   const incident = selected ? await fetchJson(`v1/incidents/${selected.id}`) : null;
-  renderIncident(incident, incidents.length, status, members);
+  renderIncident(incident, incidents, status, members);
+  renderPayments(incident, status);
 }
 
 function renderOutage(error) {
+  if (error.message === LOADING_ERROR) {
+    renderBanner(
+      "neutral",
+      "LOADING",
+      "",
+      "The replica is reading its data directory. That can take minutes.",
+      "Leave it running. This page updates by itself.",
+    );
+    return;
+  }
   renderBanner(
     "critical",
     "NO ANSWER",
@@ -130,11 +160,12 @@ async function refreshPage() {
   document.body.classList.toggle("outdated", !current);
   if (current) {
     // The status stays readable after a storage failure, and the incidents do not.
-    await refreshIncident(current.status, current.members).catch((error) =>
+    await refreshIncident(current).catch((error) =>
       renderText("incident", `The incidents are unavailable: ${error.message}.`),
     );
   }
   setTimeout(refreshPage, POLL_INTERVAL_MILLIS);
 }
 
-refreshPage();
+window.addEventListener("hashchange", () => document.getElementById("incidents").scrollIntoView());
+void refreshPage();

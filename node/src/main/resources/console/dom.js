@@ -19,13 +19,63 @@ export function createSvg(tag, attributes = {}, ...children) {
   return fillElement(element, attributes, children);
 }
 
-/** Rebuilds an element only if `inputs` changed, so that text selection and focus survive. */
+export function createPanel(title, ...children) {
+  return createElement("section", { class: "panel" }, createElement("h3", {}, title), ...children);
+}
+
+export function createNote(...children) {
+  return createElement("p", { class: "note" }, ...children);
+}
+
+export function createRow(tag, cells, attributes = {}) {
+  return createElement(
+    "tr",
+    attributes,
+    cells.map((cell) => createElement(tag, {}, cell)),
+  );
+}
+
+export function createScrollable(label, child) {
+  const attributes = { class: "scrollable", tabindex: 0, role: "region", "aria-label": label };
+  return createElement("div", attributes, child);
+}
+
+function listControls(element) {
+  return [...element.querySelectorAll("a, button, [tabindex]")];
+}
+
+/** Identifies a control across rebuilds. */
+function getControlKey(control) {
+  return control.getAttribute("aria-label") ?? control.textContent;
+}
+
+/**
+ * Rebuilds an element only if `inputs` changed, so that a text selection survives. The focus and
+ * scroll positions survive a rebuild too.
+ */
 export function renderContent(id, inputs, createChildren) {
   const element = document.getElementById(id);
   const key = JSON.stringify(inputs);
   if (renderedKeys.get(element) !== key) {
+    const states = new Map(
+      listControls(element).map((control) => [
+        getControlKey(control),
+        {
+          top: control.scrollTop,
+          left: control.scrollLeft,
+          hasFocus: control === document.activeElement,
+        },
+      ]),
+    );
     element.replaceChildren();
     fillElement(element, {}, [createChildren()]);
+    for (const control of listControls(element)) {
+      const state = states.get(getControlKey(control));
+      control.scrollTo(state?.left ?? 0, state?.top ?? 0);
+      if (state?.hasFocus) {
+        control.focus({ preventScroll: true });
+      }
+    }
     renderedKeys.set(element, key);
   }
 }
@@ -59,6 +109,18 @@ export function formatDuration(millis) {
 
 export function formatClockTime(time) {
   return new Date(time).toISOString().slice(11, 19);
+}
+
+/** Exact for any size: the amount never becomes a floating-point number. */
+export function formatAmount(amount, currency, minorDigits) {
+  const digits = minorDigits ?? 0;
+  const format = new Intl.NumberFormat("en-US", {
+    signDisplay: "exceptZero",
+    minimumFractionDigits: digits,
+  });
+  const decimal = /** @type {Intl.StringNumericLiteral} */ (`${amount}e-${digits}`);
+  const unit = minorDigits === undefined ? `${currency ?? ""} minor units`.trim() : currency;
+  return `${format.format(decimal).replace("-", "−")} ${unit}`;
 }
 
 export function formatHash(hex) {

@@ -3,6 +3,11 @@
 import { createBranchDiagram } from "./branches.js";
 import {
   createElement,
+  createNote,
+  createPanel,
+  createRow,
+  createScrollable,
+  formatAmount,
   formatClockTime,
   formatConstant,
   formatCount,
@@ -13,6 +18,7 @@ import {
 } from "./dom.js";
 
 const PHASES = ["REPORTING", "DECIDING", "RECONCILING", "REPLAYING"];
+const MISSED_START_MILLIS = 5000;
 const CAUSES = {
   FORK: "fork",
   MISBEHAVIOR: "contradictory signatures",
@@ -22,22 +28,6 @@ const OFFENSES = {
   EQUIVOCATION: "two votes in one view for blocks that are not on one chain",
   LOCK_VIOLATION: "a commit vote, and a later statement that ignores it",
 };
-
-function createPanel(title, ...children) {
-  return createElement("section", { class: "panel" }, createElement("h3", {}, title), ...children);
-}
-
-function createNote(...children) {
-  return createElement("p", { class: "note" }, ...children);
-}
-
-function createRow(tag, cells, attributes = {}) {
-  return createElement(
-    "tr",
-    attributes,
-    cells.map((cell) => createElement(tag, {}, cell)),
-  );
-}
 
 function createBankList(banks, members, className) {
   return createElement(
@@ -54,16 +44,41 @@ function createBankList(banks, members, className) {
   );
 }
 
-function createHeading(incident, incidentCount) {
-  const { started, resumed, seats_before: seatsBefore, seats_after: seatsAfter } = incident;
+/** A replica that was down or cut off saw only the end of the pause. */
+function describePause({ started, resumed, write_pause_s: pauseSeconds }) {
+  if (pauseSeconds === null) {
+    return [];
+  }
+  const pauseMillis = pauseSeconds * 1000;
+  const observedMillis = started && resumed ? Date.parse(resumed) - Date.parse(started) : 0;
+  return [
+    `Writes paused for ${formatDuration(pauseMillis)}, by block time`,
+    observedMillis < pauseMillis - MISSED_START_MILLIS &&
+      "This replica missed the start of the pause",
+  ];
+}
+
+function createIncidentLinks(incidents, selectedId) {
+  return createElement(
+    "nav",
+    { class: "incident-links", "aria-label": "Incidents" },
+    incidents.map(({ id, cause, started }) =>
+      createElement(
+        "a",
+        { href: `#incident-${id}`, "aria-current": id === selectedId },
+        `Incident ${id}: ${CAUSES[cause]}${started ? `, ${started.slice(0, 10)}` : ""}`,
+      ),
+    ),
+  );
+}
+
+function createHeading(incident) {
+  const { started, seats_before: seatsBefore, seats_after: seatsAfter } = incident;
   const facts = [
-    started && `Began ${started.slice(0, 10)} ${formatClockTime(started)} UTC`,
-    started &&
-      resumed &&
-      `Writes refused for ${formatDuration(Date.parse(resumed) - Date.parse(started))}`,
+    started && `Seen here at ${started.slice(0, 10)} ${formatClockTime(started)} UTC`,
+    ...describePause(incident),
     seatsAfter !== null && `${seatsBefore} → ${seatsAfter} seats`,
   ];
-  const otherIds = [...Array(incidentCount).keys()].filter((id) => id !== incident.id);
   return createElement(
     "div",
     { class: "card-heading" },
@@ -81,7 +96,6 @@ function createHeading(incident, incidentCount) {
       "div",
       { class: "legend" },
       facts.filter(Boolean).map((fact) => createElement("span", {}, fact)),
-      otherIds.map((id) => createElement("a", { href: `#incident-${id}` }, `Incident ${id}`)),
     ),
   );
 }
@@ -137,7 +151,7 @@ function createStatementRow({ kind, rank, block_hash: hash, justify_rank: justif
   ]);
 }
 
-function createProof({ offense, first, second, banks }, members) {
+function createProof({ offense, first, second, banks }, index, members) {
   return createElement(
     "article",
     { class: "proof" },
@@ -147,15 +161,18 @@ function createProof({ offense, first, second, banks }, members) {
       createElement("strong", {}, formatConstant(offense)),
       `: ${OFFENSES[offense]}.`,
     ),
-    createElement(
-      "table",
-      {},
+    createScrollable(
+      `Statements of proof ${index + 1}`,
       createElement(
-        "thead",
+        "table",
         {},
-        createRow("th", ["Statement", "View", "Height", "Block", "Justify rank"]),
+        createElement(
+          "thead",
+          {},
+          createRow("th", ["Statement", "View", "Height", "Block", "Justify rank"]),
+        ),
+        createElement("tbody", {}, [first, second].map(createStatementRow)),
       ),
-      createElement("tbody", {}, [first, second].map(createStatementRow)),
     ),
     createNote(
       banks.length === 1
@@ -171,7 +188,7 @@ function createProofs(incident, members) {
     incident.proofs.length > 0 &&
     createPanel(
       `Proofs against ${formatCount(incident.culprits.length, "key")}`,
-      incident.proofs.map((proof) => createProof(proof, members)),
+      incident.proofs.map((proof, index) => createProof(proof, index, members)),
       createNote(
         createElement(
           "a",
@@ -184,18 +201,6 @@ function createProofs(incident, members) {
       ),
     )
   );
-}
-
-/** Exact for any size: the amount never becomes a floating-point number. */
-function formatAmount({ amount, currency }, minorDigits) {
-  const digits = minorDigits[currency] ?? 0;
-  const decimal = `${amount}e-${digits}`;
-  const format = new Intl.NumberFormat("en-US", {
-    signDisplay: "exceptZero",
-    minimumFractionDigits: digits,
-  });
-  const unit = currency in minorDigits ? currency : `${currency} minor units`;
-  return `${format.format(decimal).replace("-", "−")} ${unit}`;
 }
 
 function createFigures(figures) {
@@ -215,14 +220,13 @@ function createNetChanges({ summary, minor_digits: minorDigits }, ownBank, membe
       [
         createElement("bdi", {}, members[change.bank].name),
         formatInteger(change.transfer_count),
-        formatAmount(change, minorDigits),
+        formatAmount(change.amount, change.currency, minorDigits[change.currency]),
       ],
       change.bank === ownBank ? { class: "own" } : {},
     ),
   );
-  return createElement(
-    "div",
-    { class: "scrollable", tabindex: 0 },
+  return createScrollable(
+    "Net changes",
     createElement(
       "table",
       { class: "amounts" },
@@ -242,7 +246,7 @@ function createEffect(incident, ownBank, members) {
   }
   const ownAmounts = summary.net_changes
     .filter(({ bank }) => bank === ownBank)
-    .map((change) => formatAmount(change, incident.minor_digits));
+    .map(({ amount, currency }) => formatAmount(amount, currency, incident.minor_digits[currency]));
   return createPanel(
     "Displaced entries",
     createFigures([
@@ -250,17 +254,22 @@ function createEffect(incident, ownBank, members) {
       ["Replayed", formatInteger(summary.replayed_count)],
       ["Reverted", formatInteger(summary.reverted_count)],
     ]),
+    createNote(
+      "Kept: the surviving branch has the entry with the same outcome. Replayed: the new epoch executed it with the same outcome. ",
+      "Reverted: its outcome changed, or it has not executed. These count every bank's entries in committed blocks, as of the end of the replay. ",
+      "The diagram also counts blocks without a commit certificate.",
+    ),
     ownBank !== null &&
       createFigures([["This bank's net change", ownAmounts.join(", ") || "None"]]),
     summary.net_changes.length > 0 && createNetChanges(incident, ownBank, members),
     createNote(
-      "A net change is the difference from what the displaced receipts stated. For the auditor: ",
+      "A net change is the difference from what the displaced receipts stated. A transfer between two banks counts for both. For the auditor: ",
       createElement("code", {}, `zinnia incident export ${incident.id} FILE --config node.toml`),
     ),
   );
 }
 
-export function renderIncident(incident, incidentCount, status, members) {
+export function renderIncident(incident, incidents, status, members) {
   if (!incident) {
     renderContent("incident", null, () => [
       createElement("h2", {}, "Incidents"),
@@ -274,8 +283,9 @@ export function renderIncident(incident, incidentCount, status, members) {
     status.committee,
     status.finality.height,
   ];
-  renderContent("incident", [incident, incidentCount, status.bank, progressInputs], () => [
-    createHeading(incident, incidentCount),
+  renderContent("incident", [incident, incidents, status.bank, progressInputs], () => [
+    incidents.length > 1 && createIncidentLinks(incidents, incident.id),
+    createHeading(incident),
     createElement(
       "div",
       { class: "columns" },

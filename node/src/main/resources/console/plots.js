@@ -96,7 +96,7 @@ function createScale(samples, fields, nowMillis) {
   };
 }
 
-function createPlot({ title, unit, fields, note }, { samples, now_ms: nowMillis }) {
+function createPlot({ title, unit, fields, note = "" }, { samples, now_ms: nowMillis }) {
   const scale = createScale(samples, fields, nowMillis);
   const latest = samples.slice(-3).findLast((sample) => sample[fields[0]] !== null);
   return createElement(

@@ -250,8 +250,8 @@ final class StatusTracker {
                 + recovery.required()
                 + " seats have reported or are proven. Still awaited: banks "
                 + recovery.waitingFor()
-                + ". If they cannot return, propose fresh seats or a waiver."
-            : "None. The replicas are deciding the next epoch.";
+                + ". Call them. If they cannot return, propose fresh seats or a waiver."
+            : "The replicas are deciding the next epoch.";
     ReportShortage shortage = Objects.requireNonNull(epochs.getChange()).getShortage();
     if (shortage != null) {
       nextAction = shortage.describeNextAction();
@@ -264,13 +264,23 @@ final class StatusTracker {
           "A committee change closes epoch " + context.getEpoch() + ".",
           nextAction);
     }
-    String reason =
-        (epochs.getConflict() == null ? "" : "Two commit certificates conflict. ")
-            + "The keys of "
-            + epochs.getProvenSeats().size()
-            + " replicas are proven to have signed contradictory statements.";
     return new Diagnosis(
-        isReporting ? ReplicaState.CONFLICT : ReplicaState.RECOVERING, reason, nextAction);
+        isReporting ? ReplicaState.CONFLICT : ReplicaState.RECOVERING,
+        describeConflict(),
+        "Keep this node running, and hold funds that are not final. " + nextAction);
+  }
+
+  private String describeConflict() {
+    int provenCount = epochs.getProvenSeats().size();
+    return (epochs.getConflict() == null ? "" : "Two commit certificates conflict. ")
+        + switch (provenCount) {
+          case 0 -> "This replica has no proof against a key yet.";
+          case 1 -> "The key of 1 replica is proven to have signed contradictory statements.";
+          default ->
+              "The keys of "
+                  + provenCount
+                  + " replicas are proven to have signed contradictory statements.";
+        };
   }
 
   private Diagnosis diagnoseProgress(BankSet unreachable) {

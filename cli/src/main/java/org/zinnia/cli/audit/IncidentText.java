@@ -45,6 +45,9 @@ final class IncidentText {
                 incident.path("id"),
                 incident.path("cause").asString(),
                 incident.path("state").asString()));
+    if (incident.hasNonNull("write_pause_s")) {
+      lines.add("Writes paused for " + incident.path("write_pause_s") + " s, by block time.");
+    }
     Collections.addAll(lines, "", "Timeline, by this replica's clock:");
     for (JsonNode event : incident.path("timeline")) {
       lines.add(

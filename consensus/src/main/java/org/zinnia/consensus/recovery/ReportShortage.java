@@ -33,7 +33,7 @@ public record ReportShortage(
     }
     if (!awaited.isEmpty()) {
       sentences.add(
-          "Recovery is automatic once %d seats have reported or are proven. Still awaited: banks %s."
+          "Recovery is automatic once %d seats have reported or are proven. Still awaited: banks %s. Call them."
               .formatted(rule.committee().getSupermajority(), awaited));
     }
     sentences.add(describeRemedy(awaited));

@@ -1,6 +1,7 @@
 package org.zinnia.history.incident;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainStore;
@@ -30,6 +31,11 @@ public record Timeline(List<Event> events) {
 
   public static String getDocumentName(int epoch) {
     return "incident-timeline-" + epoch;
+  }
+
+  /** The stored order differs if the clock was set back, or if version 0.1.0 wrote it. */
+  public List<Event> listEventsByTime() {
+    return events.stream().sorted(Comparator.comparingLong(Event::timeMillis)).toList();
   }
 
   public @Nullable Event findEvent(Kind kind) {

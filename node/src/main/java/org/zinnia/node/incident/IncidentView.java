@@ -62,7 +62,7 @@ record IncidentView(
   ObjectNode describeDetails(SummaryCache.Result result) {
     ObjectNode json = describeOverview();
     ArrayNode events = json.putArray("timeline");
-    for (Timeline.Event event : timeline.events()) {
+    for (Timeline.Event event : timeline.listEventsByTime()) {
       events
           .addObject()
           .put("time", formatTime(event))
@@ -72,16 +72,29 @@ record IncidentView(
     ArrayNode proofs = json.putArray("proofs");
     listProofs().forEach(proof -> describeProof(proofs.addObject(), proof));
     Decision decision = findDecision();
-    json.putNull("decision").putNull("summary");
+    json.putNull("decision").putNull("summary").putNull("write_pause_s");
     if (decision != null) {
       describeDecision(json.putObject("decision"), decision);
     }
     if (result.summary() != null) {
       json.set("summary", RecordMapper.toJson(result.summary()));
       describeMinorDigits(json.putObject("minor_digits"), result.summary());
+      json.put("write_pause_s", computePauseSeconds(result.summary()));
     }
     return json.put("summary_computing", result.isComputing())
         .put("summary_status", result.reason());
+  }
+
+  /**
+   * Returns the block time from the surviving branch's end to the first block after the replay,
+   * which is the same on every replica. Returns null if faulty replicas had moved the time ahead.
+   */
+  private @Nullable Double computePauseSeconds(IncidentSummary summary) {
+    BlockHeader end = store.getHeader(summary.end());
+    long startMillis = head.history().getStartHeader(epoch + 1).timestampMillis();
+    return end == null || end.timestampMillis() < startMillis
+        ? null
+        : (end.timestampMillis() - startMillis) / 1000.0;
   }
 
   /** Leaves out a currency for which ISO 4217 defines no minor unit. */

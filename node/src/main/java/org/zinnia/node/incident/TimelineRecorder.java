@@ -29,7 +29,7 @@ final class TimelineRecorder implements ReplicaListener {
   private final Executor executor;
   private final Runnable syncStorage;
   private ChainHead lastHead;
-  private Timeline.@Nullable Event pendingRollback;
+  private @Nullable Long pendingRollbackHeight;
 
   /** Call on the core thread. */
   TimelineRecorder(ReplicaHost host, Executor executor, Runnable syncStorage) {
@@ -74,21 +74,19 @@ final class TimelineRecorder implements ReplicaListener {
                   history.getStartHeader(epoch + 1).height(),
                   history.getCommittee(epoch + 1).getSize()));
     }
-    Timeline.Event rollback = pendingRollback;
-    if (rollback != null) {
-      pendingRollback = null;
-      executor.execute(() -> saveEvent(history.getEpoch() - 1, rollback));
+    if (pendingRollbackHeight != null) {
+      recordEvent(
+          history.getEpoch() - 1,
+          Timeline.Kind.ROLLED_BACK,
+          "This replica undid its blocks above height " + pendingRollbackHeight + ".");
+      pendingRollbackHeight = null;
     }
   }
 
   /** The head with the decision may be announced only after the rollback, so the event waits. */
   @Override
   public void onRolledBack(long height) {
-    pendingRollback =
-        new Timeline.Event(
-            System.currentTimeMillis(),
-            Timeline.Kind.ROLLED_BACK,
-            "This replica undid its blocks above height " + height + ".");
+    pendingRollbackHeight = height;
   }
 
   @Override

@@ -16,6 +16,10 @@ final class HeadlessBrowser {
 
   /** Returns null if Chromium is not installed. */
   static Path findExecutable() {
+    String configured = System.getenv("CHROMIUM");
+    if (configured != null) {
+      return Path.of(configured);
+    }
     return Stream.of(System.getenv("PATH").split(File.pathSeparator))
         .map(directory -> Path.of(directory, "chromium"))
         .filter(Files::isExecutable)

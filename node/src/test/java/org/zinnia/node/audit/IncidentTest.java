@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -108,6 +109,8 @@ class IncidentTest {
     assertThat(before.get("summary")).isEqualTo(new EditableBundle(bundle).manifest.get("summary"));
     assertThat(before.get("timeline").findValuesAsString("kind"))
         .containsSubsequence("DECIDED", "ROLLED_BACK", "WRITES_RESUMED");
+    assertThat(before.get("timeline").findValuesAsString("time")).map(Instant::parse).isSorted();
+    assertThat(before.get("write_pause_s").asDouble()).isPositive();
     assertThat(cluster.getJson(0, "/v1/incidents").at("/incidents/0/cause").asString())
         .isEqualTo("FORK");
   }
@@ -305,7 +308,7 @@ class IncidentTest {
   @Test
   void showsTheIncidentInABrowser() throws IOException, InterruptedException {
     Path browser = HeadlessBrowser.findExecutable();
-    assumeTrue(browser != null, "chromium is not in PATH");
+    assumeTrue(browser != null, "Chromium is not in PATH or CHROMIUM");
     waitForSummary();
 
     String page =
@@ -317,6 +320,7 @@ class IncidentTest {
     assertThat(page)
         .contains("Next action", "Checkpoint age", "2 proven faulty", "Incident 0: fork")
         .contains("Surviving branch", "Displaced branch", "signed both", "−8,999.98 EUR")
+        .contains("Now applied: 1.", "−15,000.00 EUR", "0:0 → 1:0", "0:1/4", "Writes paused for")
         .contains("Bank &lt;img src=x&gt;")
         .doesNotContain("<img src=\"x\"", "undefined", "NaN");
   }

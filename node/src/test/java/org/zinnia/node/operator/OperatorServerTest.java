@@ -26,6 +26,17 @@ class OperatorServerTest {
           new Route("POST", "/json", (_, body) -> Response.ofJson(200, Documents.parseJson(body))));
 
   @Test
+  void servesTheConsoleWhileTheReplicaLoads() throws IOException {
+    try (var server = OperatorServer.start("127.0.0.1:0", OperatorRoutes.createLoadingRoutes());
+        var page =
+            URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/")
+                .toURL()
+                .openStream()) {
+      assertThat(page).asString(StandardCharsets.UTF_8).contains("console/console.js");
+    }
+  }
+
+  @Test
   void reportsADownloadThatFailsBeforeOrAfterItsFirstByte()
       throws IOException, InterruptedException {
     Route route =

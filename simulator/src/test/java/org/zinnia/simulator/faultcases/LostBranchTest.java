@@ -34,6 +34,7 @@ class LostBranchTest {
 
     assertThat(script.getStatus(0).state()).isEqualTo(ReplicaState.CONFLICT);
     assertThat(script.getStatus(0).nextAction())
+        .startsWith("Keep this node running, and hold funds that are not final.")
         .contains("reports of banks [4, 6]", "stop the replicas of banks [4] and")
         .doesNotContain("waiver");
     script.getHost(4).crashReplica();

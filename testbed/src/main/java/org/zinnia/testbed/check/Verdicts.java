@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 
 /** How often each promise was tested and broken, with the first messages of each. */
 public final class Verdicts {
-  private static final int MAXIMUM_MESSAGE_COUNT = 10;
+  public static final int MAXIMUM_MESSAGE_COUNT = 10;
 
   private final long[] caseCounts = new long[Promise.values().length];
   private final long[] violationCounts = new long[Promise.values().length];

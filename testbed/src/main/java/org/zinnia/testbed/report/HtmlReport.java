@@ -3,6 +3,7 @@ package org.zinnia.testbed.report;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -39,7 +40,9 @@ final class HtmlReport {
           plots.renderLatency(),
           plots.renderStatus(),
           renderFigures(figures),
-          JsonReport.METHOD);
+          JsonReport.METHOD,
+          TextReport.describeOutage(figures),
+          renderSummary(figures));
     }
   }
 
@@ -51,7 +54,13 @@ final class HtmlReport {
         .replace("\"", "&quot;");
   }
 
-  private static String renderChecks(Verdicts verdicts) {
+  private static String renderSummary(JsonNode figures) {
+    List<String> lines = new ArrayList<>();
+    TextReport.addFigures(lines, figures);
+    return escapeText(String.join("\n", lines));
+  }
+
+  static String renderChecks(Verdicts verdicts) {
     StringBuilder rows = new StringBuilder();
     for (Promise promise : Promise.values()) {
       String verdict = verdicts.formatVerdict(promise);
@@ -60,6 +69,14 @@ final class HtmlReport {
               .filter(violation -> violation.promise() == promise)
               .map(violation -> "<div class='failed'>" + escapeText(violation.message()) + "</div>")
               .collect(Collectors.joining());
+      if (verdicts.getViolationCount(promise) > Verdicts.MAXIMUM_MESSAGE_COUNT) {
+        messages +=
+            String.format(
+                Locale.ROOT,
+                "<div>These are the first %d of %,d violations.</div>",
+                Verdicts.MAXIMUM_MESSAGE_COUNT,
+                verdicts.getViolationCount(promise));
+      }
       rows.append(
           String.format(
               Locale.ROOT,

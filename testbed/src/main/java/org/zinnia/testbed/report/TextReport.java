@@ -44,7 +44,17 @@ public final class TextReport {
     return lines;
   }
 
-  private static void addFigures(List<String> lines, JsonNode json) {
+  /** Returns a sentence on the longest outage of writes. */
+  static String describeOutage(JsonNode json) {
+    return "Writes were down for at most %s at a time."
+            .formatted(formatSeconds(json.path("longest_stall_s")))
+        + (json.path("recovery_s").isNumber()
+            ? " They resumed %s after the fork became visible."
+                .formatted(formatSeconds(json.path("recovery_s")))
+            : "");
+  }
+
+  static void addFigures(List<String> lines, JsonNode json) {
     JsonNode latency = json.path("latency_ms");
     lines.add(
         String.format(
@@ -84,7 +94,7 @@ public final class TextReport {
       lines.add(
           String.format(
               Locale.ROOT,
-              "Displaced: %,d kept, %,d replayed, %,d reverted with proof",
+              "Displaced: %,d kept, %,d replayed, %,d reverted with proof, of the receipts that gateways held",
               json.path("kept_count").asLong(),
               json.path("replayed_count").asLong(),
               json.path("reverted_count").asLong()));

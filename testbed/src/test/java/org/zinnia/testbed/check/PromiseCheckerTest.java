@@ -93,7 +93,7 @@ class PromiseCheckerTest {
             "violations");
     assertThat(runDirectory.resolve("report.html"))
         .content()
-        .contains("<svg")
+        .containsSubsequence("Writes were down for at most", "Transfers: ", "<h2>Promises", "<svg")
         .doesNotContain("NaN", "http");
     assertThat(runDirectory.resolve("reversals")).isNotEmptyDirectory();
     assertThat(new OfflineVerification(runDirectory, _ -> {}).verifyFiles()).isTrue();

@@ -1,0 +1,168 @@
+// This bank's payments that a fork changed. The list is expensive, so it is not polled.
+
+import { fetchJson } from "./api.js";
+import {
+  createElement,
+  createNote,
+  createPanel,
+  createRow,
+  createScrollable,
+  formatAmount,
+  formatConstant,
+  formatCount,
+  renderContent,
+} from "./dom.js";
+
+const REQUEST_TIMEOUT_MILLIS = 600000;
+const COLUMNS = ["Kind", "Net change", "Entry", "Accounts", "Before", "Now", "Reference"];
+const ACTIONS = {
+  NOW_APPLIED:
+    "It was rejected or cancelled, and the money has now moved. Check first whether it was paid again.",
+  REVERSED: "It was applied, and no longer is. Reverse the booking.",
+  NOT_EXECUTED:
+    "It was applied, and has no receipt now. It may still execute, so do not pay it again by other means.",
+  ADMINISTRATIVE: "An admin entry has another result. Check it, and repeat the command.",
+  NO_EFFECT: "No money moved. Cancel it if it has no receipt.",
+};
+
+let requestKey = null;
+
+function createPaymentRow(payment) {
+  const { kind, content } = payment;
+  const { operation } = content;
+  return createRow(
+    "td",
+    [
+      formatConstant(kind),
+      formatAmount(payment.net_change, payment.currency ?? "", payment.minor_digits ?? 0),
+      `${content.gateway_id}/${content.sequence}`,
+      operation.kind === "transfer"
+        ? `${operation.debit_account} → ${operation.credit_account}`
+        : operation.kind.replaceAll("_", " "),
+      formatConstant(payment.previous_outcome),
+      formatConstant(payment.current_outcome),
+      createElement("code", {}, operation.reference ?? ""),
+    ],
+    kind === "NOW_APPLIED" ? { class: "urgent" } : {},
+  );
+}
+
+function createDownloads(id, hasBookings) {
+  const createLink = (extension, text) =>
+    createElement(
+      "a",
+      {
+        href: `v1/incidents/${id}/reversals.${extension}`,
+        download: `changed-payments-${id}.${extension}`,
+      },
+      text,
+    );
+  return createElement(
+    "p",
+    { class: "downloads" },
+    createLink("csv", "Download CSV"),
+    hasBookings && createLink("xml", "Download camt.054"),
+    createLink("zip", "Download all, with proofs"),
+  );
+}
+
+function createList(id, { count, counts, payments, has_bookings: hasBookings }) {
+  if (count === 0) {
+    return [createElement("p", {}, "No payment of this bank has changed.")];
+  }
+  return [
+    createElement(
+      "ul",
+      { class: "kinds" },
+      Object.entries(ACTIONS)
+        .filter(([kind]) => counts[kind] > 0)
+        .map(([kind, action]) =>
+          createElement(
+            "li",
+            kind === "NOW_APPLIED" ? { class: "urgent" } : {},
+            createElement("strong", {}, `${formatConstant(kind)}: ${counts[kind]}. `),
+            action,
+          ),
+        ),
+    ),
+    createScrollable(
+      "Changed payments",
+      createElement(
+        "table",
+        { class: "payments" },
+        createElement("thead", {}, createRow("th", COLUMNS)),
+        createElement("tbody", {}, payments.map(createPaymentRow)),
+      ),
+    ),
+    createNote(
+      payments.length < count &&
+        `The table has the first ${payments.length} of ${formatCount(count, "row")}. `,
+      "This is the present state, so it omits an entry that has since executed with its old outcome.",
+    ),
+    createDownloads(id, hasBookings),
+  ];
+}
+
+function createSteps(id) {
+  const steps = [
+    ["Give the changed payments to payment operations."],
+    ["Present any receipt that is neither in the log nor listed: ", "zinnia evidence submit"],
+    ["Give the node and the gateways a new trust anchor: ", "zinnia trust export"],
+    ["Export the bundle for the auditor: ", `zinnia incident export ${id}`],
+    ["Start the readmission of the excluded banks."],
+  ];
+  return createPanel(
+    "Runbook: after an incident",
+    createElement(
+      "ol",
+      { class: "runbook" },
+      steps.map(([text, command]) =>
+        createElement("li", {}, text, command ? createElement("code", {}, command) : null),
+      ),
+    ),
+  );
+}
+
+function renderCard(id, inputs, createBody) {
+  renderContent("payments", [id, inputs], () => {
+    const button = createElement("button", { type: "button" }, "Reload");
+    button.addEventListener("click", () => void loadPayments(id, requestKey));
+    return [
+      createElement(
+        "div",
+        { class: "card-heading" },
+        createElement("h2", {}, `This bank's changed payments in incident ${id}`),
+        button,
+      ),
+      ...createBody(),
+      createSteps(id),
+    ];
+  });
+}
+
+async function loadPayments(id, key) {
+  renderCard(id, null, () => [createNote("Reading the displaced blocks.")]);
+  const result = await fetchJson(`v1/incidents/${id}/reversals`, REQUEST_TIMEOUT_MILLIS).catch(
+    (error) => ({ error: error.message }),
+  );
+  if (key === requestKey) {
+    renderCard(id, result, () =>
+      result.error
+        ? [createElement("p", { class: "abnormal" }, `The list is unavailable: ${result.error}.`)]
+        : createList(id, result),
+    );
+  }
+}
+
+/** Loads the list again only when the incident's summary changes. */
+export function renderPayments(incident, status) {
+  const hasList = incident?.cause === "FORK" && incident.summary !== null && status.bank !== null;
+  const key = hasList ? JSON.stringify([incident.id, incident.summary]) : null;
+  document.getElementById("payments").hidden = !hasList;
+  if (key !== requestKey) {
+    requestKey = key;
+    if (hasList) {
+      void loadPayments(incident.id, key);
+    }
+  }
+}
