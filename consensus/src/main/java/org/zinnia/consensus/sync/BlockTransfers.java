@@ -125,7 +125,7 @@ final class BlockTransfers {
         peer,
         response.firstId(),
         response.blocks().stream()
-            .map(block -> new Delivery(block.block(), () -> block, null))
+            .map(block -> new Delivery(block.block(), () -> requireWhole(block), null))
             .toList());
   }
 
@@ -172,6 +172,15 @@ final class BlockTransfers {
         .runInBackground(
             () -> verifyBlocks(history, List.copyOf(accepted.values())),
             verdict -> storeBlocks(peer, accepted, verdict));
+  }
+
+  /** Nothing authenticates the entry epochs of such a block, and execution reads them. */
+  private static FullBlock requireWhole(FullBlock block) {
+    InvalidDataException.require(
+        !block.isContentOnly(),
+        "the content-only block at height %d is not encoded as rows",
+        block.getHeader().height());
+    return block;
   }
 
   private boolean isUseful(BlockId id, Block block) {
