@@ -11,6 +11,7 @@ import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.AdminExecutor;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.replay.ReplayBlock;
+import org.zinnia.ledger.replay.ReplayIndex;
 import org.zinnia.ledger.replay.ReplayQueue;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.signature.SignatureVerdicts;
@@ -161,11 +162,20 @@ public final class Ledger {
 
   /** Like {@link #beginEpoch(EpochRecord, BlockSource)}, for a plan that may not be decided yet. */
   public void beginEpoch(ReplayPlan plan, BlockSource blocks) {
+    beginEpoch(plan, () -> replayQueue.beginEpoch(plan, blocks));
+  }
+
+  /** The same with an index that was built ahead. The ledger takes it over. */
+  public void beginEpoch(ReplayIndex index) {
+    beginEpoch(index.getPlan(), () -> replayQueue.beginEpoch(index));
+  }
+
+  private void beginEpoch(ReplayPlan plan, Runnable queueReplay) {
     if (plan.winner().height() != height) {
       throw new IllegalStateException(
           "height=" + height + " is not the winner's height " + plan.winner().height());
     }
-    replayQueue.beginEpoch(plan, blocks);
+    queueReplay.run();
     epoch++;
     lowestHeight = height;
   }

@@ -15,6 +15,7 @@ import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.replay.ReplayIndex;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -58,6 +59,7 @@ final class RecoveryPreview {
   private boolean isDecided;
   private @Nullable WinnerCopy winnerCopy;
   private @Nullable ReplayCopy replayCopy;
+  private @Nullable IndexBuilder indexBuilder;
   private boolean isBusy;
 
   RecoveryPreview(
@@ -99,6 +101,7 @@ final class RecoveryPreview {
     isDecided = false;
     winnerCopy = null;
     replayCopy = null;
+    indexBuilder = null;
   }
 
   /** Returns whether {@link #takeWinnerLedger} will return a ledger, unless a step fails. */
@@ -116,9 +119,9 @@ final class RecoveryPreview {
     return copy.ledger;
   }
 
-  /** Returns whether {@link #takeReplay} must wait for the running step. */
+  /** Returns whether {@link #takeReplay} must wait for a step, or for the index. */
   boolean isReplayBusy() {
-    return isBusy && hasDecidedReplay();
+    return hasDecidedReplay() && (isBusy || indexBuilder != null);
   }
 
   /** Ends the preview. Returns the decided replay if it has begun. */
@@ -130,6 +133,9 @@ final class RecoveryPreview {
 
   void runTasks() {
     ReplayPlan current = plan;
+    if (current != null) {
+      advanceIndex(current);
+    }
     if (current == null || isBusy) {
       return;
     }
@@ -137,8 +143,7 @@ final class RecoveryPreview {
       replayCopy = null;
     }
     if (replayCopy == null) {
-      Branch winner =
-          fetcher.getDownload(current.winner().computeId(), BankSet.EMPTY).pollHeaders();
+      Branch winner = pollWinner(current);
       if (winner != null) {
         advanceWinner(current, winner);
       }
@@ -150,6 +155,47 @@ final class RecoveryPreview {
 
   private boolean hasDecidedReplay() {
     return isDecided && replayCopy != null && replayCopy.getPlan().equals(plan);
+  }
+
+  private void advanceIndex(ReplayPlan current) {
+    if (indexBuilder != null && !indexBuilder.getPlan().equals(current)) {
+      indexBuilder = null;
+    }
+    WinnerCopy copy = winnerCopy;
+    if (replayCopy != null && replayCopy.getPlan().equals(current)) {
+      if (indexBuilder != null) {
+        indexBuilder.runTasks(current.winner().height());
+      }
+      return;
+    }
+    Branch winner = copy == null ? null : pollWinner(current);
+    if (copy == null || winner == null || !winner.contains(copy.tip)) {
+      return;
+    }
+    // Such an index reads the winner from the lowest fork, and an abandoned block's can be old.
+    if (indexBuilder == null
+        && current.displaced().stream()
+            .allMatch(segment -> segment.forkHeight() >= copy.baseId.height())
+        && pollDisplacedBlocks(current)) {
+      indexBuilder = new IndexBuilder(context.getEnvironment(), current, createSource(winner));
+    }
+    if (indexBuilder != null) {
+      indexBuilder.runTasks(copy.tip.height());
+    }
+  }
+
+  private @Nullable Branch pollWinner(ReplayPlan current) {
+    return fetcher.getDownload(current.winner().computeId(), BankSet.EMPTY).pollHeaders();
+  }
+
+  private boolean pollDisplacedBlocks(ReplayPlan current) {
+    return current.displaced().stream()
+        .allMatch(
+            segment -> fetcher.getDownload(segment.tip(), BankSet.EMPTY).pollBlocks() != null);
+  }
+
+  private BlockSource createSource(Branch winner) {
+    return new WinnerSource(new Branch(store, winner.forkHeight(), winner.suffix()));
   }
 
   private void advanceWinner(ReplayPlan current, Branch winner) {
@@ -166,10 +212,7 @@ final class RecoveryPreview {
       executeBlocks(copy, winner);
     } else {
       replayCopy =
-          new ReplayCopy(
-              current,
-              copyLedger(copy.ledger.takeSnapshot()),
-              new Branch(store, winner.forkHeight(), winner.suffix()));
+          new ReplayCopy(current, copyLedger(copy.ledger.takeSnapshot()), createSource(winner));
     }
   }
 
@@ -275,12 +318,13 @@ final class RecoveryPreview {
     copy.pollNewBlocks().forEach(executor::hashInBackground);
     boolean isReady =
         copy.hasBegun()
-            || copy.getPlan().displaced().stream()
-                .allMatch(
-                    segment ->
-                        fetcher.getDownload(segment.tip(), BankSet.EMPTY).pollBlocks() != null);
+            || (indexBuilder == null
+                ? pollDisplacedBlocks(copy.getPlan())
+                : indexBuilder.isFinished());
     if (isReady && copy.hasMoreWork()) {
-      runStep(copy::tryAdvance);
+      ReplayIndex index = indexBuilder == null ? null : indexBuilder.findCompleteIndex();
+      indexBuilder = null;
+      runStep(() -> copy.tryAdvance(index));
     }
   }
 

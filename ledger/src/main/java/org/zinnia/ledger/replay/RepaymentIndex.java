@@ -39,13 +39,15 @@ final class RepaymentIndex {
   private boolean isEntryIndexUsable = true;
 
   private final DisplacedBlocks blocks;
-  private final LedgerState state;
+
+  /** Null if the winner is not executed yet, so that any number may be used. */
+  private final @Nullable LedgerState state;
 
   private long resolvedWinnerHeight;
   private int resolvedBlockCount;
   private boolean isComplete;
 
-  RepaymentIndex(DisplacedBlocks blocks, LedgerState state) {
+  RepaymentIndex(DisplacedBlocks blocks, @Nullable LedgerState state) {
     this.blocks = blocks;
     this.state = state;
     appliedPayments = new PaymentTable(blocks.getHashSeed());
@@ -59,6 +61,11 @@ final class RepaymentIndex {
     return isComplete;
   }
 
+  /** Returns the height that a scan of the winner reads next, or 0 if none is needed. */
+  long getNextWinnerHeight() {
+    return needsWinner() ? resolvedWinnerHeight + 1 : 0;
+  }
+
   /** Takes each displaced block once, before the first {@link #indexNextBlock}. */
   void indexDisplacedBlock(FullBlock block) {
     block.visitResults(
@@ -66,7 +73,7 @@ final class RepaymentIndex {
           if (outcome != Outcome.APPLIED) {
             EntryId id = new EntryId(batch.getGatewayId(index), batch.getSequence(index));
             unresolvedIds.addEntry(id.gatewayId, id.sequence);
-            if (state.isUsed(id.gatewayId, id.sequence)) {
+            if (state != null && state.isUsed(id.gatewayId, id.sequence)) {
               usedIds.add(id);
             }
           }
@@ -99,9 +106,9 @@ final class RepaymentIndex {
    */
   @Nullable FullBlock indexNextBlock() {
     long unreadCount = blocks.getWinnerHeight() - resolvedWinnerHeight;
-    if (!usedIds.isEmpty() && unreadCount > 0) {
+    if (needsWinner()) {
       // One report can cite a block that forked at the start of the epoch.
-      if (isEntryIndexUsable && usedIds.size() < unreadCount) {
+      if (state != null && isEntryIndexUsable && usedIds.size() < unreadCount) {
         return resolveByEntryIndex(usedIds.getFirst());
       }
       FullBlock block = blocks.scanCommittedBlock(resolvedWinnerHeight + 1);
@@ -118,6 +125,11 @@ final class RepaymentIndex {
     appliedPayments.buildIndexes();
     isComplete = true;
     return null;
+  }
+
+  private boolean needsWinner() {
+    return !(state == null ? unresolvedIds.isEmpty() : usedIds.isEmpty())
+        && resolvedWinnerHeight < blocks.getWinnerHeight();
   }
 
   /** If the store's index does not lead to {@code id}, the winner is scanned instead. */

@@ -34,9 +34,7 @@ final class Replay {
       int deferredCount,
       boolean isFinished) {}
 
-  /** Reading a block costs as much as this many entries. */
-  private static final int BLOCK_COST = 64;
-
+  private final ReplayIndex replayIndex;
   private final DisplacedBlocks blocks;
   private final LedgerState state;
   private final BlockExecutor executor;
@@ -64,14 +62,15 @@ final class Replay {
    */
   private final @Nullable ReplayAuthority authority;
 
-  private int indexedBlockCount;
+  private boolean isIndexApplied;
 
   /** {@code state} must be that of the winner. */
-  Replay(DisplacedBlocks blocks, LedgerState state, BlockExecutor executor) {
-    this.blocks = blocks;
+  Replay(ReplayIndex replayIndex, LedgerState state, BlockExecutor executor) {
+    this.replayIndex = replayIndex;
+    blocks = replayIndex.getBlocks();
     this.state = state;
     this.executor = executor;
-    repaymentIndex = new RepaymentIndex(blocks, state);
+    repaymentIndex = replayIndex.getRepayments();
     authority =
         blocks.getRules() == RuleVersion.CURRENT
             ? new ReplayAuthority(blocks, state, executor)
@@ -86,7 +85,8 @@ final class Replay {
   }
 
   boolean isPrepared() {
-    return repaymentIndex.isComplete();
+    return replayIndex.isComplete()
+        && (authority == null || (isIndexApplied && authority.isComplete()));
   }
 
   /**
@@ -96,7 +96,7 @@ final class Replay {
   void indexBlocks(long entryCount) {
     for (long remainingCount = entryCount; remainingCount > 0 && !isPrepared(); ) {
       FullBlock block = indexNextBlock();
-      remainingCount -= BLOCK_COST + (block == null ? 0 : block.getOutcomes().length);
+      remainingCount -= ReplayIndex.BLOCK_COST + (block == null ? 0 : block.getOutcomes().length);
     }
   }
 
@@ -149,18 +149,15 @@ final class Replay {
   }
 
   private @Nullable FullBlock indexNextBlock() {
-    if (indexedBlockCount < blocks.getBlockCount()) {
-      FullBlock block = blocks.scanBlock(indexedBlockCount);
-      repaymentIndex.indexDisplacedBlock(block);
-      if (authority != null) {
-        authority.indexDisplacedBlock(indexedBlockCount, block);
-      }
-      indexedBlockCount++;
-      return block;
+    if (authority == null || !replayIndex.isComplete()) {
+      return replayIndex.indexNextBlock();
     }
-    return authority != null && !authority.isComplete()
-        ? authority.indexWinnerBlock()
-        : repaymentIndex.indexNextBlock();
+    if (isIndexApplied) {
+      return authority.indexWinnerBlock();
+    }
+    authority.applyIndex(replayIndex);
+    isIndexApplied = true;
+    return null;
   }
 
   private Outcome replayEntry(

@@ -7,7 +7,6 @@ import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
@@ -51,34 +50,22 @@ final class ReplayAuthority {
         .forEach(gateway -> attestedRevocations.add(gateway.getId()));
   }
 
-  /** Takes each displaced block once, in ascending order. */
-  void indexDisplacedBlock(int blockIndex, FullBlock block) {
-    DisplacedBlocks.Segment segment = blocks.getSegment(blockIndex);
-    boolean checksRevocations = segment.isCommitted() && !attestedRevocations.isEmpty();
-    byte[] outcomes = block.getOutcomes();
-    int position = 0;
-    for (Batch batch : block.batches()) {
-      for (int index = 0; index < batch.getEntryCount(); index++, position++) {
-        if (outcomes[position] != Outcome.APPLIED.getCode()) {
-          continue;
-        }
-        int gatewayId = batch.getGatewayId(index);
-        if (Ids.getGatewayIndex(gatewayId) == 0) {
-          branchKeys.addOperation(
-              ReplayBlock.createAddress(blockIndex, position),
-              gatewayId,
-              batch.getEntry(index).content().operation());
-        } else if (checksRevocations && attestedRevocations.contains(gatewayId)) {
-          lowestHeight =
-              Math.min(lowestHeight, Math.max(segment.forkHeight(), blocks.getAttestedHeight()));
-        }
-      }
+  /** Call this once, when {@code index} has all displaced blocks. */
+  void applyIndex(ReplayIndex index) {
+    index
+        .getKeyChanges()
+        .forEach(
+            change ->
+                branchKeys.addOperation(change.address(), change.adminId(), change.operation()));
+    for (int gatewayId : attestedRevocations) {
+      lowestHeight =
+          Math.min(
+              lowestHeight,
+              Math.max(index.findLowestForkHeight(gatewayId), blocks.getAttestedHeight()));
     }
   }
 
-  /**
-   * Valid after the last {@link #indexDisplacedBlock}. Usually no block of the winner is needed.
-   */
+  /** Valid after {@link #applyIndex}. Usually no block of the winner is needed. */
   boolean isComplete() {
     return unreadHeight == lowestHeight;
   }

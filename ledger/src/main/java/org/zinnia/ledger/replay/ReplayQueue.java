@@ -46,14 +46,17 @@ public final class ReplayQueue {
    * Throws {@link MissingBlockException}, and changes nothing, if a displaced header is missing.
    */
   public void beginEpoch(ReplayPlan plan, BlockSource source) {
-    RuleVersion rules = plan.rules();
-    DisplacedBlocks displaced = new DisplacedBlocks(plan, source);
+    beginEpoch(new ReplayIndex(plan, source, state));
+  }
+
+  public void beginEpoch(ReplayIndex index) {
+    RuleVersion rules = index.getPlan().rules();
     replays.removeIf(Replay::isFinished);
     approvalExpiringReplays.retainAll(replays);
     executedBlocks.clear();
     nextBlock = null;
-    if (displaced.getBlockCount() > 0) {
-      replays.add(new Replay(displaced, state, executor));
+    if (index.getBlocks().getBlockCount() > 0) {
+      replays.add(new Replay(index, state, executor));
     }
     if (rules == RuleVersion.CURRENT && replays.isEmpty()) {
       state.expireApprovals();

@@ -1,0 +1,148 @@
+package org.zinnia.ledger.replay;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.MissingBlockException;
+import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+
+/**
+ * What a replay must know of both branches before its first block. It depends only on their blocks,
+ * so it can be built on another thread while the winner executes.
+ */
+public final class ReplayIndex {
+  /** Reading a block costs as much as this many entries. */
+  static final int BLOCK_COST = 64;
+
+  /** An applied registration or rotation, at its {@link ReplayBlock} address. */
+  record KeyChange(long address, int adminId, Operation operation) {}
+
+  private final ReplayPlan plan;
+  private final DisplacedBlocks blocks;
+  private final RepaymentIndex repayments;
+  private final List<KeyChange> keyChanges = new ArrayList<>();
+
+  /** By gateway, the lowest fork of a commit-certified segment that applied one of its entries. */
+  private final Int2LongOpenHashMap lowestForkHeights = new Int2LongOpenHashMap();
+
+  private int indexedBlockCount;
+
+  /**
+   * Creates an index that reads every block of the winner above the lowest fork, if a displaced
+   * entry was rejected. Throws {@link MissingBlockException} if a displaced header is missing.
+   */
+  public ReplayIndex(ReplayPlan plan, BlockSource source) {
+    this(plan, source, null);
+  }
+
+  /** With {@code winnerState}, only the winner's blocks that used a rejected number are read. */
+  ReplayIndex(ReplayPlan plan, BlockSource source, @Nullable LedgerState winnerState) {
+    this.plan = plan;
+    blocks = new DisplacedBlocks(plan, source);
+    repayments = new RepaymentIndex(blocks, winnerState);
+    lowestForkHeights.defaultReturnValue(Long.MAX_VALUE);
+  }
+
+  public boolean isComplete() {
+    return repayments.isComplete();
+  }
+
+  /**
+   * Returns whether {@link #indexBlocks} has work without a winner's block above {@code height}.
+   */
+  public boolean hasWorkUpTo(long height) {
+    return !hasIndexedDisplacedBlocks()
+        || (!isComplete() && repayments.getNextWinnerHeight() <= height);
+  }
+
+  /**
+   * Reads blocks for about {@code entryCount} entries, and none of the winner above {@code height}.
+   */
+  public void indexBlocks(long entryCount, long height) {
+    for (long remainingCount = entryCount; remainingCount > 0 && hasWorkUpTo(height); ) {
+      FullBlock block = indexNextBlock();
+      remainingCount -= BLOCK_COST + (block == null ? 0 : block.getOutcomes().length);
+    }
+  }
+
+  public ReplayPlan getPlan() {
+    return plan;
+  }
+
+  DisplacedBlocks getBlocks() {
+    return blocks;
+  }
+
+  RepaymentIndex getRepayments() {
+    return repayments;
+  }
+
+  boolean hasIndexedDisplacedBlocks() {
+    return indexedBlockCount == blocks.getBlockCount();
+  }
+
+  List<KeyChange> getKeyChanges() {
+    return keyChanges;
+  }
+
+  /**
+   * Returns {@code Long.MAX_VALUE} if no commit-certified segment applied an entry of the gateway.
+   */
+  long findLowestForkHeight(int gatewayId) {
+    return lowestForkHeights.get(createKey(gatewayId));
+  }
+
+  /**
+   * Returns the block that it read, or null. After a {@link MissingBlockException}, the next call
+   * continues at that block.
+   */
+  @Nullable FullBlock indexNextBlock() {
+    if (hasIndexedDisplacedBlocks()) {
+      return repayments.indexNextBlock();
+    }
+    FullBlock block = blocks.scanBlock(indexedBlockCount);
+    repayments.indexDisplacedBlock(block);
+    indexAppliedEntries(indexedBlockCount++, block);
+    return block;
+  }
+
+  private void indexAppliedEntries(int blockIndex, FullBlock block) {
+    DisplacedBlocks.Segment segment = blocks.getSegment(blockIndex);
+    byte[] outcomes = block.getOutcomes();
+    int position = 0;
+    for (Batch batch : block.batches()) {
+      for (int index = 0; index < batch.getEntryCount(); index++, position++) {
+        if (outcomes[position] != Outcome.APPLIED.getCode()) {
+          continue;
+        }
+        int gatewayId = batch.getGatewayId(index);
+        int kind = batch.getOperationKind(index);
+        if (kind == Operation.REGISTER_GATEWAY || kind == Operation.ROTATE_ADMIN_KEY) {
+          keyChanges.add(
+              new KeyChange(
+                  ReplayBlock.createAddress(blockIndex, position),
+                  gatewayId,
+                  batch.getEntry(index).content().operation()));
+        } else if (segment.isCommitted()
+            && Ids.getGatewayIndex(gatewayId) != 0
+            && segment.forkHeight() < findLowestForkHeight(gatewayId)) {
+          lowestForkHeights.put(createKey(gatewayId), segment.forkHeight());
+        }
+      }
+    }
+  }
+
+  /** Banks choose the ids, but did not know the seed. The function is a bijection. */
+  private int createKey(int gatewayId) {
+    return HashCommon.murmurHash3(gatewayId + (int) blocks.getHashSeed());
+  }
+}
