@@ -16,6 +16,8 @@ its operator submits documents directly, so it skips `member ready`, `proposal s
 | `proposal submit` would refuse a waiver that names a fresh seat, because it asked the old address. | A seat also counts if most replicas reach it. | `TestbedCommandTest` |
 | Gateways presented only their newest receipt. If that outranks the winner, a proof needs the lost branch: 704 reverted transfers had no proof, and nobody was named. | They also present the lowest that a replica reports as conflicting. The oldest did not do: it is usually below the fork. | `TestbedCommandTest` |
 
+The same test showed that a late certificate of a lost branch kept a fresh seat's signature backfill open for good. Such a branch no longer counts as a gap.
+
 ## Signatures that a key change makes stale
 
 | Option | Result |

@@ -24,8 +24,16 @@ final class SignatureBackfill {
   private static final int STEP_BLOCK_COUNT = 256;
   private static final int MAXIMUM_BACKOFF_EXPONENT = 6;
 
-  /** The blocks from {@code id} down: to the committed chain, or along it. */
-  private record Walk(BlockId id, boolean isDisplaced, BankSet holders) {}
+  /**
+   * The blocks from {@code id} down: to the committed chain, or along it.
+   *
+   * @param mayBeLost whether no decision has them, so that no replica may hold them
+   */
+  private record Walk(BlockId id, boolean isDisplaced, BankSet holders, boolean mayBeLost) {
+    Walk(BlockId id, boolean isDisplaced, BankSet holders) {
+      this(id, isDisplaced, holders, false);
+    }
+  }
 
   private final ReplicaContext context;
   private final ChainStore store;
@@ -98,7 +106,7 @@ final class SignatureBackfill {
                           prefersVoters ? decision.findSigners(segment.tip()) : BankSet.EMPTY)));
     }
     LateCertificates.load(store::getDocument)
-        .forEach(late -> walks.add(new Walk(late.getBlockId(), true, BankSet.EMPTY)));
+        .forEach(late -> walks.add(new Walk(late.getBlockId(), true, BankSet.EMPTY, true)));
   }
 
   private void fillWindow() {
@@ -116,7 +124,7 @@ final class SignatureBackfill {
       BlockHeader header = store.getHeader(id);
       if (header == null) {
         // A repair or a download brings this block, and the next pass continues below it.
-        missingCount++;
+        missingCount += walk.mayBeLost ? 0 : 1;
         return;
       }
       if (!store.hasWholeBlock(id)) {
@@ -126,7 +134,7 @@ final class SignatureBackfill {
       }
       id = header.getParentId();
     }
-    walks.addFirst(new Walk(id, walk.isDisplaced, walk.holders));
+    walks.addFirst(new Walk(id, walk.isDisplaced, walk.holders, walk.mayBeLost));
   }
 
   private void finishPass() {
