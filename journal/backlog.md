@@ -53,15 +53,22 @@ feeds share trees with each other and with the lookups only through the block ca
 
 On 31 machines, with the fork of 60 s and 14 flooding:
 
-| | Writes resume | Backlog cleared | Receipts replaced |
-|---|---|---|---|
-| `reference`, before | 15.2 s | 40.7 s | |
-| `reference`, without the cache and the two corrections below | 10.1 and 9.6 s | 29.5 and 25.6 s | 32 and 26 s |
+| | Writes resume | Backlog cleared | Receipts replaced | Feeds current |
+|---|---|---|---|---|
+| `reference`, before | 15.2 s | 40.7 s | | |
+| `reference`, without the cache and the corrections below | 10.1 and 9.6 s | 29.5 and 25.6 s | 32 and 26 s | over 45 s in the first |
+| `reference`, without the last correction | 9.0 s | 26.6 s | 26 s | 43 s |
+| `heavy-loss`, version 0.1.0 | 15.9 s | 108 s | | |
+| `heavy-loss`, all changes | 8.7 s | 25.4 s | 26.3 s | 33.7 s |
 
-The earlier resumption is the replicas' gain, not this one's. The cluster drains about 100,000 entries a second, at 70 to 90% of its CPU, so the backlog clears about 1.5 outages after writes resume.
+The earlier resumption is the replicas' gain, not this one's. The cluster drains about 100,000 to 150,000 entries a second, at 70 to 90% of its CPU.
+In the last run the two best-served regions were clear 14 s after the heal. The region with one replica for six banks drained 12,000 to 33,000 a second, and stalled for 2 s
+about 11 s after writes resumed. The cause of that stall is not known; the client's limit of 9 s on repeated refusals fits its time. The busiest bank's feed spends most of its time on results trees, index lookups and decoding.
 
 ## Wrong guesses
 
 - An empty queue does not mean that the backlog is over. Europe, with six replicas for six banks, began its lookups while one replica served the six banks of another region. Now slow receipts also count.
 - A writable replica is not always a good one. Gateways returned to their own while it was still catching up, and timed out there. Now it must be near their last receipt's height.
+- A replica cannot see what its gateways have not sent. Lookups were answered while its gateways were 12 s behind. Now the client sends its entries first,
+  and the lookups wait for the intake thread. The stall above remained, so this was not its only cause.
 - Connecting early seemed to be the main loss for excluded banks. The distance mattered more, and a region with one remaining replica is now limited by that replica's uplink.
