@@ -26,6 +26,9 @@ public final class LinkProtocol {
   /** A path that loses one segment this often passes only short packets, or is far overloaded. */
   private static final int MAXIMUM_LOSS_COUNT = 10;
 
+  /** The probes of a path that is blocked take years to use this many packet numbers. */
+  private static final long MAXIMUM_NUMBER_GAP = 1L << 32;
+
   private static final long LOSSY_PATH_PAUSE_MICROS = 5_000_000;
 
   /** Deadlines other than those of pacing are rounded up to this, so that links share wake-ups. */
@@ -61,12 +64,13 @@ public final class LinkProtocol {
       byte[] sendSecret,
       byte[] receiveSecret,
       LinkOutput output,
-      long firstPacketNumber,
+      long skippedPacketCount,
       long nowMicros) {
     this.output = output;
     receiveCipher = new PacketCipher(receiveSecret);
-    path = new DatagramPath(firstPacketNumber, nowMicros);
-    writer = new PacketWriter(path, new PacketCipher(sendSecret), output);
+    PacketCipher sendCipher = new PacketCipher(sendSecret);
+    path = new DatagramPath(sendCipher.getFirstPacketNumber() + skippedPacketCount, nowMicros);
+    writer = new PacketWriter(path, sendCipher, output);
   }
 
   /** Returns false if the message is too long or the lane is full. The array must not change. */
@@ -103,12 +107,16 @@ public final class LinkProtocol {
         length >= PacketCipher.HEADER_LENGTH + PacketCipher.TAG_LENGTH
             && length <= MAXIMUM_DATAGRAM_LENGTH;
     long number = hasValidLength ? ByteBuffer.wrap(datagram).getLong() : -1;
-    if (number >= 0 && !acknowledger.replayWindow.isNew(number)) {
+    if (!isPlausibleNumber(number)) {
+      invalidCount++;
+      return false;
+    }
+    if (!acknowledger.replayWindow.isNew(number)) {
       replayedCount++;
       return false;
     }
     int packetLength =
-        number < 0 ? -1 : receiveCipher.decryptPacket(number, datagram, length, receivedPacket);
+        receiveCipher.decryptPacket(number, datagram, length, receivedPacket);
     if (packetLength < 0) {
       invalidCount++;
       return false;
@@ -176,6 +184,12 @@ public final class LinkProtocol {
         invalidCount,
         replayedCount,
         fallbackCount);
+  }
+
+  private boolean isPlausibleNumber(long number) {
+    long firstNumber = receiveCipher.getFirstPacketNumber();
+    long largestNumber = Math.max(firstNumber, acknowledger.replayWindow.getLargestNumber());
+    return number >= firstNumber && number - largestNumber <= MAXIMUM_NUMBER_GAP;
   }
 
   private SendStream getSendStream(Lane lane) {

@@ -29,7 +29,9 @@ public final class PacketCipher {
   private static final int KEY_LENGTH = 16;
   private static final int NONCE_LENGTH = 12;
   private static final byte[] KEY_LABEL = "zinnia datagram key".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] START_LABEL = "zinnia first packet".getBytes(StandardCharsets.US_ASCII);
 
+  private final long firstPacketNumber;
   private final SecretKey secret;
   private final Cipher cipher;
   private final ByteBuffer nonce = ByteBuffer.allocate(NONCE_LENGTH);
@@ -40,9 +42,21 @@ public final class PacketCipher {
     this.secret = new SecretKeySpec(secret, "Generic");
     try {
       cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      byte[] start =
+          KDF.getInstance("HKDF-SHA256")
+              .deriveData(HKDFParameterSpec.expandOnly(this.secret, START_LABEL, Long.BYTES));
+      firstPacketNumber = ByteBuffer.wrap(start).getLong() >>> (KEY_PHASE_SHIFT + 2) << KEY_PHASE_SHIFT;
     } catch (GeneralSecurityException exception) {
-      throw new IllegalStateException("the JDK lacks AES-GCM", exception);
+      throw new IllegalStateException("the JDK lacks AES-GCM or HKDF", exception);
     }
+  }
+
+  /**
+   * Returns the start of a key's range below 2^62. A sender that cannot observe the path cannot
+   * guess it, so its forgeries are dropped without a key derivation or a decryption.
+   */
+  long getFirstPacketNumber() {
+    return firstPacketNumber;
   }
 
   /** Returns the length of the datagram. A packet number must be used only once. */

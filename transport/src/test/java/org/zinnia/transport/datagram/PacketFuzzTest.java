@@ -88,7 +88,7 @@ class PacketFuzzTest {
           mutatePacket(plaintext, decryptor.decryptPacket(number, datagram, length, plaintext));
       byte[] mutated = new byte[length];
       long mutatedNumber =
-          random.nextInt(5_000) == 0 ? random.nextLong(number + 1, Long.MAX_VALUE) : number;
+          random.nextInt(5_000) == 0 ? number + random.nextLong(1, 1L << 33) : number;
       int mutatedLength = encryptor.encryptPacket(mutatedNumber, packet, packet.length, mutated);
       if (random.nextInt(15) > 0) {
         network.schedule(

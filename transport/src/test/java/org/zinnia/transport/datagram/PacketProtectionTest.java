@@ -45,6 +45,18 @@ class PacketProtectionTest {
   }
 
   @Test
+  void derivesTheFirstPacketNumberFromTheSecret() throws GeneralSecurityException {
+    byte[] secret = new byte[PacketCipher.SECRET_LENGTH];
+    new Random(1).nextBytes(secret);
+    var mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec(secret, "HmacSHA256"));
+    mac.update("zinnia first packet".getBytes(StandardCharsets.US_ASCII));
+    long bits = ByteBuffer.wrap(mac.doFinal(new byte[] {1})).getLong();
+
+    assertThat(new PacketCipher(secret).getFirstPacketNumber()).isEqualTo(bits >>> 24 << 22);
+  }
+
+  @Test
   void acceptsEachRecentPacketNumberExactlyOnce() {
     var window = new ReplayWindow();
     var added = new HashSet<Long>();

@@ -42,14 +42,14 @@ final class SimulatedLink {
     this(network, roundTripMillis, 0);
   }
 
-  SimulatedLink(SimulatedNetwork network, long roundTripMillis, long firstPacketNumber) {
+  SimulatedLink(SimulatedNetwork network, long roundTripMillis, long skippedPacketCount) {
     this.network = network;
     byte[] firstSecret = new byte[PacketCipher.SECRET_LENGTH];
     byte[] secondSecret = new byte[PacketCipher.SECRET_LENGTH];
     network.random.nextBytes(firstSecret);
     network.random.nextBytes(secondSecret);
-    first = new End(firstSecret, secondSecret, firstPacketNumber);
-    second = new End(secondSecret, firstSecret, firstPacketNumber);
+    first = new End(firstSecret, secondSecret, skippedPacketCount);
+    second = new End(secondSecret, firstSecret, skippedPacketCount);
     first.peer = second;
     second.peer = first;
     configurePaths(path -> path.delayMicros = roundTripMillis * 500);
@@ -75,9 +75,9 @@ final class SimulatedLink {
     private int unsentStreamBytes;
     private long streamArrivalMicros;
 
-    private End(byte[] sendSecret, byte[] receiveSecret, long firstPacketNumber) {
+    private End(byte[] sendSecret, byte[] receiveSecret, long skippedPacketCount) {
       protocol =
-          new LinkProtocol(sendSecret, receiveSecret, this, firstPacketNumber, network.nowMicros);
+          new LinkProtocol(sendSecret, receiveSecret, this, skippedPacketCount, network.nowMicros);
       Arrays.stream(Lane.values()).forEach(lane -> deliveries.put(lane, new ArrayList<>()));
     }
 
