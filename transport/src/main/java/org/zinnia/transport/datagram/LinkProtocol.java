@@ -23,9 +23,6 @@ public final class LinkProtocol {
   public static final int MAXIMUM_DATAGRAM_LENGTH =
       PacketCipher.HEADER_LENGTH + Frames.MAXIMUM_PACKET_LENGTH + PacketCipher.TAG_LENGTH;
 
-  /** A path that loses one segment this often passes only short packets, or is far overloaded. */
-  private static final int MAXIMUM_LOSS_COUNT = 10;
-
   /** The probes of a path that is blocked take years to use this many packet numbers. */
   private static final long MAXIMUM_NUMBER_GAP = 1L << 32;
 
@@ -246,7 +243,7 @@ public final class LinkProtocol {
       lossThresholdMicros =
           path.recordAcknowledgement(largestNumber, receivedCount, delayMicros, nowMicros);
       if (path.isUsable() && !wasUsable) {
-        sendStreams.forEach(SendStream::restartTransmission);
+        sendStreams.forEach(stream -> stream.restartTransmission(true));
       }
     }
     for (SendStream stream : sendStreams) {
@@ -260,11 +257,11 @@ public final class LinkProtocol {
     }
     boolean isLossy = false;
     for (SendStream stream : sendStreams) {
-      isLossy |= stream.getMaximumLossCount() >= MAXIMUM_LOSS_COUNT;
+      isLossy |= stream.hasExcessiveLoss();
     }
     if (path.updateSilence(nowMicros) || isLossy) {
       path.abandonPath(nowMicros + (isLossy ? LOSSY_PATH_PAUSE_MICROS : 0));
-      sendStreams.forEach(SendStream::restartTransmission);
+      sendStreams.forEach(stream -> stream.restartTransmission(false));
       // The last acknowledgement over UDP may have been lost, and with it a window update.
       acknowledger.recordWindowUpdate(nowMicros);
       fallbackCount++;

@@ -29,6 +29,14 @@ public final class SendStream {
   private static final long BACKLOG_MICROS = 300_000;
   private static final long STALL_MICROS = 700_000;
 
+  /** A path that loses one segment this often passes only short packets, or is far overloaded. */
+  private static final int MAXIMUM_LOSS_COUNT = 10;
+
+  /** Each new segment pays for this many retransmissions over UDP, which a peer can provoke. */
+  private static final int CREDIT_PER_SEGMENT = 3;
+
+  private static final int MINIMUM_CREDIT = 256;
+
   private static final class Segment {
     final long sequence;
     final byte[] symbol;
@@ -62,6 +70,7 @@ public final class SendStream {
   private int pendingParityCount;
   private int parityIndex;
   private int maximumLossCount;
+  private int retransmissionCredit = MINIMUM_CREDIT;
   private long redundantFrameCount;
   private long retransmissionCount;
 
@@ -101,6 +110,8 @@ public final class SendStream {
       segment = new Segment(nextSequence, queue.takeSymbol());
       segments[getSlot(nextSequence++)] = segment;
       newSegmentMicros = nowMicros;
+      retransmissionCredit =
+          Math.min(retransmissionCredit + CREDIT_PER_SEGMENT, CREDIT_PER_SEGMENT * segments.length);
       backlogStartMicros =
           hasNewSegment() ? Math.min(backlogStartMicros, nowMicros) : Long.MAX_VALUE;
       if (lane != Lane.CONTROL) {
@@ -179,7 +190,11 @@ public final class SendStream {
   }
 
   /** Queues every unacknowledged segment again, for another path. */
-  public void restartTransmission() {
+  public void restartTransmission(boolean isDatagramPath) {
+    retransmissionCredit =
+        isDatagramPath
+            ? retransmissionCredit - (int) (nextSequence - firstUnacknowledged)
+            : Math.max(retransmissionCredit, MINIMUM_CREDIT);
     retransmissions.clear();
     firstRepeats.clear();
     secondRepeats.clear();
@@ -204,9 +219,9 @@ public final class SendStream {
     return firstUnacknowledged < nextSequence;
   }
 
-  /** Returns the most times that one segment was lost since {@link #restartTransmission}. */
-  public int getMaximumLossCount() {
-    return maximumLossCount;
+  /** Returns whether UDP loses too much to be used, or the peer claims that. */
+  public boolean hasExcessiveLoss() {
+    return maximumLossCount >= MAXIMUM_LOSS_COUNT || retransmissionCredit < 0;
   }
 
   public long getQueuedBytes() {
@@ -314,6 +329,7 @@ public final class SendStream {
   private void detectLoss(Segment segment, long lossThresholdMicros) {
     if (!segment.isQueued && segment.sentMicros < lossThresholdMicros) {
       segment.isQueued = true;
+      retransmissionCredit--;
       maximumLossCount = Math.max(maximumLossCount, ++segment.lossCount);
       retransmissions.add(segment);
     }
