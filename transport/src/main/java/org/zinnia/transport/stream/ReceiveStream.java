@@ -56,6 +56,9 @@ public final class ReceiveStream {
     requireInWindow(sequence + 1, length);
     byte[] symbol = new byte[length];
     input.position(input.position() - Symbols.HEADER_LENGTH).get(symbol);
+    if (!Symbols.hasValidLength(symbol)) {
+      throw new InvalidDataException("a segment of length=" + length + " does not end its record");
+    }
     if (isMissing(sequence)) {
       parityCredit = Math.min(parityCredit + length, MAXIMUM_PARITY_CREDIT);
       storeSymbol(sequence, symbol);
@@ -179,9 +182,10 @@ public final class ReceiveStream {
   private void storeSolutions(List<ParityDecoder.Solution> solutions) {
     for (ParityDecoder.Solution solution : solutions) {
       int length = Symbols.getLength(ByteBuffer.wrap(solution.paddedSymbol()).getShort());
-      if (isMissing(solution.sequence()) && length <= Symbols.MAXIMUM_LENGTH) {
+      byte[] symbol = Arrays.copyOf(solution.paddedSymbol(), length);
+      if (isMissing(solution.sequence()) && Symbols.hasValidLength(symbol)) {
         recoveredCount++;
-        storeSymbol(solution.sequence(), Arrays.copyOf(solution.paddedSymbol(), length));
+        storeSymbol(solution.sequence(), symbol);
       }
     }
   }
@@ -214,11 +218,16 @@ public final class ReceiveStream {
     }
   }
 
-  /** Returns the nearest segment with {@code flag} in a direction, or -1 if a gap comes first. */
+  /**
+   * Returns the nearest segment with {@code flag} in a direction, or -1 if a gap or another record
+   * comes first.
+   */
   private long findBoundary(long start, int step, int flag) {
     for (int distance = 0; distance < MAXIMUM_UNORDERED_SEGMENT_COUNT; distance++) {
       long sequence = start + (long) step * distance;
-      if (isMissing(sequence) || isAssembled[getSlot(sequence)]) {
+      if (isMissing(sequence)
+          || isAssembled[getSlot(sequence)]
+          || (sequence < start && hasFlag(sequence, Symbols.END))) {
         return -1;
       }
       if (hasFlag(sequence, flag)) {

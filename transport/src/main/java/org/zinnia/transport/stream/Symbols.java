@@ -29,6 +29,11 @@ public final class Symbols {
     return ((symbol[0] << 8) & flag) != 0;
   }
 
+  /** Only the last symbol of a record may be short, so that a record's cost follows its bytes. */
+  static boolean hasValidLength(byte[] symbol) {
+    return symbol.length == MAXIMUM_LENGTH || (symbol.length < MAXIMUM_LENGTH && hasFlag(symbol, END));
+  }
+
   /** Returns the slot count of a ring of segments: a power of two that fits the longest message. */
   static int getRingCapacity(Lane lane) {
     return lane.limitBytes >> 10;
