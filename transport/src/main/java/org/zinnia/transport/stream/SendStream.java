@@ -37,6 +37,9 @@ public final class SendStream {
 
   private static final int MINIMUM_CREDIT = 256;
 
+  /** A search can cover a whole window, so the threshold must advance this far before another. */
+  private static final long LOSS_SEARCH_STEP_MICROS = 4_000;
+
   private static final class Segment {
     final long sequence;
     final byte[] symbol;
@@ -69,6 +72,7 @@ public final class SendStream {
   private long groupStart;
   private int pendingParityCount;
   private int parityIndex;
+  private long nextSearchThresholdMicros = Long.MIN_VALUE + 1;
   private int maximumLossCount;
   private int retransmissionCredit = MINIMUM_CREDIT;
   private long redundantFrameCount;
@@ -175,8 +179,17 @@ public final class SendStream {
       segments[getSlot(firstUnacknowledged)] = null;
     }
     limitSequence = Math.max(limitSequence, firstMissing + windowLength);
+    int runsLength = 2 * (countField & ~Frames.TRUNCATED);
+    if (runsLength > input.remaining()) {
+      throw new InvalidDataException("runs of length=" + runsLength + " exceed the packet");
+    }
+    if (lossThresholdMicros < nextSearchThresholdMicros) {
+      input.position(input.position() + runsLength);
+      return;
+    }
+    nextSearchThresholdMicros = lossThresholdMicros + LOSS_SEARCH_STEP_MICROS;
     long sequence = firstMissing;
-    for (int pair = 0; pair < (countField & ~Frames.TRUNCATED); pair++) {
+    for (int pair = 0; pair < runsLength / 2; pair++) {
       long missingEnd = sequence + Byte.toUnsignedInt(input.get());
       sequence = Math.max(sequence, firstUnacknowledged);
       for (; sequence < Math.min(missingEnd, nextSequence); sequence++) {
