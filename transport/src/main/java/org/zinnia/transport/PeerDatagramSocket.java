@@ -1,5 +1,7 @@
 package org.zinnia.transport;
 
+import java.util.Set;
+import io.netty.channel.unix.Errors;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -42,6 +44,10 @@ final class PeerDatagramSocket {
   private static final int MAXIMUM_DATAGRAMS_PER_POLL = 192;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 192 << 10);
+
+  /** EIO, EINVAL and EMSGSIZE, with which Linux refuses a group of datagrams. */
+  private static final Set<Integer> SEGMENTATION_ERRORS = Set.of(5, 22, 90);
+
   private static final ThrottledLog LOG = new ThrottledLog(PeerDatagramSocket.class);
 
   interface Listener {
@@ -142,6 +148,12 @@ final class PeerDatagramSocket {
     }
   }
 
+  /** An ICMP error, which anybody can spoof, also fails a write, but with another number. */
+  static boolean isSegmentationRefused(Throwable cause) {
+    return cause instanceof Errors.NativeIoException exception
+        && SEGMENTATION_ERRORS.contains(-exception.expectedErr());
+  }
+
   private final class Handler extends SimpleChannelInboundHandler<DatagramPacket> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
@@ -168,7 +180,7 @@ final class PeerDatagramSocket {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (!(cause instanceof IOException)) {
         LOG.atWarn().setCause(cause).log("cannot process a datagram");
-      } else if (writer != null && !(cause instanceof PortUnreachableException)) {
+      } else if (writer != null && isSegmentationRefused(cause)) {
         writer.disableSegmentation();
       }
     }
