@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.io.DeadlineTimer;
@@ -40,12 +41,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   final int bank;
   final boolean isDialer;
   final Channel channel;
+  final InetSocketAddress remoteDatagramAddress;
   final SendBacklog backlog = new SendBacklog();
 
   private final TransportSetup setup;
   private final Preface localPreface;
   private final FrameReceiver<?> receiver;
   private final BiConsumer<Connection, Boolean> onPathChanged;
+  private final Predicate<Connection> ownsDatagramAddress;
   private final LinkProtocol link;
   private final PacketStream stream;
   private final PeerDatagramSocket datagramSocket;
@@ -67,7 +70,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       int bank,
       int remotePort,
       FrameReceiver<?> receiver,
-      BiConsumer<Connection, Boolean> onPathChanged) {
+      BiConsumer<Connection, Boolean> onPathChanged,
+      Predicate<Connection> ownsDatagramAddress) {
+    this.ownsDatagramAddress = ownsDatagramAddress;
     this.onPathChanged = onPathChanged;
     this.setup = setup;
     this.bank = bank;
@@ -83,11 +88,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             this,
             MonotonicClock.getMicros());
     stream = new PacketStream(channel, this::onWritable);
+    remoteDatagramAddress = replacePort((InetSocketAddress) channel.remoteAddress(), remotePort);
     datagramSocket =
         new PeerDatagramSocket(
             channel.eventLoop(),
             replacePort((InetSocketAddress) channel.localAddress(), localPreface.getDatagramPort()),
-            replacePort((InetSocketAddress) channel.remoteAddress(), remotePort),
+            remoteDatagramAddress,
             datagramChannel -> setup.socketHook().initializeChannel(peer, datagramChannel),
             this);
     sendTimer = new DeadlineTimer(channel.eventLoop(), this::sendPackets);
@@ -257,7 +263,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             .eventLoop()
             .scheduleWithFixedDelay(
                 this::handleTick, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
-    datagramSocket.ensureOpen();
+    updateDatagramSocket();
     onReadComplete();
   }
 
@@ -274,10 +280,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     if (stream.isWritable()) {
       stream.writePacket(new byte[0], 0);
     }
-    datagramSocket.ensureOpen();
+    updateDatagramSocket();
     // Throttling ends by itself, and a quarantine when the seat gets a new replica key.
     onReadComplete();
     statistics = link.createStatistics();
+  }
+
+  private void updateDatagramSocket() {
+    if (ownsDatagramAddress.test(this)) {
+      datagramSocket.ensureOpen();
+    } else {
+      datagramSocket.close();
+    }
   }
 
   private void closeWithWarning(String reason) {

@@ -238,6 +238,21 @@ public final class PeerTransport implements TransportStatus {
     return connections.get(connection.peer) == connection;
   }
 
+  /**
+   * Peers behind one address translation can name the same UDP address, and the kernel would give
+   * all datagrams from it to one socket. So only one connection opens a socket, a seat's if there
+   * is one. Any thread.
+   */
+  private boolean ownsDatagramAddress(Connection connection) {
+    Map<PublicKey, String> seatAddresses = directory.getAddresses();
+    Comparator<PublicKey> precedence =
+        Comparator.<PublicKey, Boolean>comparing(key -> !seatAddresses.containsKey(key))
+            .thenComparing(Comparator.naturalOrder());
+    return connections.values().stream()
+        .filter(other -> other.remoteDatagramAddress.equals(connection.remoteDatagramAddress))
+        .noneMatch(other -> precedence.compare(other.peer, connection.peer) < 0);
+  }
+
   private boolean exceedsObserverLimit(Connection connection) {
     if (directory.findBank(connection.peer) != null || connections.containsKey(connection.peer)) {
       return false;
@@ -278,7 +293,8 @@ public final class PeerTransport implements TransportStatus {
               directory.verifyIdentity(result.identity()),
               selectRemotePort(result),
               Objects.requireNonNull(receivers.get(channel.eventLoop())),
-              (changed, isUp) -> runOnCore(() -> reportPath(changed, isUp)));
+              (changed, isUp) -> runOnCore(() -> reportPath(changed, isUp)),
+              PeerTransport.this::ownsDatagramAddress);
       setup.socketHook().initializeChannel(key, channel);
       channel.pipeline().addLast(PacketStream.createDecoder(), connection);
       runOnCore(() -> addConnection(connection));

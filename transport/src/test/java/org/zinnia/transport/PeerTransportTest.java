@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.transport.TestEndpoint.waitUntil;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.unix.Errors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -175,6 +180,51 @@ class PeerTransportTest {
         });
 
     assertThat(receiver.takeMessages(30_001)).hasSize(30_001);
+  }
+
+  /** The observer is behind the seat's address translation, and listens on the same port number. */
+  @Test
+  void keepsTheUdpPathOfASeatWhoseAddressAnObserverShares() throws IOException {
+    var keys = TestBank.generate();
+    String address = banks.get(1).peerAddress().replace("127.0.0.1", "127.0.0.2");
+    var standby = new TestBank(keys.adminKey(), keys.replicaKey(), keys.transportKey(), address);
+    var observer =
+        startEndpoint(
+            genesis, standby, banks.get(1).signObserver(standby, genesis.computeChainId()), 0);
+    observer.isReachable = false;
+    observer.opensUdpSockets = false;
+    var member = startMember(0, 0);
+    var seat = startMember(1, 0);
+    member.waitForDatagramPath(seat);
+
+    observer.isReachable = true;
+    member.waitForPeer(observer);
+    member.sendMessages(observer, Lane.CONTROL, createNumbers(1));
+
+    assertThat(observer.takeMessages(1)).isEqualTo(createNumbers(1));
+    assertThat(member.udpSocketPeers).containsExactly(seat.key);
+  }
+
+  /** The numbers are those of EIO, ECONNREFUSED and EHOSTUNREACH. */
+  @ParameterizedTest
+  @CsvSource({"5,true", "111,false", "113,false"})
+  void disablesSegmentationOnlyIfTheKernelRefusesIt(int errorNumber, boolean expected) {
+    Epoll.ensureAvailability();
+    var error = Errors.newIOException("sendmmsg", -errorNumber);
+    assertThat(PeerDatagramSocket.isSegmentationRefused(error)).isEqualTo(expected);
+  }
+
+  @Test
+  void readsPacketsFromAStreamOfSingleBytes() {
+    var channel = new EmbeddedChannel(PacketStream.createDecoder());
+    for (byte value : new byte[] {0, 2, 7, 8, 0, 0, 0, 1, 9}) {
+      channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {value}));
+    }
+
+    assertThat(channel.inboundMessages())
+        .map(packet -> ByteBufUtil.hexDump((ByteBuf) packet))
+        .containsExactly("0708", "", "09");
+    channel.finishAndReleaseAll();
   }
 
   @Test

@@ -49,9 +49,11 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
   final Set<PublicKey> connectedPeers = ConcurrentHashMap.newKeySet();
   final Set<PublicKey> datagramPeers = ConcurrentHashMap.newKeySet();
   final Set<PublicKey> pausedPeers = ConcurrentHashMap.newKeySet();
+  final Set<PublicKey> udpSocketPeers = ConcurrentHashMap.newKeySet();
   final AtomicInteger decodedCount = new AtomicInteger();
   volatile boolean isReachable = true;
   volatile boolean isUdpBlocked;
+  volatile boolean opensUdpSockets = true;
   volatile boolean recordsMessages = true;
 
   /** The most recently authenticated TLS channel. */
@@ -182,6 +184,10 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
     boolean isDatagram = channel instanceof DatagramChannel;
     if (!isDatagram) {
       streamChannel = channel;
+    } else if (opensUdpSockets) {
+      udpSocketPeers.add(peer);
+    } else {
+      channel.close();
     }
     channel
         .pipeline()

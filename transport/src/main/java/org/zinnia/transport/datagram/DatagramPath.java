@@ -19,7 +19,10 @@ final class DatagramPath {
   /** An unacknowledged probe is forgotten after this time, which bounds the list of packets. */
   private static final long PROBE_RETENTION_MICROS = 10_000_000;
 
-  /** Over twice what the lanes' windows hold. Only a peer that withholds acknowledgements reaches it. */
+  /**
+   * Over twice what the lanes' windows hold. Only a peer that withholds acknowledgements reaches
+   * it.
+   */
   private static final int MAXIMUM_UNACKNOWLEDGED_COUNT = 1 << 17;
 
   private record SentPacket(long number, long sentMicros, int byteCount, int bulkByteCount) {}
@@ -127,12 +130,15 @@ final class DatagramPath {
         : NO_LOSS_THRESHOLD;
   }
 
-  /** Returns whether acknowledgements have stopped, or are far behind. A pause of this process does not count. */
+  /**
+   * Returns whether acknowledgements have stopped, or are far behind. A pause of this process does
+   * not count.
+   */
   boolean updateSilence(long nowMicros) {
     silentMicros += Math.min(nowMicros - silenceUpdateMicros, MAXIMUM_PING_INTERVAL_MICROS);
     silenceUpdateMicros = nowMicros;
     return silentMicros > SILENCE_TIMEOUT_MICROS + roundTrip.getSmoothedMicros()
- || sentPackets.size() > MAXIMUM_UNACKNOWLEDGED_COUNT;
+        || sentPackets.size() > MAXIMUM_UNACKNOWLEDGED_COUNT;
   }
 
   /** Makes the path unusable until a probe that is sent from {@code resumeMicros} on succeeds. */

@@ -112,8 +112,7 @@ public final class LinkProtocol {
       replayedCount++;
       return false;
     }
-    int packetLength =
-        receiveCipher.decryptPacket(number, datagram, length, receivedPacket);
+    int packetLength = receiveCipher.decryptPacket(number, datagram, length, receivedPacket);
     if (packetLength < 0) {
       invalidCount++;
       return false;

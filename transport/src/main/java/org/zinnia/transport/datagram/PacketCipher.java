@@ -29,7 +29,8 @@ public final class PacketCipher {
   private static final int KEY_LENGTH = 16;
   private static final int NONCE_LENGTH = 12;
   private static final byte[] KEY_LABEL = "zinnia datagram key".getBytes(StandardCharsets.US_ASCII);
-  private static final byte[] START_LABEL = "zinnia first packet".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] START_LABEL =
+      "zinnia first packet".getBytes(StandardCharsets.US_ASCII);
 
   private final long firstPacketNumber;
   private final SecretKey secret;
@@ -45,7 +46,8 @@ public final class PacketCipher {
       byte[] start =
           KDF.getInstance("HKDF-SHA256")
               .deriveData(HKDFParameterSpec.expandOnly(this.secret, START_LABEL, Long.BYTES));
-      firstPacketNumber = ByteBuffer.wrap(start).getLong() >>> (KEY_PHASE_SHIFT + 2) << KEY_PHASE_SHIFT;
+      firstPacketNumber =
+          ByteBuffer.wrap(start).getLong() >>> (KEY_PHASE_SHIFT + 2) << KEY_PHASE_SHIFT;
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException("the JDK lacks AES-GCM or HKDF", exception);
     }

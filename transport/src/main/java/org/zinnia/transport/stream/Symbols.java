@@ -31,7 +31,8 @@ public final class Symbols {
 
   /** Only the last symbol of a record may be short, so that a record's cost follows its bytes. */
   static boolean hasValidLength(byte[] symbol) {
-    return symbol.length == MAXIMUM_LENGTH || (symbol.length < MAXIMUM_LENGTH && hasFlag(symbol, END));
+    return symbol.length == MAXIMUM_LENGTH
+        || (symbol.length < MAXIMUM_LENGTH && hasFlag(symbol, END));
   }
 
   /** Returns the slot count of a ring of segments: a power of two that fits the longest message. */

@@ -111,7 +111,9 @@ class FaultyPeerTest implements LinkOutput {
     protocol.receiveStreamPacket(packet.clear(), nowMicros);
   }
 
-  /** Claims that no packet was lost, and that {@code runCount} runs of bulk segments are missing. */
+  /**
+   * Claims that no packet was lost, and that {@code runCount} runs of bulk segments are missing.
+   */
   private void acknowledgePacket(long number, int runCount) {
     ByteBuffer packet =
         ByteBuffer.allocate(Frames.MAXIMUM_PACKET_LENGTH)
