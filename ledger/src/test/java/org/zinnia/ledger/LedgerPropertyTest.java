@@ -13,7 +13,9 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.zinnia.ledger.api.GatewayState;
+import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.replay.ReplayIndex;
 import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.crypto.Signature;
@@ -81,7 +83,10 @@ class LedgerPropertyTest {
     assertThat(chain.getStateRoot()).isEqualTo(roots.getFirst());
   }
 
-  /** The follower takes another route to the same chain: a restart, and no undo. */
+  /**
+   * The follower takes another route to the same chain: a restart, no undo, some content-only
+   * blocks, and some replay indexes that are built ahead.
+   */
   @Property(tries = 300)
   void reachesTheSameRootFromASnapshotAcrossInterruptedReplays(@ForAll long seed) {
     var random = new Random(seed);
@@ -98,7 +103,15 @@ class LedgerPropertyTest {
       }
       executeRandomBlocks(random, chain);
       followChain(follower, chain);
-      follower.beginEpoch(chain.beginEpoch(segments), chain.rules, chain);
+      var plan = ReplayPlan.of(chain.beginEpoch(segments), chain.rules);
+      if (random.nextBoolean()) {
+        follower.beginEpoch(plan, chain);
+      } else {
+        var index = new ReplayIndex(plan, chain);
+        index.indexBlocks(Long.MAX_VALUE, plan.winner().height());
+        assertThat(index.isComplete()).isTrue();
+        follower.beginEpoch(index);
+      }
     }
     chain.finishReplay();
     followChain(follower, chain);
@@ -130,7 +143,9 @@ class LedgerPropertyTest {
 
   private static void followChain(Ledger follower, TestChain chain) {
     while (follower.getHeight() < chain.ledger.getHeight()) {
-      FullBlock block = chain.chain.get((int) follower.getHeight() + 1);
+      FullBlock whole = chain.chain.get((int) follower.getHeight() + 1);
+      FullBlock block =
+          follower.isReplaying() || follower.getHeight() % 2 == 0 ? whole : whole.retainResults();
       assertThat(follower.executeCertified(block)).isEqualTo(block.getOutcomes());
     }
   }
