@@ -37,6 +37,7 @@ Wrong guesses:
 
 - Counting only replicas that are not stale does not fix the hidden number. The failing run had one current honest answer and one lie.
 - The decision's displaced segments do not bound how far a feed must go back. With four proven replicas of six, one honest report suffices, and the decision can miss the other branch.
+- Letting a number refer to the order that gave it up is not enough: the imported order has that number too. A later seed cancelled the wrong one, so `cancel` now refuses such a number and takes a `Submission`.
 - The first invariant rejected every saved receipt of a closed epoch. One that leads to the winner has survived.
 
 ## Seeds needed with a fix taken out

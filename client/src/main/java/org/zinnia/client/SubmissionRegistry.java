@@ -1,5 +1,7 @@
 package org.zinnia.client;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,7 +46,10 @@ final class SubmissionRegistry {
   /** Those whose numbers other entries have used. The application still knows them by these. */
   private final Map<Long, Submission> superseded = new HashMap<>();
 
-  private long nextSequence;
+  /** The numbers of both an imported order and a submission that had to give way to it. */
+private final Set<Long> ambiguousSequences = new HashSet<>();
+
+private long nextSequence;
   private @Nullable String closeCause;
 
   /** {@code onAdded} runs under the registry's lock, for new submissions in sequence order. */
@@ -112,7 +117,10 @@ final class SubmissionRegistry {
       throw new IllegalArgumentException(
           "sequence=" + sequence + " is not in 0.." + nextSequence + ", the next sequence number");
     }
-    Submission submission = superseded.getOrDefault(sequence, bySequence.get(sequence));
+    if (ambiguousSequences.contains(sequence)) {
+throw new IllegalArgumentException("sequence=" + sequence + " was given to two orders, by two journals; cancel the Submission instead");
+}
+Submission submission = findHolder(sequence);
     if (submission == null) {
       submission = addSubmission(createCancel(sequence, sequence < nextSequence));
       nextSequence = Math.max(nextSequence, sequence + 1);
@@ -133,6 +141,8 @@ final class SubmissionRegistry {
 
   synchronized Submission restoreEntry(JournalEntry entry, boolean isHeld) {
     Submission submission = Submission.restoreEntry(entry);
+Submission holder = findHolder(submission.getSequence());
+if (holder != null && !holder.isHistorical && !Objects.equals(holder.getIdempotencyKey(), entry.idempotencyKey())) { ambiguousSequences.add(submission.getSequence()); }
     submission.isHeld = isHeld;
     return addSubmission(submission);
   }
@@ -253,7 +263,9 @@ final class SubmissionRegistry {
     return open;
   }
 
-  private Submission addOperation(@Nullable String key, Operation operation) {
+  private @Nullable Submission findHolder(long sequence) { return superseded.getOrDefault(sequence, bySequence.get(sequence)); }
+
+private Submission addOperation(@Nullable String key, Operation operation) {
     Submission submission =
         addSubmission(
             new Submission(key, new EntryContent(gatewayId, nextSequence, operation), false));

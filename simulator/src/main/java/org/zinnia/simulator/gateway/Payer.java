@@ -206,7 +206,7 @@ public final class Payer implements AutoCloseable {
   private void cancelOrder(Order order) {
     if (order.gatewayId == gatewayId) {
       recordAction(Action.CANCEL, order);
-      order.submission = client.cancel(order.sequence);
+      try { order.submission = client.cancel(order.sequence); } catch (IllegalArgumentException ambiguous) { client.cancel(Objects.requireNonNull(order.submission)); }
     }
   }
 
