@@ -57,3 +57,5 @@ The last one needed 121 seeds before twins also showed commit certificates only 
 - A lost journal with entries in flight, and two hosts that send at once. Both can pay twice, as documented.
 - After a restart, a cancel of an order's old number still returns the foreign entry's outcome.
 - A liar that keeps its seat can move a feed off a branch whose certificate only the cursor had. Keeping that certificate until the bank's own replica has seen it would close this.
+- Four faulty replicas of six on real processes: of the last ten runs, six recovered, one stopped on two successors, and three failed `reversal_has_proof`.
+  In those, some gateways never replaced displaced final receipts. The library follows only receipts that it first had as saved, which is the likely cause; it is not confirmed.

@@ -235,13 +235,19 @@ public final class GatewayClient implements AutoCloseable {
   /**
    * Tries to consume {@code sequence} with a cancel. The result is CANCELLED, or the outcome of the
    * entry that executed first. Only a <b>final</b> CANCELLED permits another payment.
- *
- * @throws IllegalArgumentException if the number was never assigned, or two journals have given it to different orders
- */
-public Submission cancel(long sequence) { return cancel(registry.registerCancel(sequence)); }
+   *
+   * @throws IllegalArgumentException if the number was never assigned, or two journals have given
+   *     it to different orders
+   */
+  public Submission cancel(long sequence) {
+    return cancel(registry.registerCancel(sequence));
+  }
 
-/** Like {@link #cancel(long)}, whatever number {@code submission} has now. It must be of this client. */
-public Submission cancel(Submission submission) {
+  /**
+   * Like {@link #cancel(long)}, whatever number {@code submission} has now. It must be of this
+   * client.
+   */
+  public Submission cancel(Submission submission) {
     loop.execute(() -> tracker.cancelSubmission(submission));
     return submission;
   }

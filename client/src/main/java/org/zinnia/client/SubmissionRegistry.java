@@ -1,16 +1,16 @@
 package org.zinnia.client;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BinaryOperator;
@@ -47,9 +47,9 @@ final class SubmissionRegistry {
   private final Map<Long, Submission> superseded = new HashMap<>();
 
   /** The numbers of both an imported order and a submission that had to give way to it. */
-private final Set<Long> ambiguousSequences = new HashSet<>();
+  private final Set<Long> ambiguousSequences = new HashSet<>();
 
-private long nextSequence;
+  private long nextSequence;
   private @Nullable String closeCause;
 
   /** {@code onAdded} runs under the registry's lock, for new submissions in sequence order. */
@@ -118,9 +118,12 @@ private long nextSequence;
           "sequence=" + sequence + " is not in 0.." + nextSequence + ", the next sequence number");
     }
     if (ambiguousSequences.contains(sequence)) {
-throw new IllegalArgumentException("sequence=" + sequence + " was given to two orders, by two journals; cancel the Submission instead");
-}
-Submission submission = findHolder(sequence);
+      throw new IllegalArgumentException(
+          "sequence="
+              + sequence
+              + " was given to two orders, by two journals; cancel the Submission instead");
+    }
+    Submission submission = findHolder(sequence);
     if (submission == null) {
       submission = addSubmission(createCancel(sequence, sequence < nextSequence));
       nextSequence = Math.max(nextSequence, sequence + 1);
@@ -141,8 +144,12 @@ Submission submission = findHolder(sequence);
 
   synchronized Submission restoreEntry(JournalEntry entry, boolean isHeld) {
     Submission submission = Submission.restoreEntry(entry);
-Submission holder = findHolder(submission.getSequence());
-if (holder != null && !holder.isHistorical && !Objects.equals(holder.getIdempotencyKey(), entry.idempotencyKey())) { ambiguousSequences.add(submission.getSequence()); }
+    Submission holder = findHolder(submission.getSequence());
+    if (holder != null
+        && !holder.isHistorical
+        && !Objects.equals(holder.getIdempotencyKey(), entry.idempotencyKey())) {
+      ambiguousSequences.add(submission.getSequence());
+    }
     submission.isHeld = isHeld;
     return addSubmission(submission);
   }
@@ -263,9 +270,11 @@ if (holder != null && !holder.isHistorical && !Objects.equals(holder.getIdempote
     return open;
   }
 
-  private @Nullable Submission findHolder(long sequence) { return superseded.getOrDefault(sequence, bySequence.get(sequence)); }
+  private @Nullable Submission findHolder(long sequence) {
+    return superseded.getOrDefault(sequence, bySequence.get(sequence));
+  }
 
-private Submission addOperation(@Nullable String key, Operation operation) {
+  private Submission addOperation(@Nullable String key, Operation operation) {
     Submission submission =
         addSubmission(
             new Submission(key, new EntryContent(gatewayId, nextSequence, operation), false));

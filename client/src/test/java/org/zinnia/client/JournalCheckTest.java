@@ -187,10 +187,11 @@ class JournalCheckTest {
       assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
       assertThat(process.awaitFinal(client.cancel(0))).isEqualTo(result);
 
-var imported = client.submit("rejected order", createTransfer(MockChain.BALANCE + 1));
-assertThat(imported.getSequence()).isZero();
-assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("given to two orders");
-assertThat(process.awaitFinal(client.cancel(imported)).getOutcome()).isEqualTo(SubmissionResult.Kind.REJECTED);
+      var imported = client.submit("rejected order", createTransfer(MockChain.BALANCE + 1));
+      assertThat(imported.getSequence()).isZero();
+      assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("given to two orders");
+      assertThat(process.awaitFinal(client.cancel(imported)).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.REJECTED);
     }
   }
 

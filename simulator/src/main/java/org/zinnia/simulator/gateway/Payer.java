@@ -206,7 +206,11 @@ public final class Payer implements AutoCloseable {
   private void cancelOrder(Order order) {
     if (order.gatewayId == gatewayId) {
       recordAction(Action.CANCEL, order);
-      try { order.submission = client.cancel(order.sequence); } catch (IllegalArgumentException ambiguous) { client.cancel(Objects.requireNonNull(order.submission)); }
+      try {
+        order.submission = client.cancel(order.sequence);
+      } catch (IllegalArgumentException ambiguous) {
+        client.cancel(Objects.requireNonNull(order.submission));
+      }
     }
   }
 
