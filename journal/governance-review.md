@@ -52,5 +52,5 @@ The original tests of the governance and bundle faults that still compile were r
 
 `zinnia-testbed lifetime` generates 4 episodes, each a fork with readmissions or a replacement, with restarts, wipes, restores and replicas that sleep through an epoch.
 The first two runs failed in the testbed: it looked up culprits in the genesis committee, and a ceremony on an overloaded machine ran into the next fork.
-Seeds 3 to 14 then passed, with 7 replicas and up to 10 epoch changes each.
+With both corrected, seeds 1 to 14 and 16 passed, with 7 replicas, on the commits of that hour. Seeds 3, 4, 7 and 8 had the earlier, tighter event times.
 Events have fixed times, and the same three banks cause every fork. Forks during a ceremony or a replay are left to the simulator.
