@@ -19,12 +19,21 @@ public final class BatchSelector {
   private final BatchPool pool;
   private final SignatureRefresher refresher;
   private long virtualTime;
+  private long takeoverEndMillis = Long.MIN_VALUE;
   private boolean isLastBlockFull;
 
   public BatchSelector(ReplicaContext context, BatchPool pool, SignatureRefresher refresher) {
     this.refresher = refresher;
     this.context = context;
     this.pool = pool;
+  }
+
+  /**
+   * A new leader does not know which origins withhold batches, and has a backlog to commit within
+   * the deadline. So it starts with due batches, which shows those origins before a voter fetches.
+   */
+  public void beginTakeover() {
+    takeoverEndMillis = context.getTimeMillis() + context.getTimeouts().getDeadlineMillis(0);
   }
 
   /** Returns whether the last selection ended at a batch that did not fit. */
@@ -86,8 +95,10 @@ public final class BatchSelector {
     void addCandidate(OriginQueue queue) {
       long nowMillis = context.getTimeMillis();
       // A due batch repeats no ancestor's, and needs no fetch if its origin has crashed.
+      // Batches that an origin withholds during its penalty stay undue, and so extend it.
       boolean mustBeDue =
-          nowMillis < queue.penaltyEndMillis
+          nowMillis < Math.max(queue.penaltyEndMillis, takeoverEndMillis)
+              || queue.hasUndueBatchBefore(nowMillis - context.getTimeouts().getResendMillis())
               || !knowsAncestors
               || !context.getPeers().isReachable(queue.origin);
       PooledBatch next =

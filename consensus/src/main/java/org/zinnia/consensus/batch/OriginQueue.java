@@ -75,6 +75,11 @@ final class OriginQueue {
     return unordered.contains(pooled);
   }
 
+  /** Returns whether the oldest unordered batch arrived before {@code timeMillis} and is not due. */
+  boolean hasUndueBatchBefore(long timeMillis) {
+    return !unordered.isEmpty() && !unordered.first().isDue() && unordered.first().arrivalMillis < timeMillis;
+  }
+
   /** Keeps the newest commits that together weigh less than one share. */
   void recordCommit(long nowMillis, int weight) {
     recentCommits.addLast(new Commit(nowMillis, weight));

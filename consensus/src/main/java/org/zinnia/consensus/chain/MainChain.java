@@ -354,6 +354,10 @@ public final class MainChain implements InstanceChain {
   }
 
   private List<Batch> selectBatches(BlockSlot slot) {
+    long parentView = executor.getHeadHeader().getRank(slot.epoch()).view();
+    if (parentView > 0 && (slot.view() - parentView) % context.getCommittee().getSize() != 0) {
+      selector.beginTakeover();
+    }
     long preparedHeight = slot.justify() == null ? 0 : slot.justify().getRank().height();
     Stream<Batch> unprepared =
         executor

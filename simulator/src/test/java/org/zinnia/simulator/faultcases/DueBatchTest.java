@@ -1,5 +1,6 @@
 package org.zinnia.simulator.faultcases;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -123,6 +124,35 @@ class DueBatchTest {
 
     assertLeaderIsKept();
     assertThat(countCommits(batch)).isOne();
+  }
+
+  /** Proposing them at the end of a penalty would make every voter fetch seconds of batches. */
+  @Test
+  void neverProposesBatchesThatAnOriginKeepsSendingOnlyToTheLeader() {
+    List<Batch> batches = new ArrayList<>();
+    for (int step = 0; step < 130; step++) {
+      batches.add(createBatch());
+      script.injectMessage(ORIGIN, BankSet.of(LEADER), new BatchMessage(batches.getLast()));
+      simulation.runFor(100);
+    }
+
+    assertThat(countCommits(batches.getFirst())).isOne();
+    assertThat(batches.subList(10, batches.size())).allMatch(batch -> countCommits(batch) == 0);
+    assertLeaderIsKept();
+  }
+
+  @Test
+  void proposesNoWithheldBatchAfterTakingTheLead() {
+    int successor = LEADERS[3];
+    Batch withheld = createBatch();
+    simulation.moveLeadTo(successor);
+    script.injectMessage(ORIGIN, BankSet.of(successor), new BatchMessage(withheld));
+    Batch shared = createBatch();
+    script.injectMessage(ORIGIN, honest, new BatchMessage(shared));
+    simulation.runFor(3_000);
+
+    assertThat(countCommits(shared)).isOne();
+    assertThat(countCommits(withheld)).isZero();
   }
 
   /** Each step sends four proposals for the previous view that name 512 unknown batches each. */
