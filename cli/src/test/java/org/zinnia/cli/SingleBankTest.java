@@ -41,9 +41,9 @@ class SingleBankTest {
   @BeforeEach
   void startNode() throws IOException, InterruptedException {
     String operatorAddress;
-    try (var peer = reservePort();
-        var gateway = reservePort();
-        var operator = reservePort()) {
+    try (var peer = TestConsortium.reservePort();
+        var gateway = TestConsortium.reservePort();
+        var operator = TestConsortium.reservePort()) {
       var replica =
           new ReplicaIdentity(
               generateKey("replica"),
@@ -257,9 +257,6 @@ class SingleBankTest {
     return PublicKey.fromHex(generated.get("public_key").asString());
   }
 
-  private static ServerSocket reservePort() throws IOException {
-    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-  }
 
   private static String formatAddress(ServerSocket socket) {
     return "127.0.0.1:" + socket.getLocalPort();

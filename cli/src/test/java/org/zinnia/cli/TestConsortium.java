@@ -1,5 +1,7 @@
 package org.zinnia.cli;
 
+import java.net.BindException;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -33,6 +35,8 @@ final class TestConsortium implements AutoCloseable {
   static final int BANK_COUNT = 4;
   static final String GENESIS = " --genesis @genesis.json";
   private static final Duration TIMEOUT = Duration.ofSeconds(120);
+
+  private static int nextPort = 10_000 + new Random().nextInt(20_000);
 
   private final Path directory;
   private final @Nullable String keyScheme;
@@ -250,7 +254,14 @@ final class TestConsortium implements AutoCloseable {
     }
   }
 
-  private static ServerSocket reservePort() throws IOException {
-    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  /** An outgoing connection of any process could take an ephemeral port before its node starts. */
+  static synchronized ServerSocket reservePort() throws IOException {
+    while (true) {
+      try {
+        return new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress());
+      } catch (BindException exception) {
+        // The port is in use; the next one is tried.
+      }
+    }
   }
 }
