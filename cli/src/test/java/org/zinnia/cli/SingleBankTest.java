@@ -3,7 +3,6 @@ package org.zinnia.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -256,7 +255,6 @@ class SingleBankTest {
     assertThat(runJson(0, "key show @" + name + ".key")).isEqualTo(generated);
     return PublicKey.fromHex(generated.get("public_key").asString());
   }
-
 
   private static String formatAddress(ServerSocket socket) {
     return "127.0.0.1:" + socket.getLocalPort();

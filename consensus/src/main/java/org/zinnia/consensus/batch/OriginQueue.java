@@ -75,9 +75,13 @@ final class OriginQueue {
     return unordered.contains(pooled);
   }
 
-  /** Returns whether the oldest unordered batch arrived before {@code timeMillis} and is not due. */
+  /**
+   * Returns whether the oldest unordered batch arrived before {@code timeMillis} and is not due.
+   */
   boolean hasUndueBatchBefore(long timeMillis) {
-    return !unordered.isEmpty() && !unordered.first().isDue() && unordered.first().arrivalMillis < timeMillis;
+    return !unordered.isEmpty()
+        && !unordered.first().isDue()
+        && unordered.first().arrivalMillis < timeMillis;
   }
 
   /** Keeps the newest commits that together weigh less than one share. */

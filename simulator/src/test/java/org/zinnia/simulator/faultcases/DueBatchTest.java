@@ -1,8 +1,8 @@
 package org.zinnia.simulator.faultcases;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -129,6 +129,7 @@ class DueBatchTest {
   /** Proposing them at the end of a penalty would make every voter fetch seconds of batches. */
   @Test
   void neverProposesBatchesThatAnOriginKeepsSendingOnlyToTheLeader() {
+    simulation.runFor(2_000);
     List<Batch> batches = new ArrayList<>();
     for (int step = 0; step < 130; step++) {
       batches.add(createBatch());
