@@ -251,6 +251,8 @@ final class SubmissionTracker
     if (submission.isForeign(receipt) || !isJournalComplete() || isDuplicate(submission)) {
       registry.markSuperseded(submission);
     }
+    // No epoch change withdraws it from now on, and the check can still replace it.
+    submission.withdrawSavedResult();
     registry.releaseSequence(submission);
     superseded.add(submission);
     if (isJournalComplete()) {
