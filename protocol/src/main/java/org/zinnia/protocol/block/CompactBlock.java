@@ -36,7 +36,7 @@ public final class CompactBlock implements Encodable {
 
   /** Keeps all that {@code block} has. A replay block without signatures still becomes rows. */
   public static CompactBlock encodeLossless(FullBlock block) {
-    return (block.getHeader().hasFlag(BlockHeader.REPLAY)
+    return (block.getHeader().hasFlag(BlockHeader.REPLAY) && hasReplayLayout(block)
             ? encodeReplayBatches(block.batches())
             : encodeBatches(block.batches(), block.isContentOnly() ? Form.ROWS : Form.BATCHES))
         .apply(block.block());
@@ -103,6 +103,19 @@ public final class CompactBlock implements Encodable {
         "the content-only block at height %d is not encoded as rows",
         header.height());
     return decoded;
+  }
+
+  /** Rows keep no batch's epoch, origin or length, and an invented block can have any. */
+  private static boolean hasReplayLayout(FullBlock block) {
+    List<Batch> batches = block.batches();
+    return batches.stream()
+            .allMatch(
+                batch ->
+                    batch.getEpoch() == block.getHeader().epoch()
+                        && batch.getOrigin() == Batch.REPLAY_ORIGIN)
+        && batches.reversed().stream()
+            .skip(1)
+            .allMatch(batch -> batch.getEntryCount() == Batch.MAXIMUM_ENTRY_COUNT);
   }
 
   private static Function<Block, CompactBlock> encodeBatches(List<Batch> batches, Form form) {

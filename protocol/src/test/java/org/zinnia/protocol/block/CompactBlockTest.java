@@ -8,9 +8,14 @@ import static org.zinnia.protocol.fixture.Scenario.ROOT;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -44,6 +49,26 @@ class CompactBlockTest {
     ByteReader.decode(CompactBlock.encodeLossless(FIRST.block()).encode(), CompactBlock::read)
         .decodeBlock()
         .verifyStructure();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 255, 1", "1, 255, 1", "0, 3, 1", "0, 255, 2"})
+  void keepsTheBatchesOfAnyReplayBlock(int batchEpoch, int origin, int batchCount) {
+    ByteWriter entry = new ByteWriter();
+    FIRST.block().batches().getFirst().writeUnsigned(0, batchEpoch, entry);
+    List<Batch> batches =
+        Collections.nCopies(batchCount, new Batch(batchEpoch, origin, entry.toBytes()));
+    var payload =
+        new EntryPayload(batches.stream().map(Batch::getDigest).toList(), new byte[batchCount]);
+    BlockHeader plain = ROOT.appendBlock(0, 1, payload, batches, false).getHeader();
+    var header =
+        new BlockHeader(
+            plain.chainId(), plain.epoch(), plain.instance(), plain.view(), plain.height(),
+            plain.parentHash(), plain.justifyRank(), plain.justifyHash(), plain.payloadDigest(),
+            plain.resultsRoot(), plain.resultCount(), plain.historyRoot(), plain.entryCount(),
+            plain.checkpointHeight(), BlockHeader.REPLAY, plain.timestampMillis());
+
+    transferContent(new FullBlock(new Block(header, payload, null), batches)).verifyStructure();
   }
 
   @Test
