@@ -15,11 +15,7 @@ import org.zinnia.testbed.scenario.ClusterShape;
 /** Reads busy accounts and gateways from random replicas, so that the checker can test reads. */
 record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder) {
   private static final int BUSY_ACCOUNT_COUNT = 16;
-  private static final Set<Wire.ReplicaState> EPOCH_CHANGE_STATES =
-      Set.of(
-          Wire.ReplicaState.REPLICA_STATE_CONFLICT,
-          Wire.ReplicaState.REPLICA_STATE_RECOVERING,
-          Wire.ReplicaState.REPLICA_STATE_RECONFIGURING);
+  private static final Set<Wire.ReplicaState> CUT_OFF_STATES = Set.of(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
 
   /** Runs until it is interrupted. */
   void runReads(long intervalMillis) throws InterruptedException {
@@ -77,8 +73,8 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
             .mapToLong(interval -> interval.getEnd() - interval.getStart())
             .sum();
     Wire.ReplicaView view = response.getView();
-    // Outside an epoch change, a stale answer is the replica's newest state, not a checkpoint.
-    if (view.getStale() && !EPOCH_CHANGE_STATES.contains(view.getState())) {
+    // Only in these states can a stale answer be the replica's newest state, not a checkpoint.
+    if (view.getStale() && CUT_OFF_STATES.contains(view.getState())) {
       return null;
     }
     return new GatewayRecord.GatewayRead(
