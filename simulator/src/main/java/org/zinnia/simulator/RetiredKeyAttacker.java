@@ -136,6 +136,34 @@ public final class RetiredKeyAttacker {
     return vote != null;
   }
 
+  /** Returns a block of epoch 0 with one invented entry, on the committed block at height 1. */
+  public FullBlock inventDisplacedBlock() {
+    MemoryDisk disk = cluster.getHost(senderBank).getDisk();
+    return BlockForger.createChild(
+        Objects.requireNonNull(disk.getCommittedBlock(1)).block(),
+        MerkleFrontier.load(disk::getHistoryNodeOrZero, 2),
+        0,
+        List.of(createUnsignedBatch(0)));
+  }
+
+  /** Commits the block of {@code header} for epoch 0, and keeps offering {@code answer} for it. */
+  public void offerDisplacedBlock(BlockHeader header, SyncMessage answer) {
+    sendCertificate(Statement.forBlock(StatementKind.COMMIT, header));
+    for (int attempt = 0; attempt < 16; attempt++) {
+      simulation.injectMessage(
+          senderBank,
+          allBanks,
+          new SyncMessage.HeaderResponse(header.computeId(), List.of(header)));
+      simulation.injectMessage(senderBank, allBanks, answer);
+      simulation.runFor(100);
+    }
+  }
+
+  public Certificate signCommit(BlockHeader header) {
+    return simulation.signCertificate(
+        cluster.getHonestBanks(), Statement.forBlock(StatementKind.COMMIT, header));
+  }
+
   /** Restarts every honest replica with a trust anchor of the newest epoch. */
   public void supplyAnchors() {
     cluster.setAnchor(cluster.getNewestHistory());
@@ -212,17 +240,7 @@ public final class RetiredKeyAttacker {
     MemoryDisk disk = gate.leader.getDisk();
     BlockHeader parent = last.header();
     MerkleFrontier history = MerkleFrontier.load(disk::getHistoryNodeOrZero, parent.height() + 1);
-    EntryContent content =
-        new EntryContent(
-            Ids.createGatewayId(0, 1),
-            777,
-            new Operation.Transfer(
-                Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), 1, new UUID(0, 1)));
-    Batch batch =
-        Batch.of(
-            parent.epoch(),
-            senderBank,
-            List.of(new Entry(parent.epoch(), content, Signature.of(new byte[Signature.LENGTH]))));
+    Batch batch = createUnsignedBatch(parent.epoch());
     FullBlock invented = BlockForger.createChild(last, history, parent.epoch(), List.of(batch));
     history = history.appendLeaf(invented.getHeader().computeId().hashHistoryLeaf());
     FullBlock closedTip = BlockForger.createChild(invented.block(), history, 0, List.of());
@@ -256,6 +274,19 @@ public final class RetiredKeyAttacker {
     simulation.injectMessage(senderBank, allBanks, new OrderingMessage.Proposal(proposed, vote));
     simulation.runFor(500);
     return invented;
+  }
+
+  private Batch createUnsignedBatch(int epoch) {
+    EntryContent content =
+        new EntryContent(
+            Ids.createGatewayId(0, 1),
+            777,
+            new Operation.Transfer(
+                Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), 1, new UUID(0, 1)));
+    return Batch.of(
+        epoch,
+        senderBank,
+        List.of(new Entry(epoch, content, Signature.of(new byte[Signature.LENGTH]))));
   }
 
   private @Nullable Statement awaitVote(Predicate<Statement> condition) {

@@ -93,7 +93,7 @@ public final class DisplacedCommits {
     }
     // A report that the decision omits can have caused their download.
     if (branch != null && !branch.suffix().stream().allMatch(context.getStore()::hasWholeBlock)) {
-      fetcher.getSignatureGap().addHeight(branch.forkHeight() + 1);
+      fetcher.getSignatureGap().addLateBranch(certificate.getBlockId(), branch.forkHeight());
     }
     finished.add(certificate.statement());
     if (!download.isRefuted() && !Branch.isCommitted(fetcher, certificate.getBlockId())) {

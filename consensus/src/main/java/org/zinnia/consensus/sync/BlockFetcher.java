@@ -52,7 +52,7 @@ public final class BlockFetcher implements BlockSource {
 
   private final Map<DownloadKey, BranchDownload> downloads = new LinkedHashMap<>();
   private final HeldProposals proposals = new HeldProposals();
-  private LateFetchBudget lateBudget = new LateFetchBudget();
+  private final LateFetchBudget lateBudget = new LateFetchBudget();
   private long fetchedBytes;
   private long changeCount;
   private long frozenFetchedBytes;
@@ -140,7 +140,7 @@ public final class BlockFetcher implements BlockSource {
   public void beginEpoch() {
     isFrozen = false;
     proposals.clearProposals();
-    lateBudget = new LateFetchBudget();
+    lateBudget.renewBudget();
   }
 
   /** Forgets all branches, after the committed chain was cut or replaced. */
@@ -277,6 +277,10 @@ public final class BlockFetcher implements BlockSource {
 
   boolean hasFetchedHeader(BlockId id) {
     return headers.containsKey(id);
+  }
+
+  boolean hasLateHeader(BlockId id) {
+    return lateBudget.isCharged(id);
   }
 
   void recordChange() {

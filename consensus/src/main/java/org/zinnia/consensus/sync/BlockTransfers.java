@@ -1,6 +1,7 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,7 +58,7 @@ final class BlockTransfers {
   private final BlockFetcher fetcher;
   private final SourceSelector selector;
   private final RequestTable<BlockId, List<BlockId>> requests;
-  private final Set<BlockId> requestedIds = new HashSet<>();
+  private final Map<BlockId, Form> requestedForms = new HashMap<>();
   private final Set<BlockId> unverifiedIds = new HashSet<>();
   private int unverifiedResponseCount;
 
@@ -74,11 +75,11 @@ final class BlockTransfers {
   }
 
   boolean isRequested(BlockId id) {
-    return requestedIds.contains(id) || unverifiedIds.contains(id);
+    return requestedForms.containsKey(id) || unverifiedIds.contains(id);
   }
 
   void runTimers() {
-    requests.expireRequests(ids -> ids.forEach(requestedIds::remove));
+    requests.expireRequests(ids -> ids.forEach(requestedForms::remove));
     if (fetcher.isRecovering()) {
       requests.repeatSlowRequests(ids -> !ids.stream().allMatch(store::hasBlock));
     }
@@ -114,7 +115,7 @@ final class BlockTransfers {
       if (!group.isEmpty() && !requests.send(group.getFirst(), group, weight, holders, request)) {
         break;
       }
-      requestedIds.addAll(group);
+      group.forEach(id -> requestedForms.put(id, form));
       index = end;
     }
     return index;
@@ -149,12 +150,13 @@ final class BlockTransfers {
       BlockId id = delivery.block.header().computeId();
       entryCount += delivery.block.getEntryPayload().outcomes().length;
       if (isUseful(id, delivery.block)
-          && (askedIds.contains(id) || (fetcher.hasFetchedHeader(id) && !requestedIds.contains(id)))
+          && (askedIds.contains(id)
+              || (fetcher.hasFetchedHeader(id) && !requestedForms.containsKey(id)))
           && entryCount <= MAXIMUM_RESPONSE_ENTRY_COUNT) {
         accepted.put(id, delivery);
       }
     }
-    askedIds.forEach(requestedIds::remove);
+    askedIds.forEach(requestedForms::remove);
     if (accepted.isEmpty()) {
       // A holder that lost the race for a repeated request has not failed.
       if (askedIds.isEmpty()
@@ -186,8 +188,17 @@ final class BlockTransfers {
   private boolean isUseful(BlockId id, Block block) {
     return !unverifiedIds.contains(id)
         && (block.isContentOnly()
-            ? !store.hasBlock(id) && block.header().epoch() < fetcher.getWholeEpoch()
+            ? !store.hasBlock(id) && mayBeContentOnly(id, block)
             : !store.hasWholeBlock(id));
+  }
+
+  /**
+   * A closed epoch's keys can invent a block and withhold its signatures, which would keep the gap
+   * open, or supply them to the backfill, which has no budget.
+   */
+  private boolean mayBeContentOnly(BlockId id, Block block) {
+    return block.header().epoch() < fetcher.getWholeEpoch()
+        && (!fetcher.hasLateHeader(id) || requestedForms.get(id) == Form.CONTENT);
   }
 
   private boolean isArriving(BlockId id) {

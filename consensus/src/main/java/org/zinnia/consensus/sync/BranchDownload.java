@@ -114,9 +114,14 @@ public final class BranchDownload {
       boolean isCatchUp =
           suffix.size() - storedCount > MINIMUM_HEADER_COUNT
               && linked.contains(Objects.requireNonNull(context.getStore().getCommittedTip()));
-      fetcher.requestContent(
-          suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT)),
-          isCatchUp ? BankSet.EMPTY : holders);
+      List<BlockId> window =
+          suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT));
+      BankSet sources = isCatchUp ? BankSet.EMPTY : holders;
+      if (isLate()) {
+        fetcher.requestBlocks(window, sources);
+      } else {
+        fetcher.requestContent(window, sources);
+      }
     }
     return null;
   }

@@ -22,6 +22,17 @@ final class LateFetchBudget {
     return remainingBytes <= 0;
   }
 
+  /**
+   * Returns whether the block is not stored, and a closed epoch's certificate led to its header.
+   */
+  boolean isCharged(BlockId id) {
+    return unstoredIds.contains(id);
+  }
+
+  void renewBudget() {
+    remainingBytes = BUDGET_BYTES;
+  }
+
   void chargeHeader(BlockId id) {
     remainingBytes -= unstoredIds.add(id) ? HEADER_BYTES : 0;
   }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainStore;
-import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -105,8 +104,7 @@ final class SignatureBackfill {
                           true,
                           prefersVoters ? decision.findSigners(segment.tip()) : BankSet.EMPTY)));
     }
-    LateCertificates.load(store::getDocument)
-        .forEach(late -> walks.add(new Walk(late.getBlockId(), true, BankSet.EMPTY, true)));
+    gap.streamLateTips().forEach(tip -> walks.add(new Walk(tip, true, BankSet.EMPTY, true)));
   }
 
   private void fillWindow() {

@@ -1,7 +1,13 @@
 package org.zinnia.consensus.sync;
 
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteWriter;
 
 /** The stored height from which blocks may be content-only, until a backfill has found none. */
@@ -11,6 +17,7 @@ public final class SignatureGap {
   private static final long CLOSED = Long.MAX_VALUE;
 
   private final ChainStore store;
+  private final Set<BlockId> lateTips = BoundedMap.createSet(LateCertificates.MAXIMUM_COUNT);
   private long lowestHeight;
   private long changeCount;
 
@@ -43,6 +50,19 @@ public final class SignatureGap {
     }
   }
 
+  /** Adds a branch that no epoch record has. The host stores its certificate only later. */
+  public void addLateBranch(BlockId tip, long forkHeight) {
+    lateTips.add(tip);
+    addHeight(forkHeight + 1);
+  }
+
+  Stream<BlockId> streamLateTips() {
+    return Stream.concat(
+            LateCertificates.load(store::getDocument).stream().map(Certificate::getBlockId),
+            lateTips.stream())
+        .distinct();
+  }
+
   long getLowestHeight() {
     return lowestHeight;
   }
@@ -52,6 +72,7 @@ public final class SignatureGap {
   }
 
   void close() {
+    lateTips.clear();
     saveHeight(CLOSED);
   }
 

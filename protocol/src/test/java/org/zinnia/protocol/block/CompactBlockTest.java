@@ -15,9 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
@@ -63,10 +63,22 @@ class CompactBlockTest {
     BlockHeader plain = ROOT.appendBlock(0, 1, payload, batches, false).getHeader();
     var header =
         new BlockHeader(
-            plain.chainId(), plain.epoch(), plain.instance(), plain.view(), plain.height(),
-            plain.parentHash(), plain.justifyRank(), plain.justifyHash(), plain.payloadDigest(),
-            plain.resultsRoot(), plain.resultCount(), plain.historyRoot(), plain.entryCount(),
-            plain.checkpointHeight(), BlockHeader.REPLAY, plain.timestampMillis());
+            plain.chainId(),
+            plain.epoch(),
+            plain.instance(),
+            plain.view(),
+            plain.height(),
+            plain.parentHash(),
+            plain.justifyRank(),
+            plain.justifyHash(),
+            plain.payloadDigest(),
+            plain.resultsRoot(),
+            plain.resultCount(),
+            plain.historyRoot(),
+            plain.entryCount(),
+            plain.checkpointHeight(),
+            BlockHeader.REPLAY,
+            plain.timestampMillis());
 
     transferContent(new FullBlock(new Block(header, payload, null), batches)).verifyStructure();
   }

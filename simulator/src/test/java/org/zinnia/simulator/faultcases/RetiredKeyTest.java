@@ -11,6 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.consensus.sync.SignatureGap;
+import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -74,6 +76,63 @@ class RetiredKeyTest {
                         && vote.getHeight() >= invented.height()))
         .isEmpty();
     script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void storesABlockUnderAClosedEpochsCertificateOnlyWhole() {
+    FullBlock invented = attacker.inventDisplacedBlock();
+    BlockId id = invented.getHeader().computeId();
+    script.getHost(SENDER).getDisk().putBlock(id, invented.retainResults());
+
+    attacker.offerDisplacedBlock(
+        invented.getHeader(),
+        new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(invented))));
+    simulation.runFor(10_000);
+
+    assertThat(script.cluster.getHonestHosts())
+        .noneMatch(host -> host.getDisk().hasBlock(id))
+        .allMatch(host -> host.getReplica().getStatus().signatureGapHeight() == null);
+
+    script.getHost(1).getDisk().putBlock(id, invented);
+    script.runUntil(() -> script.getHost(0).getDisk().hasWholeBlock(id));
+  }
+
+  @Test
+  void backfillsALateBranchWhoseCertificateTheHostHasNotStored() {
+    FullBlock invented = attacker.inventDisplacedBlock();
+    BlockId id = invented.getHeader().computeId();
+    MemoryDisk disk = script.getHost(0).getDisk();
+    disk.putBlock(id, invented.retainResults());
+    script.getHost(1).getDisk().putBlock(id, invented);
+    script
+        .getHost(0)
+        .callReplica(
+            replica -> replica.submitCertificate(attacker.signCommit(invented.getHeader())));
+
+    script.runUntil(
+        () -> {
+          disk.putDocument(
+              LateCertificates.DOCUMENT_NAME, LateCertificates.encodeDocument(List.of()));
+          return disk.hasWholeBlock(id);
+        });
+
+    script.runUntilAll(HONEST, status -> status.signatureGapHeight() == null);
+  }
+
+  @Test
+  void closesTheSignatureGapAlthoughALateCertificateHasNoBlock() {
+    Host host = script.getHost(0);
+    host.getDisk()
+        .putDocument(
+            LateCertificates.DOCUMENT_NAME,
+            LateCertificates.encodeDocument(
+                List.of(attacker.signCommit(attacker.inventDisplacedBlock().getHeader()))));
+    new SignatureGap(host.getDisk()).addHeight(1);
+    simulation.runFor(1_000);
+    script.restartBanks(BankSet.of(0));
+    assertThat(script.getStatus(0).signatureGapHeight()).isOne();
+
+    script.runUntilAll(HONEST, status -> status.signatureGapHeight() == null);
   }
 
   @Test

@@ -15,7 +15,8 @@ import org.zinnia.testbed.scenario.ClusterShape;
 /** Reads busy accounts and gateways from random replicas, so that the checker can test reads. */
 record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder) {
   private static final int BUSY_ACCOUNT_COUNT = 16;
-  private static final Set<Wire.ReplicaState> CUT_OFF_STATES = Set.of(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
+  private static final Set<Wire.ReplicaState> CUT_OFF_STATES =
+      Set.of(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
 
   /** Runs until it is interrupted. */
   void runReads(long intervalMillis) throws InterruptedException {
