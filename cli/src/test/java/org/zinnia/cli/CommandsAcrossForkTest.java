@@ -86,6 +86,17 @@ class CommandsAcrossForkTest {
     assertThat(directory.resolve("reversals/changed-payments.csv"))
         .content()
         .contains(",CANCELLED,APPLIED,EUR,-400,");
+    TestConsortium.waitUntil(
+        () -> {
+          var checkpoint = banks.getHost("bank0").getHead().checkpoint();
+          return checkpoint != null && checkpoint.snapshot().getEpoch() == 1;
+        });
+    assertThat(
+            banks
+                .runJson(0, "account statement --from 2020-01-01" + CALLER)
+                .at("/statements/0")
+                .findValuesAsString("amount"))
+        .containsExactly("-400");
   }
 
   @Test

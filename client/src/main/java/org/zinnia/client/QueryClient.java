@@ -1,9 +1,11 @@
 package org.zinnia.client;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -277,6 +280,68 @@ public final class QueryClient {
   }
 
   /**
+   * Returns the accounts of the caller's bank at the last checkpoint. A faulty replica can omit the
+   * first or the last pages of 512 accounts.
+   */
+  public AccountListing listProvenAccounts() {
+    if (credentials == null) {
+      throw new IllegalStateException("listProvenAccounts needs credentials");
+    }
+    refreshEpochs();
+    AccountListing listing = new AccountListing(Ids.getGatewayBank(credentials.gatewayId()));
+    while (listing.hasMore()) {
+      createFanOut(
+              GatewayServiceGrpc.getListAccountsMethod(),
+              listing.createRequest(getEpoch()),
+              Wire.ListAccountsResponse::getView)
+          .findAnswer(response -> listing.addResponse(response, runtime.getHistory()));
+    }
+    return listing;
+  }
+
+  /** Returns the verified header at {@code height}, or null if no replica has it as final. */
+  public @Nullable BlockHeader getFinalHeader(long height) {
+    return createBlockFanOut(Wire.GetBlockProofRequest.newBuilder().setHeight(height))
+        .findAnswer(
+            response -> {
+              BlockHeader header = verifyFinalHeader(response.getBlockProof());
+              InvalidDataException.require(
+                  header == null || header.height() == height,
+                  "the proof is not of height %d",
+                  height);
+              return header;
+            });
+  }
+
+  /**
+   * Returns the verified final header that is not before {@code time} and whose parent is, or null
+   * if no replica has one.
+   */
+  public @Nullable BlockHeader findFinalHeader(Instant time) {
+    long timeMillis = time.toEpochMilli();
+    return createBlockFanOut(Wire.GetBlockProofRequest.newBuilder().setNotBeforeMillis(timeMillis))
+        .findAnswer(
+            response -> {
+              BlockHeader header = verifyFinalHeader(response.getBlockProof());
+              if (header == null) {
+                return null;
+              }
+              BlockHeader parent = verifyFinalHeader(response.getParentProof());
+              boolean isFirst =
+                  parent == null
+                      ? header.height() == 1
+                      : parent.computeId().equals(header.getParentId())
+                          && parent.timestampMillis() < timeMillis;
+              InvalidDataException.require(
+                  isFirst && header.timestampMillis() >= timeMillis,
+                  "the block at height %d is not the first at %s",
+                  header.height(),
+                  time);
+              return header;
+            });
+  }
+
+  /**
    * Presents {@code receipt} to every replica as evidence. Returns null if none accounts for it
    * yet.
    */
@@ -408,6 +473,27 @@ public final class QueryClient {
       return new ReceiptStatus(null, proof);
     }
     return null;
+  }
+
+  private @Nullable BlockHeader verifyFinalHeader(ByteString bytes) {
+    if (bytes.isEmpty()) {
+      return null;
+    }
+    BlockProof proof = WireCodec.decodeValue(bytes, BlockProof::read);
+    InvalidDataException.require(
+        runtime.getHistory().verifyBlockProof(proof) == BlockVerdict.FINAL,
+        "the block at height %d is not proven final",
+        proof.header().height());
+    return proof.header();
+  }
+
+  private FanOut<Wire.GetBlockProofResponse> createBlockFanOut(
+      Wire.GetBlockProofRequest.Builder request) {
+    refreshEpochs();
+    return createFanOut(
+        GatewayServiceGrpc.getGetBlockProofMethod(),
+        request.setKnownEpoch(getEpoch()).build(),
+        Wire.GetBlockProofResponse::getView);
   }
 
   private FanOut<Wire.ListEpochsResponse> createEpochsFanOut() {

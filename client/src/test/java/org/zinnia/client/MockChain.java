@@ -275,7 +275,7 @@ final class MockChain {
         0);
   }
 
-  private Certificate certifyStatement(Statement statement) {
+  Certificate certifyStatement(Statement statement) {
     return Certificate.of(
         statement,
         history.getCommittee(statement.epoch()).getBanks(),

@@ -1,6 +1,8 @@
 package org.zinnia.cli.base;
 
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.zinnia.protocol.document.Documents;
@@ -68,6 +70,21 @@ public abstract class BaseCommand implements Callable<Integer> {
 
   protected final void printResult(JsonNode json, String... lines) {
     printResult(json, List.of(lines));
+  }
+
+  /** Writes a result that has a file format of its own. */
+  @FunctionalInterface
+  protected interface ResultWriter {
+    void writeResult(Writer output) throws IOException;
+  }
+
+  /** Throws if standard output fails, so that a truncated file does not pass for a whole one. */
+  protected final void printFile(ResultWriter writer) throws IOException {
+    PrintWriter output = spec.commandLine().getOut();
+    writer.writeResult(output);
+    if (output.checkError() || System.out.checkError()) {
+      throw new IOException("cannot write to standard output");
+    }
   }
 
   /** Prints on standard error, so that standard output holds only the result. */

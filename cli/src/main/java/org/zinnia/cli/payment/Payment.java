@@ -38,7 +38,7 @@ public record Payment(
   }
 
   /** {@link UUID#fromString} alone would accept and pad a truncated value. */
-  static UUID parseReference(String name, String text) {
+  public static UUID parseReference(String name, String text) {
     InvalidDataException.require(
         text.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"),
         "%s \"%s\" is not a UUID of 8-4-4-4-12 hexadecimal digits",

@@ -27,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
     subcommands = {
       AccountCreateCommand.class,
       AccountCommand.Get.class,
+      AccountListCommand.class,
       AccountStatementCommand.class
     },
     footer = "  zinnia account get 0:7 --genesis genesis.json --gateway 0:1 --key gateway.key")

@@ -1,56 +1,69 @@
 package org.zinnia.cli.transfer;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.cli.base.FieldTable;
-import org.zinnia.cli.base.ThrottledProgress;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.cli.payment.GenesisAccounts;
+import org.zinnia.client.AccountListing;
 import org.zinnia.client.ClientRuntime;
-import org.zinnia.client.EventFeed;
 import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.document.IdParser;
-import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
     name = "statement",
     description = {
-      "List an account's final debits and credits up to the last checkpoint, in minor units.",
-      "Each transfer and the closing balance are verified. One replica supplies the list."
+      "List the final debits and credits of one account, or of all accounts of the caller's bank.",
+      "Each transfer and the balances at the last checkpoint are verified. One replica supplies the list."
     },
     footer =
-        "  zinnia account statement 0:7 --genesis genesis.json --gateway 0:1 --key gateway.key")
+        "  zinnia account statement --from 2027-01-07 --to 2027-01-08 --format camt.053 --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class AccountStatementCommand extends BaseCommand {
-  private static final int MAXIMUM_LINE_COUNT = 1_000_000;
-  private static final String ROW_FORMAT = "%10s  %-24s  %-14s  %16s  %16s  %s";
+  private enum Format {
+    TEXT,
+    CSV,
+    CAMT_053
+  }
 
-  /** {@code change} is negative for a debit. */
-  private record Line(
-      long height, long timeMillis, long counterparty, long change, UUID reference) {}
+  static final class FormatConverter implements ITypeConverter<Object> {
+    @Override
+    public Object convert(String text) {
+      return switch (text) {
+        case "text" -> Format.TEXT;
+        case "csv" -> Format.CSV;
+        case "camt.053" -> Format.CAMT_053;
+        default -> throw new TypeConversionException("'" + text + "' is not text, csv or camt.053");
+      };
+    }
+  }
 
-  @Parameters(paramLabel = "BANK:INDEX", description = "The account.")
-  private String account;
+  private record Checkpoint(Iterable<AccountProof> accounts, long height, boolean isStale) {}
+
+  @Parameters(
+      paramLabel = "BANK:INDEX",
+      arity = "0..1",
+      description = "The account. All accounts if omitted.")
+  private @Nullable String account;
+
+  @Mixin private TimeRange range;
 
   @Option(
       names = "--after-height",
@@ -58,131 +71,161 @@ final class AccountStatementCommand extends BaseCommand {
       description = "Start after this block, such as the closing_height of the last statement.")
   private long afterHeight;
 
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      defaultValue = "text",
+      converter = FormatConverter.class,
+      description = "text or csv, in minor units, or camt.053.")
+  private Format format;
+
   @Mixin private CallerOptions caller;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    long accountId = IdParser.parseAccountId(account);
+    Long accountId = account == null ? null : IdParser.parseAccountId(account);
+    checkOptions();
     try (ClientRuntime runtime = caller.createRuntime()) {
-      QueryClient.ProvenAccount closing =
-          AccountCommand.fetchProvenAccount(caller.createQueryClient(runtime), accountId);
-      long closingHeight = closing.checkpoint().statement().getHeight();
-      InvalidDataException.require(
-          afterHeight >= 0 && afterHeight <= closingHeight,
-          "--after-height %d is not from 0 to the last checkpoint, %d",
-          afterHeight,
-          closingHeight);
-      Genesis genesis = runtime.getHistory().getGenesis();
-      List<Line> lines =
+      QueryClient client = caller.createQueryClient(runtime);
+      long openingHeight =
+          range.from == null ? afterHeight : TimeRange.findStartHeight(client, range.from);
+      long endHeight = range.findEndHeight(client);
+      Checkpoint checkpoint = fetchCheckpoint(client, accountId);
+      long closingHeight = Math.min(endHeight, checkpoint.height);
+      if (openingHeight > closingHeight) {
+        throw new CommandException(
+            range.from == null ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE,
+            "the range starts after height %d, but --to or the last checkpoint ends it at height %d"
+                .formatted(openingHeight, closingHeight));
+      }
+      Instant endTime = endHeight == closingHeight ? range.to : null;
+      if (range.to != null && endTime == null) {
+        printProgress(
+            "The statement ends before --to, at the last checkpoint (height "
+                + closingHeight
+                + ").");
+      }
+      try (StatementSpool spool =
           caller.readFromOneReplica(
               runtime,
-              client -> {
-                List<Line> supplied = readLines(runtime, client, accountId, closingHeight);
-                if (afterHeight == 0) {
-                  checkOpeningBalance(genesis, accountId, computeOpeningBalance(closing, supplied));
-                }
-                return supplied;
-              });
-      long openingBalance = computeOpeningBalance(closing, lines);
-      printStatement(
-          createObject()
-              .put("account", account)
-              .put("currency", Currency.formatCode(closing.proof().getCurrency()))
-              .put("opening_height", afterHeight)
-              .put("opening_balance", Long.toString(openingBalance))
-              .put("closing_height", closingHeight)
-              .put("closing_balance", Long.toString(closing.proof().getBalance()))
-              .put("stale", closing.isStale()),
-          openingBalance,
-          lines);
+              replica ->
+                  readTransfers(runtime, replica, checkpoint, openingHeight, closingHeight))) {
+        StatementFormats statements =
+            new StatementFormats(
+                spool.getAccounts(), openingHeight, closingHeight, checkpoint.isStale);
+        switch (format) {
+          case TEXT -> printStatements(statements);
+          case CSV -> printFile(statements::writeCsv);
+          case CAMT_053 -> {
+            Instant openingTime =
+                range.from == null ? fetchTime(runtime, client, openingHeight) : range.from;
+            Instant closingTime =
+                endTime == null ? fetchTime(runtime, client, closingHeight) : endTime;
+            printFile(
+                output ->
+                    statements.writeCamt(
+                        output, openingTime, Comparators.max(openingTime, closingTime)));
+          }
+        }
+      }
     }
     return ExitCodes.SUCCESS;
   }
 
-  /** The sum may wrap around, but the result is exact because a balance fits in a long. */
-  private static long computeOpeningBalance(QueryClient.ProvenAccount closing, List<Line> lines) {
-    return closing.proof().getBalance() - lines.stream().mapToLong(Line::change).sum();
-  }
-
-  private List<Line> readLines(
-      ClientRuntime runtime, QueryClient client, long accountId, long closingHeight)
-      throws InterruptedException {
-    List<Line> lines = new ArrayList<>();
-
-    ThrottledProgress progress = new ThrottledProgress(this::printProgress);
-    try (FeedScan feed = new FeedScan(runtime, client, afterHeight)) {
-      for (long height = afterHeight; height < closingHeight; ) {
-        EventFeed.Batch batch = feed.readBatch();
-        batch.transfers().forEach(receipt -> addLines(lines, receipt, accountId, closingHeight));
-        InvalidDataException.require(
-            lines.size() <= MAXIMUM_LINE_COUNT,
-            "the statement has more than %d lines; raise --after-height",
-            MAXIMUM_LINE_COUNT);
-        height = batch.completeHeight();
-        progress.accept("Read up to block " + height + " of " + closingHeight);
-      }
+  private void checkOptions() {
+    range.checkOrder();
+    InvalidDataException.require(afterHeight >= 0, "--after-height %d is negative", afterHeight);
+    if (afterHeight != 0 && range.from != null) {
+      throw new CommandException(ExitCodes.USAGE, "--after-height and --from exclude each other");
     }
-    return lines;
-  }
-
-  private void addLines(List<Line> lines, Receipt receipt, long accountId, long closingHeight) {
-    BlockHeader header = receipt.blockProof().header();
-    if (header.height() > afterHeight
-        && header.height() <= closingHeight
-        && receipt.content().operation()
-            instanceof Operation.Transfer(long debit, long credit, long amount, UUID reference)) {
-      if (debit == accountId) {
-        lines.add(new Line(header.height(), header.timestampMillis(), credit, -amount, reference));
-      }
-      if (credit == accountId) {
-        lines.add(new Line(header.height(), header.timestampMillis(), debit, amount, reference));
-      }
+    if (isJson() && format != Format.TEXT) {
+      throw new CommandException(ExitCodes.USAGE, "--json and --format exclude each other");
     }
   }
 
-  private static void checkOpeningBalance(Genesis genesis, long accountId, long openingBalance) {
-    Genesis.AccountRange range = new GenesisAccounts(genesis).findRange(accountId);
-    long expectedBalance = range == null ? 0 : range.balance();
-    if (openingBalance != expectedBalance) {
+  private static Checkpoint fetchCheckpoint(QueryClient client, @Nullable Long accountId) {
+    if (accountId != null) {
+      QueryClient.ProvenAccount proven = AccountCommand.fetchProvenAccount(client, accountId);
+      return new Checkpoint(
+          List.of(proven.proof()), proven.checkpoint().statement().getHeight(), proven.isStale());
+    }
+    client.awaitCheckpoint();
+    AccountListing listing = client.listProvenAccounts();
+    return new Checkpoint(
+        listing.getAccounts(), listing.getCheckpoint().statement().getHeight(), listing.isStale());
+  }
+
+  private static Instant fetchTime(ClientRuntime runtime, QueryClient client, long height) {
+    BlockHeader header =
+        height == 0 ? runtime.getHistory().getStartHeader(0) : client.getFinalHeader(height);
+    if (header == null) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE, "no replica proves the block at height " + height);
+    }
+    return Instant.ofEpochMilli(header.timestampMillis());
+  }
+
+  /** Reads on to the checkpoint, because only there the balances have a proof. */
+  private StatementSpool readTransfers(
+      ClientRuntime runtime,
+      QueryClient client,
+      Checkpoint checkpoint,
+      long openingHeight,
+      long closingHeight)
+      throws IOException, InterruptedException {
+    StatementSpool spool = new StatementSpool(checkpoint.accounts, closingHeight);
+    try (FeedScan feed = new FeedScan(runtime, client, openingHeight)) {
+      int bank = Ids.getGatewayBank(caller.getGatewayId());
+      feed.visitTransfers(
+          checkpoint.height,
+          this::printProgress,
+          receipt -> {
+            if (receipt.content().operation() instanceof Operation.Transfer transfer) {
+              addSide(spool, receipt, transfer.debitAccount(), true, bank);
+              addSide(spool, receipt, transfer.creditAccount(), false, bank);
+            }
+          });
+      if (openingHeight == 0) {
+        checkOpeningBalances(new GenesisAccounts(runtime.getHistory().getGenesis()), spool);
+      }
+      return spool;
+    } catch (RuntimeException | InterruptedException exception) {
+      spool.close();
+      throw exception;
+    }
+  }
+
+  private void addSide(
+      StatementSpool spool, Receipt receipt, long accountId, boolean isDebit, int bank) {
+    if (!spool.addTransfer(receipt, accountId, isDebit)
+        && account == null
+        && Ids.getAccountBank(accountId) == bank) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
-          "the replica's list is incomplete: it implies an opening balance of %d instead of %d"
-              .formatted(openingBalance, expectedBalance));
+          "the replica's list of accounts lacks "
+              + Ids.formatAccountId(accountId)
+              + "; select another with --replica");
     }
   }
 
-  /**
-   * Each row is formatted when it is printed, because all of them would not fit in a small heap.
-   */
-  private void printStatement(ObjectNode json, long openingBalance, List<Line> lines) {
-    long[] balances = new long[lines.size()];
-    for (int index = 0; index < balances.length; index++) {
-      balances[index] =
-          (index == 0 ? openingBalance : balances[index - 1]) + lines.get(index).change;
+  private static void checkOpeningBalances(GenesisAccounts genesis, StatementSpool spool) {
+    for (StatementSpool.Account listed : spool.getAccounts()) {
+      Genesis.AccountRange genesisRange = genesis.findRange(listed.id);
+      long expectedBalance = genesisRange == null ? 0 : genesisRange.balance();
+      if (listed.openingBalance != expectedBalance) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "the replica's list is incomplete: it implies an opening balance of %d instead of %d for account %s"
+                .formatted(listed.openingBalance, expectedBalance, Ids.formatAccountId(listed.id)));
+      }
     }
-    List<ObjectNode> rows =
-        Lists.transform(
-            IntStream.range(0, balances.length).boxed().toList(),
-            index -> describeLine(lines.get(index), balances[index]));
-    List<String> heading = new ArrayList<>(FieldTable.formatFields(json));
-    heading.add(
-        ROW_FORMAT.formatted("height", "time", "counterparty", "amount", "balance", "reference"));
+  }
+
+  private void printStatements(StatementFormats statements) {
     printResult(
-        json.putPOJO("transfers", rows),
-        Iterables.concat(
-            heading,
-            Lists.transform(
-                rows,
-                row -> ROW_FORMAT.formatted(row.valueStream().map(JsonNode::asString).toArray()))));
-  }
-
-  private ObjectNode describeLine(Line line, long balance) {
-    return createObject()
-        .put("height", line.height)
-        .put("time", Instant.ofEpochMilli(line.timeMillis).toString())
-        .put("counterparty", Ids.formatAccountId(line.counterparty))
-        .put("amount", Long.toString(line.change))
-        .put("balance", Long.toString(balance))
-        .put("reference", line.reference.toString());
+        account == null
+            ? createObject().putPOJO("statements", statements.streamJson())
+            : statements.streamJson().findFirst().orElseThrow(),
+        statements.formatText());
   }
 }

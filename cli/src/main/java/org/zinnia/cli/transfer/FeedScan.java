@@ -1,13 +1,16 @@
 package org.zinnia.cli.transfer;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.ThrottledProgress;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.receipt.Receipt;
 
 /** Reads final events that one replica claims to hold already, within a {@link ScanDeadline}. */
 final class FeedScan implements AutoCloseable {
@@ -24,6 +27,22 @@ final class FeedScan implements AutoCloseable {
             Wire.EventCursor.newBuilder().setStartHeight(startHeight).build(), false);
     height = startHeight;
     blockCount = startHeight;
+  }
+
+  /** Passes on each applied transfer above the start and up to {@code endHeight}, in log order. */
+  void visitTransfers(long endHeight, Consumer<String> printProgress, Consumer<Receipt> visitor)
+      throws InterruptedException {
+    long startHeight = height;
+    ThrottledProgress progress = new ThrottledProgress(printProgress);
+    while (height < endHeight) {
+      for (Receipt receipt : readBatch().transfers()) {
+        long receiptHeight = receipt.blockProof().header().height();
+        if (receiptHeight > startHeight && receiptHeight <= endHeight) {
+          visitor.accept(receipt);
+        }
+      }
+      progress.accept("Read up to block " + height + " of " + endHeight);
+    }
   }
 
   /** Throws {@link CommandException} if the replica is too slow. */

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       TransferSubmitCommand.class,
       TransferGetCommand.class,
+      TransferFindCommand.class,
       TransferPendingCommand.class,
       TransferCancelCommand.class,
       TransferReversalsCommand.class

@@ -123,6 +123,19 @@ public final class LedgerSnapshot {
         accountId, page, chunkIndex, getChunkCount(), getCommitment().tree.getPath(chunkIndex));
   }
 
+  /** Returns a proof for each page that begins from {@code startId} to below {@code endId}. */
+  public Stream<AccountProof> streamPageProofs(long startId, long endId) {
+    return content.pages().stream()
+        .map(AccountPage::getFirstAccountId)
+        .filter(firstId -> firstId >= startId && firstId < endId)
+        .flatMap(
+            firstId ->
+                LongStream.range(firstId, firstId + AccountPage.SIZE)
+                    .mapToObj(this::proveAccount)
+                    .filter(Objects::nonNull)
+                    .limit(1));
+  }
+
   /** {@code bank} must exist. */
   public RegistryProof proveRegistry(int bank) {
     List<byte[]> chunks = getLeadingChunks();

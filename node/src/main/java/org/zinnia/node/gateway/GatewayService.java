@@ -20,6 +20,7 @@ import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.gateway.feed.EventStreams;
 import org.zinnia.node.gateway.query.ReceiptAccounting;
 import org.zinnia.node.gateway.query.StateQueries;
+import org.zinnia.node.gateway.query.StatementQueries;
 import org.zinnia.node.gateway.submit.Intake;
 import org.zinnia.node.gateway.submit.ResponseStream;
 import org.zinnia.node.gateway.submit.SubmitSession;
@@ -32,6 +33,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
 
   private final Intake intake;
   private final StateQueries queries;
+  private final StatementQueries statementQueries;
   private final ReceiptAccounting accounting;
   private final EventStreams events;
   private final ScheduledThreadPoolExecutor queryThreads =
@@ -49,6 +51,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     BacklogPhase backlog = new BacklogPhase();
     intake = new Intake(host, views, chain, backlog);
     queries = new StateQueries(host, views, chain, branches);
+    statementQueries = new StatementQueries(views, chain);
     accounting = new ReceiptAccounting(host, views, chain, branches);
     events = new EventStreams(host, views, chain, branches, backlog);
     host.addListener(intake);
@@ -110,6 +113,24 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   public void getAccount(
       Wire.GetAccountRequest request, StreamObserver<Wire.GetAccountResponse> responses) {
     queueQuery(responses, caller -> queries.getAccount(request, caller.requirePrincipal()));
+  }
+
+  @Override
+  public void listAccounts(
+      Wire.ListAccountsRequest request, StreamObserver<Wire.ListAccountsResponse> responses) {
+    queueQuery(
+        responses, caller -> statementQueries.listAccounts(request, caller.requirePrincipal()));
+  }
+
+  @Override
+  public void getBlockProof(
+      Wire.GetBlockProofRequest request, StreamObserver<Wire.GetBlockProofResponse> responses) {
+    queueQuery(
+        responses,
+        caller -> {
+          caller.requirePrincipal();
+          return statementQueries.getBlockProof(request);
+        });
   }
 
   @Override

@@ -2,6 +2,8 @@ package org.zinnia.protocol.receipt;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
@@ -127,6 +129,15 @@ public record AccountProof(
     Digest root = Merkle.computeRoot(Merkle.hashLeaf(page.encode()), chunkIndex, chunkCount, path);
     InvalidDataException.require(
         root.equals(stateRoot), "the account page is not under state root %s", stateRoot);
+  }
+
+  /** Returns a proof for each open account of the page. They are valid if this one is. */
+  public Stream<AccountProof> streamPageAccounts() {
+    return LongStream.range(0, Page.SIZE)
+        .mapToObj(
+            slot ->
+                new AccountProof(page.firstAccountId + slot, page, chunkIndex, chunkCount, path))
+        .filter(proof -> proof.getCurrency() != 0);
   }
 
   public long getBalance() {

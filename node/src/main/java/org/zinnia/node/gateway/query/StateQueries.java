@@ -209,7 +209,7 @@ public final class StateQueries {
     return response.setView(view).build();
   }
 
-  private static CertifiedSnapshot requireCheckpoint(ChainHead head) {
+  static CertifiedSnapshot requireCheckpoint(ChainHead head) {
     CertifiedSnapshot checkpoint = head.checkpoint();
     if (checkpoint == null) {
       throw Status.FAILED_PRECONDITION

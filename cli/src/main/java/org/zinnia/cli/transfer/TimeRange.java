@@ -1,0 +1,74 @@
+package org.zinnia.cli.transfer;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.client.QueryClient;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The options that select blocks by their time. */
+final class TimeRange {
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      converter = TimeConverter.class,
+      description = "The inclusive start: a date in UTC, or a time such as 2027-01-07T18:00+01:00.")
+  @Nullable Instant from;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      converter = TimeConverter.class,
+      description = "The exclusive end.")
+  @Nullable Instant to;
+
+  /** Refuses a time without an offset, which would select other blocks on another host. */
+  static final class TimeConverter implements ITypeConverter<Instant> {
+    @Override
+    public Instant convert(String text) {
+      try {
+        Instant time =
+            text.contains("T")
+                ? OffsetDateTime.parse(text).toInstant()
+                : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
+        return Instant.ofEpochMilli(time.toEpochMilli());
+      } catch (DateTimeParseException | ArithmeticException exception) {
+        throw new TypeConversionException(
+            "'"
+                + text
+                + "' is not a date such as 2027-01-07, or a time with an offset such as 2027-01-07T18:00+01:00");
+      }
+    }
+  }
+
+  void checkOrder() {
+    if (from != null && to != null) {
+      InvalidDataException.require(from.isBefore(to), "--from %s is not before --to %s", from, to);
+    }
+  }
+
+  /** Returns the height of the last block before {@code start}. */
+  static long findStartHeight(QueryClient client, Instant start) {
+    BlockHeader first = client.findFinalHeader(start);
+    if (first == null) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE, "no block at or after " + start + " is final yet");
+    }
+    return first.height() - 1;
+  }
+
+  /** Returns the height of the last block before --to, or Long.MAX_VALUE if that is not known. */
+  long findEndHeight(QueryClient client) {
+    BlockHeader next = to == null ? null : client.findFinalHeader(to);
+    return next == null ? Long.MAX_VALUE : next.height() - 1;
+  }
+}

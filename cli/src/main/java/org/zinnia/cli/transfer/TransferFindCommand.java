@@ -1,0 +1,159 @@
+package org.zinnia.cli.transfer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.option.CallerOptions;
+import org.zinnia.cli.payment.Payment;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.QueryClient;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "find",
+    description = {
+      "Find the final, applied transfers with a reference that the caller's bank sent or received.",
+      "Without --from it searches 24 hours. Each result is verified. One replica supplies the list."
+    },
+    footer =
+        "  zinnia transfer find eb6305c9-1f7f-49de-aed0-16487c27b42d --genesis genesis.json --gateway 0:1 --key gateway.key")
+final class TransferFindCommand extends BaseCommand {
+  private static final Duration DEFAULT_RANGE = Duration.ofHours(24);
+
+  /** The payer chooses the reference, and can repeat it. */
+  private static final int MAXIMUM_MATCH_COUNT = 10_000;
+
+  @Parameters(paramLabel = "REFERENCE", description = "A UUID, such as a UETR.")
+  private String reference;
+
+  @Mixin private TimeRange range;
+
+  @Option(
+      names = "--receipts",
+      paramLabel = "DIR",
+      description = "Write each receipt there, for 'zinnia verify'.")
+  private @Nullable Path receiptDirectory;
+
+  @Mixin private CallerOptions caller;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    UUID expectedReference = Payment.parseReference("reference", reference);
+    range.checkOrder();
+    Instant start =
+        range.from != null
+            ? range.from
+            : Objects.requireNonNullElseGet(range.to, Instant::now).minus(DEFAULT_RANGE);
+    try (ClientRuntime runtime = caller.createRuntime()) {
+      QueryClient client = caller.createQueryClient(runtime);
+      long startHeight = TimeRange.findStartHeight(client, start);
+      long endHeight = range.findEndHeight(client);
+      List<Receipt> receipts =
+          caller.readFromOneReplica(
+              runtime,
+              replica -> findReceipts(runtime, replica, expectedReference, startHeight, endHeight));
+      if (receipts.isEmpty()) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "the range from %s has no final, applied transfer with reference %s; it may be earlier (see --from), pending or rejected"
+                .formatted(start, reference));
+      }
+      ObjectNode json = createObject();
+      ArrayNode transfers = json.putArray("transfers");
+      List<String> lines = new ArrayList<>();
+      for (Receipt receipt : receipts) {
+        ObjectNode transfer =
+            describeTransfer(receipt).put("receipt_file", writeReceipt(receipt, runtime));
+        transfers.add(transfer);
+        lines.addAll(FieldTable.formatFields(transfer));
+        lines.add("");
+      }
+      printResult(json, lines);
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private List<Receipt> findReceipts(
+      ClientRuntime runtime,
+      QueryClient client,
+      UUID expectedReference,
+      long startHeight,
+      long endHeight)
+      throws InterruptedException {
+    List<Receipt> receipts = new ArrayList<>();
+    long lastHeight = endHeight == Long.MAX_VALUE ? client.getStatus().getFinalHeight() : endHeight;
+    try (FeedScan feed = new FeedScan(runtime, client, startHeight)) {
+      feed.visitTransfers(
+          lastHeight,
+          this::printProgress,
+          receipt -> {
+            if (receipt.content().operation() instanceof Operation.Transfer transfer
+                && transfer.reference().equals(expectedReference)) {
+              InvalidDataException.require(
+                  receipts.size() < MAXIMUM_MATCH_COUNT,
+                  "more than %d transfers have the reference; narrow --from and --to",
+                  MAXIMUM_MATCH_COUNT);
+              receipts.add(receipt);
+            }
+          });
+    }
+    return receipts;
+  }
+
+  private @Nullable String writeReceipt(Receipt receipt, ClientRuntime runtime) throws IOException {
+    if (receiptDirectory == null) {
+      return null;
+    }
+    EntryContent content = receipt.content();
+    Path file =
+        Files.createDirectories(receiptDirectory)
+            .resolve(
+                "receipt-%d-%d-%d.json"
+                    .formatted(
+                        Ids.getGatewayBank(content.gatewayId()),
+                        Ids.getGatewayIndex(content.gatewayId()),
+                        content.sequence()));
+    Documents.write(file, ReceiptDocument.of(receipt, runtime.getHistory()));
+    return file.toString();
+  }
+
+  private static ObjectNode describeTransfer(Receipt receipt) {
+    Operation.Transfer transfer = (Operation.Transfer) receipt.content().operation();
+    BlockHeader header = receipt.blockProof().header();
+    return createObject()
+        .put("gateway", Ids.formatGatewayId(receipt.content().gatewayId()))
+        .put("sequence", Long.toString(receipt.content().sequence()))
+        .put("from", Ids.formatAccountId(transfer.debitAccount()))
+        .put("to", Ids.formatAccountId(transfer.creditAccount()))
+        .put("amount", Long.toString(transfer.amount()))
+        .put("reference", transfer.reference().toString())
+        .put("outcome", receipt.outcome().name())
+        .put("finality", "FINAL")
+        .put("height", header.height())
+        .put("time", Instant.ofEpochMilli(header.timestampMillis()).toString());
+  }
+}

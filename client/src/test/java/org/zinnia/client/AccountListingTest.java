@@ -1,0 +1,98 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.protocol.receipt.AccountProof;
+
+/** The state has three pages of bank 0, and then one of bank 1. */
+class AccountListingTest {
+  private static final List<AccountProof.Page> PAGES =
+      LongStream.of(0, 512, 2048, Ids.createAccountId(1, 0))
+          .mapToObj(AccountListingTest::createPage)
+          .toList();
+  private static final MerkleTree TREE =
+      MerkleTree.fromLeafHashes(
+          PAGES.stream().map(page -> Merkle.hashLeaf(page.encode())).toList());
+
+  private final MockChain chain = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
+  private final AccountListing listing = new AccountListing(0);
+
+  @Test
+  void continuesAtTheFirstCheckpointAfterInvalidResponses() {
+    listing.addResponse(createResponse(7, 0).setHasMore(true).build(), chain.getHistory());
+
+    assertRefused(createResponse(8, 1), "the checkpoint changed");
+    assertRefused(createResponse(7), "has no page");
+    assertRefused(createResponse(7, 0), "is not the next one");
+    assertRefused(createResponse(7, 2), "is not the next one");
+    assertRefused(createResponse(7, 1, 2, 3), "is not the next one of bank 0");
+
+    assertThat(listing.createRequest(0).getCheckpointHeight()).isEqualTo(7);
+    assertThat(listing.createRequest(0).getStartIndex()).isEqualTo(512);
+    listing.addResponse(createResponse(7, 1, 2).build(), chain.getHistory());
+    assertThat(listing.getAccounts())
+        .map(AccountProof::accountId)
+        .containsExactly(0L, 1L, 512L, 513L, 2048L, 2049L);
+    assertThat(listing.hasMore()).isFalse();
+  }
+
+  @Test
+  void refusesAChangedBalanceAndACheckpointOfAClosedEpoch() {
+    AccountProof.Page changed = createPage(0);
+    changed.balances()[1]++;
+    var proof = new AccountProof(0, changed, 0, PAGES.size(), TREE.getPath(0));
+    assertRefused(
+        createResponse(7).addPageProofs(WireCodec.encodeValue(proof)), "is not under state root");
+
+    var response = createResponse(7, 0);
+    chain.recoverFromFork(0);
+    assertRefused(response, "closed epoch 0");
+  }
+
+  private void assertRefused(Wire.ListAccountsResponse.Builder response, String expectedMessage) {
+    assertThatThrownBy(() -> listing.addResponse(response.build(), chain.getHistory()))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private Wire.ListAccountsResponse.Builder createResponse(long height, int... pageIndexes) {
+    Statement statement =
+        Statement.forAttestation(0, new BlockId(height, Digest.ZERO), TREE.getRoot());
+    var response =
+        Wire.ListAccountsResponse.newBuilder()
+            .setCheckpoint(
+                WireCodec.encodeValue(
+                    chain.certifyStatement(statement.withKind(StatementKind.CONFIRM))));
+    for (int index : pageIndexes) {
+      AccountProof.Page page = PAGES.get(index);
+      response.addPageProofs(
+          WireCodec.encodeValue(
+              new AccountProof(
+                  page.firstAccountId(), page, index, PAGES.size(), TREE.getPath(index))));
+    }
+    return response;
+  }
+
+  private static AccountProof.Page createPage(long firstAccountId) {
+    return new AccountProof.Page(
+        firstAccountId,
+        List.of(
+            new AccountProof.Run(2, Currency.parseCode("EUR"), 0), new AccountProof.Run(510, 0, 0)),
+        new long[AccountProof.Page.SIZE]);
+  }
+}

@@ -1,0 +1,114 @@
+package org.zinnia.node.gateway.query;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
+import java.util.List;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.history.receipt.BlockTimes;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.receipt.AccountProof;
+
+/** The reads that a statement needs besides the feed. They run on query threads. */
+public final class StatementQueries {
+  private static final int MAXIMUM_PAGE_COUNT = 256;
+
+  private final ReplicaViews views;
+  private final ChainAccess chain;
+
+  /** A listing can outlast its checkpoint. The values are soft, so callers cannot fill the heap. */
+  private final Cache<Long, CertifiedSnapshot> listedCheckpoints =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(4)
+          .expireAfterAccess(Duration.ofSeconds(30))
+          .softValues()
+          .build();
+
+  public StatementQueries(ReplicaViews views, ChainAccess chain) {
+    this.views = views;
+    this.chain = chain;
+  }
+
+  public Wire.ListAccountsResponse listAccounts(
+      Wire.ListAccountsRequest request, Principal principal) {
+    ChainHead head = views.getReadableHead();
+    CertifiedSnapshot checkpoint = StateQueries.requireCheckpoint(head);
+    long height = request.getCheckpointHeight();
+    if (height != 0 && height != checkpoint.snapshot().getHeight()) {
+      checkpoint = listedCheckpoints.getIfPresent(height);
+      if (checkpoint == null) {
+        throw new DataUnavailableException(
+            "the replica does not hold the checkpoint at height " + height + " any more");
+      }
+    }
+    int bank = principal.getBank();
+    List<AccountProof> pages =
+        checkpoint
+            .snapshot()
+            .streamPageProofs(
+                Ids.createAccountId(bank, request.getStartIndex()),
+                Ids.createAccountId(bank + 1, 0))
+            .limit(MAXIMUM_PAGE_COUNT + 1)
+            .toList();
+    boolean hasMore = pages.size() > MAXIMUM_PAGE_COUNT;
+    if (hasMore) {
+      listedCheckpoints.put(checkpoint.snapshot().getHeight(), checkpoint);
+    }
+    return Wire.ListAccountsResponse.newBuilder()
+        .setView(views.createView(head, request.getKnownEpoch()))
+        .addAllPageProofs(
+            WireCodec.encodeValues(hasMore ? pages.subList(0, MAXIMUM_PAGE_COUNT) : pages))
+        .setCheckpoint(WireCodec.encodeValue(checkpoint.checkpoint()))
+        .setHasMore(hasMore)
+        .build();
+  }
+
+  public Wire.GetBlockProofResponse getBlockProof(Wire.GetBlockProofRequest request) {
+    ChainHead head = views.getReadableHead();
+    ChainReader reader = chain.createReader(head);
+    long height = request.getHeight();
+    if (request.hasNotBeforeMillis()) {
+      height =
+          BlockTimes.findFirstHeight(
+              request.getNotBeforeMillis(),
+              Math.max(1, chain.getStore().getLowestHeight()),
+              reader.getFinalHeight(),
+              head.history().getRecords().stream()
+                  .map(record -> record.decision().winner().height())
+                  .toList(),
+              candidate -> readHeader(candidate).timestampMillis());
+    }
+    Wire.GetBlockProofResponse.Builder response =
+        Wire.GetBlockProofResponse.newBuilder()
+            .setView(views.createView(head, request.getKnownEpoch()));
+    if (height >= 1 && height <= reader.getFinalHeight()) {
+      response.setBlockProof(WireCodec.encodeValue(reader.readBlockProof(readHeader(height))));
+      if (request.hasNotBeforeMillis() && height > 1) {
+        response.setParentProof(
+            WireCodec.encodeValue(reader.readBlockProof(readHeader(height - 1))));
+      }
+    }
+    return response.build();
+  }
+
+  private BlockHeader readHeader(long height) {
+    BlockId id = chain.getStore().getCommittedId(height);
+    BlockHeader header = id == null ? null : chain.getStore().getHeader(id);
+    if (header == null) {
+      throw new DataUnavailableException(
+          "the replica does not hold the block at height " + height + " yet");
+    }
+    return header;
+  }
+}
