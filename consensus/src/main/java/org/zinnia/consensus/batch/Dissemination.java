@@ -32,7 +32,6 @@ public final class Dissemination {
   private final BatchPool pool;
   private final HolderFetcher<Digest> fetcher;
   private final BatchServer server;
-  private final BatchSender sender;
 
   private final ProposedDigests proposed = new ProposedDigests();
   private final Map<Peer, Session> sessions = new WeakHashMap<>();
@@ -46,7 +45,6 @@ public final class Dissemination {
     this.pool = pool;
     fetcher = new HolderFetcher<>(context, this::findSources, this::sendRequest);
     server = new BatchServer(context);
-    sender = new BatchSender(context, pool);
     pool.setMissingBatchListener(fetcher::addItem);
   }
 
@@ -63,7 +61,7 @@ public final class Dissemination {
         lastSubmitted = batch.getDigest();
       }
       pool.markFromOrigin(pooled);
-      sender.broadcastBatch(pooled);
+      context.getPeers().broadcast(pooled.createMessage(false));
     }
     return pooled != null;
   }
@@ -188,9 +186,7 @@ public final class Dissemination {
     }
     long backlogMillis = isChainReady ? computeBacklogMillis() : 0;
     context.setBacklogged(backlogMillis > 0);
-    return Math.min(
-        fetcher.sendRequests(backlogMillis),
-        Math.min(server.sendBatches(leader), sender.sendBatches()));
+    return Math.min(fetcher.sendRequests(backlogMillis), server.sendBatches(leader));
   }
 
   private @Nullable PooledBatch addFromOrigin(Batch batch, BatchQuotas.Reason reason) {
