@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
@@ -48,6 +49,28 @@ class BatchOrderTest {
     script.runUntil(() -> listCommittedDigests().size() == BATCH_COUNT);
 
     assertThat(listCommittedDigests()).isEqualTo(submitted);
+  }
+
+  @Test
+  void commitsADueBatchWhosePredecessorNeverArrives() {
+    script.simulation.runUntilCommitted(2);
+    int leader = script.getStatus(0).leader();
+    int originBank = (leader + 1) % 7;
+    Host origin = script.getHost(originBank);
+    script.rewriteMessages(
+        BankSet.of(originBank),
+        message ->
+            message instanceof BatchMessage sent
+                ? new BatchMessage(sent.batch(), sent.isRequested(), Digest.ZERO)
+                : message);
+    var transfer = Entries.createTransfer(Ids.createGatewayId(0, 1), 0, 1, 10);
+    Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, transfer)));
+
+    script.simulation.runFor(250);
+    assertThat(listCommittedDigests()).isEmpty();
+    script.simulation.runFor(750);
+    assertThat(listCommittedDigests()).hasSize(1);
+    assertThat(script.getStatus(0).leader()).isEqualTo(leader);
   }
 
   private List<Digest> listCommittedDigests() {
