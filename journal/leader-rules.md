@@ -69,3 +69,15 @@ Seven real processes on one machine, with the reference delays and two liars in 
 - A faulty leader that stays inside the deadline keeps the lead, and keeps a raised backoff raised.
 - The junk modes send entries that are skipped without a signature check. Junk that needs checks can offer each replica more than it can verify, and is not tested.
 - [The review](consensus-review.md) found and closed further ways to remove an honest leader.
+
+## Withheld batches on real links
+
+The first run of `ten-liars-peak.json` on 31 machines gave honest banks a p99 of 4.2 s, mostly from the `withhold-batches` phase. The simulator, which has no
+bandwidth limit, had kept the leader. The status samples of the second run suggested two causes of removed honest leaders:
+
+- Two leaders fell 10.4 and 10.7 s after taking over, which is the length of an origin's penalty. The batches that had reached only the leader stayed in its pool, and
+  when the penalty ended it proposed 10 s of them. Now a batch that is not due after 2Δ keeps its origin restricted to due batches.
+- One honest leader committed nothing after a faulty one. It had a backlog and no penalties. Now a leader takes only due batches for its first 5Δ. The backlog is due
+  anyway, and after a clean handover it adds the time of an acknowledgement for 1.5 s.
+
+Both causes were read from the trace, and the two changes were measured only together.
