@@ -166,7 +166,8 @@ public final class Ledger {
   }
 
   /** The same with an index that was built ahead. The ledger takes it over. */
-  public void beginEpoch(ReplayIndex index) {
+  public void beginEpoch(ReplayPreparation preparation) {
+    ReplayIndex index = preparation.getIndex();
     beginEpoch(index.getPlan(), () -> replayQueue.beginEpoch(index));
   }
 

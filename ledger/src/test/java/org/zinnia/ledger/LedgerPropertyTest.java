@@ -15,7 +15,6 @@ import net.jqwik.api.Property;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
-import org.zinnia.ledger.replay.ReplayIndex;
 import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.crypto.Signature;
@@ -107,7 +106,7 @@ class LedgerPropertyTest {
       if (random.nextBoolean()) {
         follower.beginEpoch(plan, chain);
       } else {
-        var index = new ReplayIndex(plan, chain);
+        var index = new ReplayPreparation(plan, chain);
         index.indexBlocks(Long.MAX_VALUE, plan.winner().height());
         assertThat(index.isComplete()).isTrue();
         follower.beginEpoch(index);

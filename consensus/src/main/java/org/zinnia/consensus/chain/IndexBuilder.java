@@ -3,10 +3,10 @@ package org.zinnia.consensus.chain;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Environment;
+import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
-import org.zinnia.ledger.replay.ReplayIndex;
 
 /** Builds the index of one expected replay in background steps, beside the winner's execution. */
 final class IndexBuilder {
@@ -15,7 +15,7 @@ final class IndexBuilder {
   private final Environment environment;
   private final ReplayPlan plan;
   private final BlockSource source;
-  private @Nullable ReplayIndex index;
+  private @Nullable ReplayPreparation index;
   private boolean isBusy;
   private boolean hasFailed;
 
@@ -34,13 +34,13 @@ final class IndexBuilder {
     return hasFailed || findCompleteIndex() != null;
   }
 
-  @Nullable ReplayIndex findCompleteIndex() {
+  @Nullable ReplayPreparation findCompleteIndex() {
     return !isBusy && index != null && index.isComplete() ? index : null;
   }
 
   /** The winner's blocks are stored up to {@code height}. */
   void runTasks(long height) {
-    ReplayIndex current = index;
+    ReplayPreparation current = index;
     if (!isBusy && !hasFailed && (current == null || current.hasWorkUpTo(height))) {
       isBusy = true;
       environment.runInBackground(
@@ -54,9 +54,9 @@ final class IndexBuilder {
   }
 
   /** The result is empty if a stored block is unreadable. */
-  private Optional<ReplayIndex> tryAdvance(@Nullable ReplayIndex current, long height) {
+  private Optional<ReplayPreparation> tryAdvance(@Nullable ReplayPreparation current, long height) {
     try {
-      ReplayIndex next = current == null ? new ReplayIndex(plan, source) : current;
+      ReplayPreparation next = current == null ? new ReplayPreparation(plan, source) : current;
       next.indexBlocks(STEP_ENTRY_COUNT, height);
       return Optional.of(next);
     } catch (MissingBlockException _) {

@@ -13,9 +13,9 @@ import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.ReplayPlan;
-import org.zinnia.ledger.replay.ReplayIndex;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -56,6 +56,7 @@ final class RecoveryPreview {
   private final Supplier<@Nullable CertifiedSnapshot> checkpointSource;
   private int closingEpoch = -1;
   private @Nullable ReplayPlan plan;
+  private long planMillis;
   private boolean isDecided;
   private @Nullable WinnerCopy winnerCopy;
   private @Nullable ReplayCopy replayCopy;
@@ -82,6 +83,7 @@ final class RecoveryPreview {
         cancel();
       }
       closingEpoch = context.getEpoch();
+      planMillis = expected.equals(plan) ? planMillis : context.getTimeMillis();
       plan = expected;
     }
   }
@@ -173,7 +175,9 @@ final class RecoveryPreview {
       return;
     }
     // Such an index reads the winner from the lowest fork, and an abandoned block's can be old.
+    // Each arriving report can change the plan, which would restart the index.
     if (indexBuilder == null
+        && context.getTimeMillis() - planMillis >= context.getTimeouts().unitMillis()
         && current.displaced().stream()
             .allMatch(segment -> segment.forkHeight() >= copy.baseId.height())
         && pollDisplacedBlocks(current)) {
@@ -322,7 +326,7 @@ final class RecoveryPreview {
                 ? pollDisplacedBlocks(copy.getPlan())
                 : indexBuilder.isFinished());
     if (isReady && copy.hasMoreWork()) {
-      ReplayIndex index = indexBuilder == null ? null : indexBuilder.findCompleteIndex();
+      ReplayPreparation index = indexBuilder == null ? null : indexBuilder.findCompleteIndex();
       indexBuilder = null;
       runStep(() -> copy.tryAdvance(index));
     }

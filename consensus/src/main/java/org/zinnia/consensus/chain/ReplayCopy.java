@@ -5,10 +5,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
-import org.zinnia.ledger.replay.ReplayIndex;
 
 /** A copy of the ledger that runs the first blocks of an expected replay. One thread at a time. */
 final class ReplayCopy {
@@ -61,7 +61,7 @@ final class ReplayCopy {
    * Does a bounded step. Returns false if a stored block is unreadable. {@code index} is that of
    * the plan, if it was built ahead.
    */
-  boolean tryAdvance(@Nullable ReplayIndex index) {
+  boolean tryAdvance(@Nullable ReplayPreparation index) {
     try {
       if (!hasBegun && index != null) {
         ledger.beginEpoch(index);
