@@ -11,6 +11,13 @@
   <artifactId>zinnia-protocol</artifactId>
   <description>Types, codecs, cryptography, thresholds and offline verifiers.</description>
 
+  <properties>
+    <!-- No release, because the vector kernel needs Java 25. JavaReleaseTest checks the rest. -->
+    <maven.compiler.release/>
+    <maven.compiler.source>${client.java.release}</maven.compiler.source>
+    <maven.compiler.target>${client.java.release}</maven.compiler.target>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>software.amazon.cryptools</groupId>

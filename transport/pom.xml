@@ -20,5 +20,10 @@
       <groupId>org.zinnia</groupId>
       <artifactId>zinnia-io</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>

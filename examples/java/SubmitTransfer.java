@@ -1,22 +1,32 @@
-import org.zinnia.client.*;
-import org.zinnia.protocol.document.*;
-import org.zinnia.protocol.entry.*;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.SubmissionResult;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 
 /** Pays 12.50 from account 1:0 to account 2:4, once. Run it in a test cluster's directory. */
-void main() throws Exception {
-  Credentials credentials =
-      new Credentials(Ids.createGatewayId(1, 1), KeyFiles.read(Path.of("keys/gateway-1-1.key")));
-  UUID reference = UUID.fromString("5b1f6c0a-92d3-4e78-8a41-0c7e3d95b2f6");
-  Operation transfer =
-      new Operation.Transfer(
-          Ids.createAccountId(1, 0), Ids.createAccountId(2, 4), 12_50, reference);
-  try (ClientRuntime runtime = new ClientRuntime(Documents.readAnchor(Path.of("genesis.json")));
-      GatewayClient client =
-          GatewayClient.builder(runtime, credentials)
-              .setJournalDirectory(Path.of("keys/gateway-1-1.key.journal"))
-              .open()) {
-    SubmissionResult result =
-        client.submit("invoice-7731", transfer).awaitFinal(Duration.ofMinutes(2));
-    IO.println(result.getOutcome() + " " + result.getFinality());
+public final class SubmitTransfer {
+  public static void main(String[] arguments) throws Exception {
+    Credentials credentials =
+        new Credentials(Ids.createGatewayId(1, 1), KeyFiles.read(Path.of("keys/gateway-1-1.key")));
+    UUID reference = UUID.fromString("5b1f6c0a-92d3-4e78-8a41-0c7e3d95b2f6");
+    Operation transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(1, 0), Ids.createAccountId(2, 4), 12_50, reference);
+    try (ClientRuntime runtime = new ClientRuntime(Documents.readAnchor(Path.of("genesis.json")));
+        GatewayClient client =
+            GatewayClient.builder(runtime, credentials)
+                .setJournalDirectory(Path.of("keys/gateway-1-1.key.journal"))
+                .open()) {
+      SubmissionResult result =
+          client.submit("invoice-7731", transfer).awaitFinal(Duration.ofMinutes(2));
+      System.out.println(result.getOutcome() + " " + result.getFinality());
+    }
   }
 }

@@ -54,12 +54,18 @@ after(() => {
   rmSync(directory, { recursive: true });
 });
 
-test("the Java example pays once if it runs twice", () => {
-  const script = 'source "$0/bin/launcher.sh" && exec_java "$0/examples/java/SubmitTransfer.java"';
+function runJavaExample(name: string): string {
+  const script = 'source "$0/bin/launcher.sh" && exec_java "$0/examples/java/$1.java"';
+  return runProgram("bash", "-c", script, REPOSITORY, name);
+}
+
+test("the Java examples pay once in two runs, and read that payment", () => {
   for (let run = 0; run < 2; run++) {
-    assert.equal(runProgram("bash", "-c", script, REPOSITORY), "APPLIED FINAL");
+    assert.equal(runJavaExample("SubmitTransfer"), "APPLIED FINAL");
   }
   assert.equal(getDebitedAmount(1, 0), 1250);
+  assert.match(runJavaExample("ReadAccount"), new RegExp(`^proven ${OPENING_BALANCE - 1250}`, "m"));
+  assert.match(runJavaExample("ReadFeed"), /^1250 from 1:0 to 2:4, event /);
 });
 
 test("the TypeScript example pays once if it runs twice, and Java accepts its receipt", () => {

@@ -77,7 +77,7 @@ final class BlockCache {
 
   TrackedBlock addVerifiedBlock(BlockProof proof) {
     return blocks.computeIfAbsent(
-        createKey(proof), _ -> new TrackedBlock(proof, clock.getAsLong()));
+        createKey(proof), unused -> new TrackedBlock(proof, clock.getAsLong()));
   }
 
   private static ByteString getHeaderBytes(ByteString proof) {

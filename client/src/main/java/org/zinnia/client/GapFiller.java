@@ -28,7 +28,7 @@ final class GapFiller {
     SequenceSurvey.surveyReplicas(caller, gatewayId)
         .thenAccept(survey -> cancelUnused(survey, sequence))
         .whenComplete(
-            (_, _) -> {
+            (unusedResult, unusedFailure) -> {
               isSurveying = false;
               nextSurveyMillis = caller.getLoop().getNowMillis() + SURVEY_INTERVAL_MILLIS;
             });

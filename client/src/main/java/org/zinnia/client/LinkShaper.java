@@ -6,7 +6,7 @@ public interface LinkShaper {
   /** Drops the message and fails its stream or call. */
   int CUT = -1;
 
-  LinkShaper NONE = (_, _, _) -> 0;
+  LinkShaper NONE = (unusedGateway, unusedBank, unusedDirection) -> 0;
 
   /**
    * Returns the delay of one message, or {@link #CUT}. The messages of a stream stay in order.

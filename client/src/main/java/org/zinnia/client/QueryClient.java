@@ -443,7 +443,7 @@ public final class QueryClient {
     return createFanOut(
             GatewayServiceGrpc.getSubmitGovernanceMethod(),
             request.build(),
-            _ -> Wire.ReplicaView.getDefaultInstance())
+            unused -> Wire.ReplicaView.getDefaultInstance())
         .collectAnswers(response -> response)
         .size();
   }
@@ -535,7 +535,7 @@ public final class QueryClient {
         bank ->
             CompletableFuture.completedFuture(bank)
                 .thenComposeAsync(
-                    _ ->
+                    unused ->
                         caller.callReplica(bank, method, request, true, FanOut.CALL_TIMEOUT_MILLIS),
                     caller.getLoop())
                 .thenApplyAsync(

@@ -35,7 +35,8 @@ final class ReplicaChannels implements ClientTransport {
 
   @Override
   public ManagedChannel getSharedChannel(ReplicaIdentity replica) {
-    return sharedChannels.computeIfAbsent(replica, _ -> createChannel(replica, eventLoops.next()));
+    return sharedChannels.computeIfAbsent(
+        replica, unused -> createChannel(replica, eventLoops.next()));
   }
 
   @Override

@@ -72,7 +72,7 @@ final class ReplicaDistances {
     AtomicBoolean isDue = new AtomicBoolean();
     schedulesByBank.compute(
         caller.getBank(),
-        (_, last) -> {
+        (unused, last) -> {
           if (last != null && last.epoch < epoch && hasUnmeasuredSeat(caller)) {
             return new Schedule(
                 epoch, nowMillis + FIRST_SURVEY_INTERVAL_MILLIS, FIRST_SURVEY_INTERVAL_MILLIS);

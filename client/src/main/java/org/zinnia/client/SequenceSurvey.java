@@ -84,7 +84,7 @@ final class SequenceSurvey {
               bank, GatewayServiceGrpc.getGetGatewayMethod(), request, true, CALL_TIMEOUT_MILLIS)
           .thenAccept(response -> survey.addAnswer(bank, response))
           .whenComplete(
-              (_, exception) -> survey.countReply(bank, exception, request.getKnownEpoch()));
+              (unused, exception) -> survey.countReply(bank, exception, request.getKnownEpoch()));
     }
     return survey.result;
   }
@@ -122,7 +122,7 @@ final class SequenceSurvey {
       surveyReplicas(caller, gatewayId)
           .thenAccept(result::complete)
           .whenComplete(
-              (_, cause) ->
+              (unused, cause) ->
                   Optional.ofNullable(cause)
                       .map(Throwable::getCause)
                       .ifPresent(result::completeExceptionally));
@@ -181,7 +181,7 @@ final class SequenceSurvey {
                       && caller.getRuntime().isInHistory(receipt.blockProof());
               return isProven ? sequence + 1 : 0;
             })
-        .exceptionally(_ -> 0L);
+        .exceptionally(unused -> 0L);
   }
 
   private long findNextSequence(Answer answer) {

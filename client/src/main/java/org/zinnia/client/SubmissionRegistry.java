@@ -338,7 +338,9 @@ final class SubmissionRegistry {
     if (bySequence.putIfAbsent(submission.getSequence(), submission) == null) {
       onAdded.accept(submission);
     } else {
-      waiting.computeIfAbsent(submission.getSequence(), _ -> new ArrayDeque<>()).add(submission);
+      waiting
+          .computeIfAbsent(submission.getSequence(), unused -> new ArrayDeque<>())
+          .add(submission);
     }
   }
 }

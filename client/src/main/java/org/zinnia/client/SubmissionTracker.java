@@ -508,7 +508,8 @@ final class SubmissionTracker
         replacement.getFinal().thenAccept(submission::completeFinal);
         replacement
             .getFinal()
-            .whenComplete((_, failure) -> Optional.ofNullable(failure).ifPresent(submission::fail));
+            .whenComplete(
+                (unused, failure) -> Optional.ofNullable(failure).ifPresent(submission::fail));
       }
     }
   }

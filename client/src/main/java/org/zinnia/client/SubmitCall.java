@@ -98,7 +98,7 @@ final class SubmitCall extends ClientCall<Wire.SubmitRequest, Wire.SubmitRespons
             .connect(hosts.getFirst(), address.getPort());
     attempt = current;
     current.addListener(
-        _ -> {
+        unused -> {
           if (current.isSuccess()) {
             current
                 .channel()

@@ -1,9 +1,6 @@
 package org.zinnia.client.journal;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.zip.CRC32C;
@@ -44,8 +41,7 @@ final class FrameFile {
    * the pages readable but marks them clean, so no later fsync would write them.
    */
   static long recoverFrames(FileChannel file, PayloadConsumer consumer) throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+    try (MappedFile bytes = new MappedFile(file)) {
       long offset = 0;
       long lastOffset = 0;
       for (ByteBuffer payload = findPayload(bytes, 0);
@@ -55,14 +51,12 @@ final class FrameFile {
         offset += HEADER_LENGTH + payload.remaining();
         consumer.accept(payload);
       }
-      for (long later = offset + 1; later < bytes.byteSize(); later++) {
+      for (long later = offset + 1; later < bytes.getLength(); later++) {
         if (findPayload(bytes, later) != null) {
           throw new InvalidDataException("the frame at offset " + offset + " is corrupt");
         }
       }
-      ByteBuffer lastFrame =
-          ByteBuffer.wrap(
-              bytes.asSlice(lastOffset, offset - lastOffset).toArray(ValueLayout.JAVA_BYTE));
+      ByteBuffer lastFrame = bytes.copySlice(lastOffset, Math.toIntExact(offset - lastOffset));
       while (lastFrame.hasRemaining()) {
         file.write(lastFrame, lastOffset + lastFrame.position());
       }
@@ -70,19 +64,19 @@ final class FrameFile {
     }
   }
 
-  private static @Nullable ByteBuffer findPayload(MemorySegment bytes, long offset) {
-    long remaining = bytes.byteSize() - offset - HEADER_LENGTH;
+  private static @Nullable ByteBuffer findPayload(MappedFile bytes, long offset) {
+    long remaining = bytes.getLength() - offset - HEADER_LENGTH;
     if (remaining < 0) {
       return null;
     }
-    ByteBuffer header = bytes.asSlice(offset, HEADER_LENGTH).asByteBuffer();
+    ByteBuffer header = bytes.copySlice(offset, HEADER_LENGTH);
     int length = header.getInt(0);
     if (length <= 0
         || length > remaining
         || header.getInt(8) != computeChecksum(header.slice(0, 8))) {
       return null;
     }
-    ByteBuffer payload = bytes.asSlice(offset + HEADER_LENGTH, length).asByteBuffer();
+    ByteBuffer payload = bytes.copySlice(offset + HEADER_LENGTH, length);
     return header.getInt(4) == computeChecksum(payload) ? payload : null;
   }
 

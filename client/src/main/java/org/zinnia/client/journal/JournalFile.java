@@ -156,8 +156,8 @@ final class JournalFile implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (FileChannel _ = lockFile;
-        FileChannel _ = file) {
+    try (FileChannel unusedLock = lockFile;
+        FileChannel unusedFile = file) {
       file = null;
     } finally {
       OPEN_DIRECTORIES.remove(directory);

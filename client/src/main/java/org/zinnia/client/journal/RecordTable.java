@@ -4,9 +4,6 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -54,10 +51,8 @@ final class RecordTable implements AutoCloseable {
 
   private final Descriptor descriptor;
   private final Path path;
-  private final Arena arena;
-  private final MemorySegment bytes;
+  private final MappedFile bytes;
 
-  @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
   RecordTable(Path directory, Descriptor descriptor) throws IOException {
     this.descriptor = descriptor;
     path = directory.resolve(descriptor.getFileName());
@@ -68,8 +63,7 @@ final class RecordTable implements AutoCloseable {
         path,
         expectedLength);
     try (FileChannel file = FileChannel.open(path)) {
-      arena = Arena.ofShared();
-      bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, expectedLength, arena);
+      bytes = new MappedFile(file);
     }
   }
 
@@ -135,16 +129,12 @@ final class RecordTable implements AutoCloseable {
 
   @Override
   public void close() {
-    arena.close();
+    bytes.close();
   }
 
   /** Every record that a search visits is checked, so damage cannot hide an idempotency key. */
   private ByteBuffer readBytes(int index) {
-    ByteBuffer record =
-        ByteBuffer.wrap(
-            bytes
-                .asSlice((long) index * FinalRecord.LENGTH, FinalRecord.LENGTH)
-                .toArray(ValueLayout.JAVA_BYTE));
+    ByteBuffer record = bytes.copySlice((long) index * FinalRecord.LENGTH, FinalRecord.LENGTH);
     if (!FinalRecord.isIntact(record)) {
       throw new UncheckedIOException(
           new IOException("record " + index + " of " + path + " is corrupt"));

@@ -54,7 +54,7 @@ final class ContentRows {
         }
         batches.add(new Batch(epoch, origin, output.array()));
       }
-    } catch (BufferUnderflowException _) {
+    } catch (BufferUnderflowException unused) {
       throw new InvalidDataException(
           "rows of " + rows.length + " bytes end before entryCount=" + entryCount);
     }

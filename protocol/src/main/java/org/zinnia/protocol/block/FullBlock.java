@@ -130,7 +130,7 @@ public record FullBlock(Block block, List<Batch> batches) implements Encodable {
     ByteWriter entries = new ByteWriter(getHeader().resultCount() * Entry.LENGTH);
     int epoch = getHeader().epoch();
     visitResults(
-        (batch, index, outcome, _) -> {
+        (batch, index, outcome, unused) -> {
           batch.writeUnsigned(index, epoch, entries);
           outcomes.write(outcome);
           if (outcomes.getLength() % Batch.MAXIMUM_ENTRY_COUNT == 0) {

@@ -32,7 +32,7 @@ public record Certificate(Statement statement, BankSet signers, List<Signature> 
 
   public static Certificate read(ByteReader reader) {
     Statement statement = Statement.read(reader);
-    return of(statement, BankSet.read(reader), _ -> reader.readSignature());
+    return of(statement, BankSet.read(reader), unused -> reader.readSignature());
   }
 
   @Override

@@ -84,7 +84,9 @@ final class KernelSelector {
   }
 
   private static boolean isVectorKernelSupported() {
-    if (!hasModule("jdk.incubator.vector") || !hasModule("jdk.management")) {
+    if (Runtime.version().feature() < 25
+        || !hasModule("jdk.incubator.vector")
+        || !hasModule("jdk.management")) {
       return false;
     }
     HotSpotDiagnosticMXBean options =

@@ -42,7 +42,8 @@ public record TrustAnchorDocument(
   public static TrustAnchorDocument readFile(Path file) throws IOException {
     Document document =
         Documents.read(file, List.of(GenesisDocument.class, TrustAnchorDocument.class));
-    return document instanceof GenesisDocument(_, Genesis genesis, List<AdminSignature> approvals)
+    return document
+            instanceof GenesisDocument(var unused, Genesis genesis, List<AdminSignature> approvals)
         ? of(new EpochHistory(genesis, LibraryVerifier.INSTANCE), approvals)
         : (TrustAnchorDocument) document;
   }

@@ -95,7 +95,7 @@ public sealed interface Operation extends Encodable {
               .writeLong(transfer.amount)
               .writeLong(transfer.reference.getMostSignificantBits())
               .writeLong(transfer.reference.getLeastSignificantBits());
-      case Cancel _ -> writer.writeByte(CANCEL);
+      case Cancel unused -> writer.writeByte(CANCEL);
       case RegisterGateway(int gatewayId, PublicKey key) ->
           writer.writeByte(REGISTER_GATEWAY).writeInt(gatewayId).writeKey(key);
       case RevokeGateway(int gatewayId) -> writer.writeByte(REVOKE_GATEWAY).writeInt(gatewayId);
