@@ -182,8 +182,9 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private List<Route> createOperatorRoutes(NodeKeys keys) {
-    NodeMetrics metrics = new NodeMetrics(runner, () -> runner.getStore().getMetrics());
+  private List<Route> createOperatorRoutes(NodeKeys keys, GatewayServer gateway) {
+    NodeMetrics metrics =
+        new NodeMetrics(runner, () -> runner.getStore().getMetrics(), gateway::getStatistics);
     IncidentService incidents = new IncidentService(runner, () -> runner.getStore().sync());
     servers.add(incidents);
     TimeSeries series = new TimeSeries(runner);
@@ -202,8 +203,9 @@ public final class Node implements AutoCloseable {
 
   private void startServers(NodeConfig config, NodeKeys keys, OperatorServer operatorServer)
       throws IOException {
-    servers.add(GatewayServer.start(runner));
-    operatorServer.setRoutes(createOperatorRoutes(keys));
+    GatewayServer gateway = GatewayServer.start(runner);
+    servers.add(gateway);
+    operatorServer.setRoutes(createOperatorRoutes(keys, gateway));
     runner.link.transport.bindListener(config.peerListenAddress());
     LOG.atInfo()
         .addKeyValue("chain_id", runner.getHead().history().getChainId().toHex())

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -238,6 +239,11 @@ class NodeTest {
     assertThat(cluster.sendRequest(0, "/metrics", null).body())
         .containsPattern("zinnia_link_uses_udp\\{bank=\"2\",peer=\"\\w+\"} 1.0")
         .contains("zinnia_link_recovered_segments_total{", "zinnia_peer_incompatible_banks 0.0");
+    String metrics = cluster.sendRequest(0, "/metrics", null).body();
+    String dashboard = Files.readString(Path.of("../packaging/dashboard.json"));
+    assertThat(Pattern.compile("zinnia_\\w+").matcher(dashboard).results())
+        .isNotEmpty()
+        .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name.group() + "[ {]"));
     waitUntil("readiness", () -> cluster.sendRequest(0, "/readyz", null).statusCode() == 200);
   }
 

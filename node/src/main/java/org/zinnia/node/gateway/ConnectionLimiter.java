@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.zinnia.io.ThrottledLog;
 
 /**
@@ -23,9 +24,18 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private final int totalLimit;
   private final Multiset<InetAddress> addresses = ConcurrentHashMultiset.create();
   private final AtomicInteger totalCount = new AtomicInteger();
+  private final AtomicLong refusedCount = new AtomicLong();
 
   ConnectionLimiter(int totalLimit) {
     this.totalLimit = totalLimit;
+  }
+
+  int getConnectionCount() {
+    return totalCount.get();
+  }
+
+  long getRefusedCount() {
+    return refusedCount.get();
   }
 
   /** Leaves half of the file descriptors to the storage and the peers. */
@@ -43,6 +53,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     if (remote == null
         || totalCount.get() >= totalLimit
         || addresses.count(remote.getAddress()) >= totalLimit / 4) {
+      refusedCount.incrementAndGet();
       LOG.atWarn()
           .addKeyValue("address", remote)
           .addKeyValue("total_limit", totalLimit)

@@ -17,6 +17,7 @@ import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.gateway.common.Authenticator;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.submit.SubmitConnection;
+import org.zinnia.node.host.GatewayStatistics;
 import org.zinnia.node.host.ReplicaHost;
 
 /** The gateway API of one replica. */
@@ -31,10 +32,12 @@ public final class GatewayServer implements AutoCloseable {
 
   private final Server server;
   private final GatewayService service;
-
+  private final ConnectionLimiter limiter;
   private final EventLoopGroup ioLoop;
 
-  private GatewayServer(Server server, GatewayService service, EventLoopGroup ioLoop) {
+  private GatewayServer(
+      Server server, GatewayService service, ConnectionLimiter limiter, EventLoopGroup ioLoop) {
+    this.limiter = limiter;
     this.ioLoop = ioLoop;
     this.server = server;
     this.service = service;
@@ -48,6 +51,7 @@ public final class GatewayServer implements AutoCloseable {
     Authenticator authenticator = new Authenticator(host);
     GatewayService service = new GatewayService(host);
     CallGuard guard = new CallGuard();
+    ConnectionLimiter limiter = new ConnectionLimiter(ConnectionLimiter.computeTotalLimit());
     GrpcLog.installHandler();
     EventLoopGroup ioLoop = NettyTransport.createEventLoops("zinnia-gateway-io", 1);
     Server server =
@@ -56,8 +60,7 @@ public final class GatewayServer implements AutoCloseable {
             .workerEventLoopGroup(ioLoop)
             .channelFactory(
                 () -> {
-                  ServerChannel channel =
-                      createServerChannel(ConnectionLimiter.computeTotalLimit());
+                  ServerChannel channel = createServerChannel(limiter);
                   channel
                       .pipeline()
                       .addLast(
@@ -85,7 +88,7 @@ public final class GatewayServer implements AutoCloseable {
                     authenticator))
             .build();
     try {
-      return new GatewayServer(server.start(), service, ioLoop);
+      return new GatewayServer(server.start(), service, limiter, ioLoop);
     } catch (IOException exception) {
       GatewayThreads.stopLoops(ioLoop);
       service.close();
@@ -94,6 +97,14 @@ public final class GatewayServer implements AutoCloseable {
           "cannot listen on gateway_listen_address " + address + ": " + cause.getMessage(),
           exception);
     }
+  }
+
+  public GatewayStatistics getStatistics() {
+    return new GatewayStatistics(
+        limiter.getConnectionCount(),
+        limiter.getRefusedCount(),
+        service.getIntake().getRefusalCounts(),
+        service.getIntake().getRejectionCounts());
   }
 
   /** Must run before the host stops its loops. */
@@ -108,10 +119,10 @@ public final class GatewayServer implements AutoCloseable {
     GatewayThreads.stopLoops(ioLoop);
   }
 
-  static ServerChannel createServerChannel(int connectionLimit) {
+  static ServerChannel createServerChannel(ConnectionLimiter limiter) {
     ServerChannel channel =
         new ReflectiveChannelFactory<>(NettyTransport.getServerChannelType()).newChannel();
-    channel.pipeline().addLast(new ConnectionLimiter(connectionLimit));
+    channel.pipeline().addLast(limiter);
     return channel;
   }
 }

@@ -8,6 +8,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.node.host.GatewayStatistics;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -42,12 +44,14 @@ public final class NodeMetrics implements ReplicaListener {
           .classicUpperBounds(0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 2, 5, 10)
           .register(registry);
 
-  public NodeMetrics(ReplicaHost host, Supplier<StorageMetrics> storage) {
+  public NodeMetrics(
+      ReplicaHost host, Supplier<StorageMetrics> storage, Supplier<GatewayStatistics> gateway) {
     this.host = host;
     addStatusMetrics();
     addTransportMetrics(host.getTransport().getCounters());
     new LinkMetrics(registry, host.getTransport()).registerMetrics();
     addStorageMetrics(storage);
+    addGatewayMetrics(gateway);
     addCounter("committed_blocks", "Blocks committed.", committedBlocks::sum);
     addCounter(
         "committed_entries", "Entries committed, without skipped ones.", committedEntries::sum);
@@ -217,6 +221,36 @@ public final class NodeMetrics implements ReplicaListener {
         "storage_postponed_merges",
         "Index merges that lacked disk space or failed.",
         () -> storage.get().getPostponedMergeCount());
+  }
+
+  private void addGatewayMetrics(Supplier<GatewayStatistics> gateway) {
+    addGauge(
+        "gateway_connections",
+        "Open connections to the gateway API.",
+        _ -> gateway.get().connectionCount());
+    addCounter(
+        "gateway_refused_connections",
+        "Gateway connections over a limit.",
+        () -> gateway.get().refusedConnectionCount());
+    addReasonCounter(
+        "gateway_refusals",
+        "Submitted entries that this replica did not admit.",
+        () -> gateway.get().refusalCounts());
+    addReasonCounter(
+        "gateway_rejections",
+        "Receipts of entries submitted here that the ledger rejected.",
+        () -> gateway.get().rejectionCounts());
+  }
+
+  private void addReasonCounter(String name, String help, Supplier<Map<String, Long>> counts) {
+    CounterWithCallback.builder()
+        .name("zinnia_" + name + "_total")
+        .help(help)
+        .labelNames("reason")
+        .callback(
+            counter ->
+                counts.get().forEach((reason, count) -> counter.call(count.doubleValue(), reason)))
+        .register(registry);
   }
 
   private void addGauge(String name, String help, ToDoubleFunction<ReplicaStatus> value) {

@@ -41,18 +41,21 @@ import org.zinnia.node.gateway.common.FairQueue;
 class GatewayLimitsTest {
   @Test
   void closesConnectionsBeyondTheLimitOfAnAddressUntilOneEnds() throws Exception {
+    var limiter = new ConnectionLimiter(4);
     var loops = NettyTransport.createEventLoops("test", 1);
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
-            .channelFactory(() -> GatewayServer.createServerChannel(4))
+            .channelFactory(() -> GatewayServer.createServerChannel(limiter))
             .build()
             .start();
     try {
       try (var first = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
         assertThat(first.getInputStream().read()).isNotNegative();
         assertThat(isAdmitted(server)).isFalse();
+        assertThat(limiter.getConnectionCount()).isOne();
+        assertThat(limiter.getRefusedCount()).isOne();
       }
       TestNetwork.waitUntil("a connection to be admitted", () -> isAdmitted(server));
     } finally {

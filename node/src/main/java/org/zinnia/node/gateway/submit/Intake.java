@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -128,6 +129,16 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   /** Returns the recent time from an entry's arrival to its receipt, or 0. Any thread. */
   public int getLatencyMillis() {
     return responder.getLatency().getLatencyMillis(getTimeMillis());
+  }
+
+  /** Any thread. */
+  public Map<String, Long> getRefusalCounts() {
+    return responder.refusals.getCounts();
+  }
+
+  /** Any thread. */
+  public Map<String, Long> getRejectionCounts() {
+    return responder.rejections.getCounts();
   }
 
   void openSession(SubmitSession session) {

@@ -22,6 +22,10 @@ final class Responder {
   private final ReplicaHost host;
   private final PendingTable pending;
   private final SessionTable sessions;
+  final ReasonCounter<Wire.Refusal.Reason> refusals =
+      new ReasonCounter<>(Wire.Refusal.Reason.class);
+  final ReasonCounter<Wire.RejectionReason> rejections =
+      new ReasonCounter<>(Wire.RejectionReason.class);
   private final LatencyMeter latency = new LatencyMeter();
   private final FinalProofSender finalProofs;
   private final List<PendingEntry> uncommittedEntries = new ArrayList<>();
@@ -42,6 +46,7 @@ final class Responder {
       SubmitSession session, long sequence, boolean isLookup, Wire.Refusal.Reason reason) {
     if (!isLookup) {
       session.recordEntryRefusal(reason);
+      refusals.incrementCount(reason);
     }
     sessions
         .beginResponse(session)
@@ -82,6 +87,9 @@ final class Responder {
     if (pending.removeEntry(entry)) {
       if (!entry.isLookup()) {
         pending.recordReceipt();
+        if (result.getOutcome() == Wire.Outcome.OUTCOME_REJECTED) {
+          rejections.incrementCount(result.getReason());
+        }
         long nowMillis = Intake.getTimeMillis();
         latency.recordSample(nowMillis - entry.arrivalMillis, nowMillis);
         result.setConflict(!entry.content.equals(result.getContent()));
