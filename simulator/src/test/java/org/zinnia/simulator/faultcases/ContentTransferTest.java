@@ -1,17 +1,26 @@
 package org.zinnia.simulator.faultcases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.history.audit.BundleExporter;
+import org.zinnia.history.audit.LogVerifier;
+import org.zinnia.history.audit.StoredChain;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
@@ -21,10 +30,13 @@ import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.simulator.invariant.StoredBlocks;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.storage.FileChainStore;
 
 /** A recovery moves the content of both branches, and their signatures only afterwards. */
 class ContentTransferTest {
@@ -54,6 +66,26 @@ class ContentTransferTest {
     for (Host host : script.cluster.getHosts(HONEST)) {
       host.getDisk().getBlock(displacedId).verifyStructure();
       host.getDisk().getBlock(winningId).verifyStructure();
+    }
+  }
+
+  @Test
+  void reportsTheGapInAnAuditAndExportsNoBundleUntilItCloses(@TempDir Path directory)
+      throws IOException {
+    fork.healFork();
+    dropWholeBlocks();
+    script.runUntilWritable(HONEST, 1);
+    script.simulation.runFor(3_000);
+
+    try (StoredChain chain = copyChain(directory.resolve("before"))) {
+      assertThat(LogVerifier.verifyLog(chain, _ -> {}).contentOnlyCount()).isPositive();
+      assertThatThrownBy(() -> exportBundle(chain)).hasMessageContaining("are not backfilled yet");
+    }
+    script.removeFilters();
+    script.runUntilAll(HONEST, ContentTransferTest::hasAllSignatures);
+    try (StoredChain chain = copyChain(directory.resolve("after"))) {
+      assertThat(LogVerifier.verifyLog(chain, _ -> {}).contentOnlyCount()).isZero();
+      assertThat(exportBundle(chain).summary().replayedCount()).isOne();
     }
   }
 
@@ -186,6 +218,25 @@ class ContentTransferTest {
                   .toList());
       default -> message;
     };
+  }
+
+  /** Copies the blocks of a replica of the losing side to files. */
+  private StoredChain copyChain(Path directory) throws IOException {
+    MemoryDisk disk = getDisk(TwinFork.DISPLACED);
+    EpochHistory history = script.getHead(TwinFork.DISPLACED).history();
+    FileChainStore store = FileChainStore.open(directory, history.getChainId());
+    for (long height = 0; height <= disk.getCommittedTip().height(); height++) {
+      store.commitBlock(disk.getCommittedId(height), disk.getCommittedBlock(height));
+    }
+    StoredBlocks.listDisplacedBlocks(script.cluster)
+        .forEach(id -> store.putBlock(id, disk.getBlock(id)));
+    store.putDocument(
+        Committer.CERTIFICATE_DOCUMENT, disk.getDocument(Committer.CERTIFICATE_DOCUMENT));
+    return new StoredChain(store, history, history);
+  }
+
+  private static BundleExporter.Result exportBundle(StoredChain chain) throws IOException {
+    return new BundleExporter(chain, 0).writeBundle(OutputStream.nullOutputStream(), _ -> {});
   }
 
   private static boolean hasAllSignatures(ReplicaStatus status) {
