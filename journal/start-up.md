@@ -1,0 +1,32 @@
+# The start of a command and of a node
+
+**Problem.** One `zinnia transfer submit` took 3 to 4 s, nearly all of it before the first byte was sent. The target is 1 s to `FINAL`. The testbed also gave a dedicated replica other JVM options than `zinnia node start` had.
+
+**Method.** The variants ran alternately against four local replicas, on a 32-core machine with a load average of 30 to 45 from other builds. So trust the ratios. No idle machine was measured, and the target is not shown.
+
+| One payment to `FINAL`, five runs | Wall time in s: best, median, worst | CPU in s, median |
+|---|---|---|
+| Before | 3.31, 4.29, 4.71 | 9.6 |
+| Ahead-of-time cache alone | 1.95, 2.63, 2.81 | 6.8 |
+| Only the invoked command is built, and no Bouncy Castle; no cache | 2.94, 3.31, 3.96 | 8.3 |
+| Both | 1.71, 2.25, 2.37 | 5.7 |
+| Both, with only the first compiler and the Serial collector | 1.51, 1.72, 2.10 | 3.7 |
+| Both, without the cache's checksum | 1.50, 2.12, 2.39 | 5.2 |
+
+A second series of three runs gave medians of 1.62 s for both, 1.65 s without replaying the profiles, and **1.49 s** with only the first compiler. That option was chosen, but only for commands on one item: a payment file or an audit needs the optimizing compiler.
+The Serial collector alone gained nothing. The checksum stays, because a damaged cache could crash a node.
+
+The class-loading log showed what a cache cannot hold: picocli, whose class files are too old, and signed jars. One class both issued and verified certificates, so every client checked the signature of Bouncy Castle's jar.
+What remains is picocli's reflection, the signed jar and the loading of the Corretto provider, and the TLS handshakes. Loading the native libraries on a second thread was not tried.
+
+| `node start` until it listens, three runs | Wall time in s: best, median, worst | CPU in s, median |
+|---|---|---|
+| No cache | 5.16, 5.96, 6.00 | 12.4 |
+| Cache | 4.33, 5.24, 5.41 | 11.8 |
+
+The gain is small, because the vector module disables the cache's class linking. The cache also holds method profiles from 15 s of load; their effect after a restart at peak is not measured.
+
+**When to train.** At installation, on a temporary cluster. Training at first use was rejected: a service cannot write to its installation, a first command is rarely a payment, and a production node would run in recording mode.
+
+**A node's options.** The launcher now has the compiler options of [the shared machine](jvm-options.md) and huge pages, and the testbed's former heap of half the memory. The testbed takes them from the launcher.
+They were not measured again on a dedicated machine.
