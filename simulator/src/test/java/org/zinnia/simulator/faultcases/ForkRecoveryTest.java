@@ -6,6 +6,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaState;
@@ -48,14 +53,20 @@ class ForkRecoveryTest {
     assertThat(script.getStatus(0).committee().getBanks().containsAll(honest)).isTrue();
   }
 
-  @Test
-  void recoversFromASecondForkInTheNextEpoch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversFromASecondForkInTheNextEpoch(boolean withholdsSignatures) {
     BankSet firstCulprits = ScriptedCluster.createRange(20, 31);
     BankSet secondCulprits = ScriptedCluster.createRange(12, 20);
     var script = new ScriptedCluster(31, firstCulprits.union(secondCulprits));
     script.runUnderLoad(2);
-    runFork(script, 0, firstCulprits, 10);
-    runFork(script, 1, secondCulprits, 6);
+    runFork(script, 0, firstCulprits, 10, withholdsSignatures);
+    runFork(script, 1, secondCulprits, 6, withholdsSignatures);
+    if (withholdsSignatures) {
+      assertThat(script.getStatus(0).signatureGapHeight())
+          .isLessThanOrEqualTo(script.getDecision(0).winner().height());
+      script.removeFilters();
+    }
 
     assertThat(script.simulation.finishRun()).isNotEmpty();
     BlockId winner = script.getDecision(1).winner().computeId();
@@ -137,7 +148,7 @@ class ForkRecoveryTest {
   }
 
   /** The two sides are the lowest {@code 2 * sideSize} banks. */
-  private static void runFork(ScriptedCluster script, int epoch, BankSet culprits, int sideSize) {
+  private static void runFork(ScriptedCluster script, int epoch, BankSet culprits, int sideSize, boolean withholdsSignatures) {
     BankSet firstSide = ScriptedCluster.createRange(0, sideSize);
     BankSet secondSide = ScriptedCluster.createRange(sideSize, 2 * sideSize);
     script.simulation.startFork(
@@ -146,6 +157,14 @@ class ForkRecoveryTest {
     script.runUntil(() -> script.simulation.getMonitor().hasForked(epoch));
     script.simulation.runFor(3_000);
     script.healNetwork();
+    if (withholdsSignatures) {
+      script.dropMessages(
+          (_, _, message) ->
+              script.cluster.getNewestHistory().getEpoch() > 0 && message instanceof SyncMessage.BlockResponse response
+                  && response.blocks().stream()
+                      .map(FullBlock::getHeader)
+                      .anyMatch(header -> header.instance() == Instance.MAIN && header.epoch() == 0));
+    }
     script.runUntilWritable(firstSide.union(secondSide), epoch + 1);
     script.cluster.getHosts(culprits).forEach(Host::crashReplica);
   }
