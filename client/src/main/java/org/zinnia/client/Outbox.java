@@ -112,6 +112,10 @@ final class Outbox {
         continue;
       }
       receipt.verifyInclusion();
+      // An interruption restarts the waits, so other receipts must not excuse an omitted one.
+      if (queue.isLowest(sequence)) {
+        stream.interruptionCount = 0;
+      }
       queue.removeSubmission(sequence);
       submission.entry = null;
       stream.lastReceiptMillis = nowMillis;
@@ -121,7 +125,6 @@ final class Outbox {
         stream.receiptHeight = block.getId().height();
         stream.latency.recordSample(nowMillis - submission.sentMillis);
       }
-      stream.interruptionCount = 0;
       window.recordReceipt(queue == entries && entries.hasUnsent());
       handler.onReceipt(
           submission, shareContent(receipt, submission.getContent()), block, stream.bank);

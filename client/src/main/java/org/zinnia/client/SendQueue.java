@@ -84,6 +84,10 @@ final class SendQueue {
     }
   }
 
+  boolean isLowest(long sequence) {
+    return start < end && sequences[start] == sequence;
+  }
+
   boolean isInFlight(long sequence) {
     Submission submission = findSubmission(sequence);
     return submission != null && !submission.isUnsent;

@@ -127,6 +127,23 @@ class FailoverTest {
   }
 
   @Test
+  void leavesAReplicaThatOmitsOneEntryAndRestartsItsTimeoutByStateChanges() {
+    var client = openClient();
+    cluster.replicas.getFirst().omittedSequence = 0;
+    var omitted = client.submit(createTransfer(1));
+
+    for (int round = 0; round < 20 && !omitted.getSaved().isDone(); round++) {
+      client.submit(createTransfer(1));
+      process.runFor(1_000);
+      setState(0, Wire.ReplicaState.REPLICA_STATE_RECOVERING);
+      setState(0, Wire.ReplicaState.REPLICA_STATE_ACTIVE);
+    }
+
+    assertThat(cluster.replicas.getFirst().entryCount).hasValueGreaterThan(3);
+    assertThat(omitted.getSaved()).isDone();
+  }
+
+  @Test
   void keepsItsWindowThroughAnOutage() {
     var client = openClient();
     process.awaitSaved(submitTransfers(client, 500).getLast());

@@ -8,16 +8,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.consensus.message.SyncMessage;
-import org.zinnia.protocol.block.FullBlock;
-import org.zinnia.protocol.chain.Instance;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Disposition;
@@ -148,7 +148,12 @@ class ForkRecoveryTest {
   }
 
   /** The two sides are the lowest {@code 2 * sideSize} banks. */
-  private static void runFork(ScriptedCluster script, int epoch, BankSet culprits, int sideSize, boolean withholdsSignatures) {
+  private static void runFork(
+      ScriptedCluster script,
+      int epoch,
+      BankSet culprits,
+      int sideSize,
+      boolean withholdsSignatures) {
     BankSet firstSide = ScriptedCluster.createRange(0, sideSize);
     BankSet secondSide = ScriptedCluster.createRange(sideSize, 2 * sideSize);
     script.simulation.startFork(
@@ -160,10 +165,12 @@ class ForkRecoveryTest {
     if (withholdsSignatures) {
       script.dropMessages(
           (_, _, message) ->
-              script.cluster.getNewestHistory().getEpoch() > 0 && message instanceof SyncMessage.BlockResponse response
+              script.cluster.getNewestHistory().getEpoch() > 0
+                  && message instanceof SyncMessage.BlockResponse response
                   && response.blocks().stream()
                       .map(FullBlock::getHeader)
-                      .anyMatch(header -> header.instance() == Instance.MAIN && header.epoch() == 0));
+                      .anyMatch(
+                          header -> header.instance() == Instance.MAIN && header.epoch() == 0));
     }
     script.runUntilWritable(firstSide.union(secondSide), epoch + 1);
     script.cluster.getHosts(culprits).forEach(Host::crashReplica);
