@@ -186,3 +186,17 @@ Commands now wait for finality, and a saved rejection or cancel exits with 3.
 
 With four faulty replicas of six, the checker reported every displaced final receipt and every stale read of a displaced checkpoint. Neither is promised there.
 Such a receipt now needs the accounting of a saved one. The export also lacked the branches that a decision had missed, and the cancels with which the library consumes their rejected numbers.
+
+## `WRITES_RESUME` allows fresh seats for culprits that were re-keyed before their proof
+
+Seed 334 at `58db8743` and seed 4717 at `68013841`, both with 2 malicious replicas of 4, stalled in the epoch change of epoch 1.
+
+**Cause.** During the fork, a waiver let one side decide epoch 0 without a proof, and that decision gave a malicious seat a new key. The proof arrived
+afterwards. It names the old key, which anyone may hold by then, so it cannot count against the seat. Two honest seats and one proven seat do not make
+the four that the next decision needs. The guarantees list this limit, and the script ends the misbehavior for that reason, but the malicious replica stayed silent.
+
+**Change.** After the usual 180 s without writes, the audit submits fresh seats for exactly these banks, once in an epoch, and then requires every final invariant
+within another 180 s. It does so only if the honest seats and those with a proven current key are fewer than a supermajority, and only for seats
+whose earlier key is proven (`FinalAudit.findRekeyedCulprits`). `PROVEN_SEAT_IS_EXCLUDED` still fails a decision that had the proof and kept the seat.
+
+**Strictness.** No run is exempt: the documented remedy must work. `ContinuedCulpritTest` scripts the case.

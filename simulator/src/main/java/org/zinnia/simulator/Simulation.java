@@ -21,6 +21,8 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Ids;
@@ -55,6 +57,7 @@ public final class Simulation {
   private final Governor governor;
   private long statusCheckMillis;
   private int waivedEpoch = -1;
+  private int replacementEpoch = -1;
 
   /** Starts every replica, with no load and no trace. */
   public Simulation(ClusterOptions options) {
@@ -320,7 +323,7 @@ public final class Simulation {
       if (isExpired) {
         audit.checkProofs();
         if (audit.isConvergenceRequired()) {
-          if (!trySubmitWaiver(audit)) {
+          if (!trySubmitWaiver(audit) && !tryReplaceRekeyedCulprits(audit)) {
             throw new InvariantViolation(
                 Invariant.WRITES_RESUME,
                 "%d ms after the last fault, %s".formatted(elapsedMillis, obstacle),
@@ -388,6 +391,24 @@ public final class Simulation {
     waivedEpoch = epoch;
     governor.submitChange(epoch, List.of());
     governor.submitWaiver(epoch, seats);
+    return true;
+  }
+
+  /** Does what the operators must do when re-keyed culprits block an epoch, once for each epoch. */
+  private boolean tryReplaceRekeyedCulprits(FinalAudit audit) {
+    Committee committee = cluster.getNewestHistory().getCommittee();
+    int epoch = committee.getEpoch();
+    BankSet culprits = audit.findRekeyedCulprits();
+    if (culprits.isEmpty() || epoch == replacementEpoch) {
+      return false;
+    }
+    replacementEpoch = epoch;
+    governor.submitChange(
+        epoch,
+        Arrays.stream(culprits.toArray())
+            .limit(Thresholds.getMaximumFreshSeats(committee.getSize()))
+            .mapToObj(bank -> governor.addCleanMachine(bank, epoch))
+            .toList());
     return true;
   }
 

@@ -75,12 +75,7 @@ public final class FinalAudit {
   public @Nullable BankSet findWaiverSeats() {
     EpochHistory history = cluster.getNewestHistory();
     Committee committee = history.getCommittee();
-    BankSet honestSeats =
-        BankSet.of(
-            hosts.stream()
-                .mapToInt(host -> host.getReplica().getBank())
-                .filter(committee.getBanks()::contains)
-                .toArray());
+    BankSet honestSeats = getHonestSeats(committee);
     int provenCount = committee.getBanks().intersect(monitor.getProvenBanks()).size();
     boolean hasRecoveredFork =
         history.getRecords().stream()
@@ -93,6 +88,24 @@ public final class FinalAudit {
             && honestSeats.size() < committee.getQuorum()
             && honestSeats.size() + provenCount < committee.getSupermajority();
     return isBlocked ? honestSeats : null;
+  }
+
+  /**
+   * Returns the banks that need a fresh seat because a decision changed their key before a proof
+   * against the earlier key arrived. Such a seat is not proven, so it can block an epoch by
+   * silence. The result is empty if the honest and proven seats make a supermajority.
+   */
+  public BankSet findRekeyedCulprits() {
+    Committee committee = cluster.getNewestHistory().getCommittee();
+    BankSet countedSeats = getHonestSeats(committee);
+    for (Host host : hosts) {
+      countedSeats =
+          countedSeats.union(
+              committee.findBanks(Proof.collectKeys(host.getReplica().getHead().proofs())));
+    }
+    return countedSeats.size() >= committee.getSupermajority()
+        ? BankSet.EMPTY
+        : committee.getBanks().intersect(monitor.getProvenBanks()).subtract(countedSeats);
   }
 
   /** Malicious seats can withhold their attestations. */
@@ -339,6 +352,14 @@ public final class FinalAudit {
     return hosts.stream()
         .anyMatch(
             host -> getProvenBanks(host).size() > Thresholds.getFaultBound(options.replicaCount()));
+  }
+
+  private BankSet getHonestSeats(Committee committee) {
+    return BankSet.of(
+        hosts.stream()
+            .mapToInt(host -> host.getReplica().getBank())
+            .filter(committee.getBanks()::contains)
+            .toArray());
   }
 
   private Host selectHost() {

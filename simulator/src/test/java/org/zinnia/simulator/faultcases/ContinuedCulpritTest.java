@@ -10,6 +10,7 @@ import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.simulator.Clusters;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
 
 /** A continued seat is the same machine, so a proof against its old key must remove it. */
 class ContinuedCulpritTest {
@@ -50,5 +51,26 @@ class ContinuedCulpritTest {
             "proven banks that have a seat, with state=%s and provenFaulty=%s",
             script.getStatus(0).state(), script.getStatus(0).provenFaulty())
         .isEqualTo(BankSet.EMPTY);
+  }
+
+  /** The decision has changed the key of bank 2 before the proof against banks 2 and 3 arrives. */
+  @Test
+  void needsAFreshSeatForASilentCulpritWhoseProofArrivesAfterItsKeyChange() {
+    BankSet malicious = BankSet.of(2, 3);
+    var simulation = Clusters.startCluster(1, 4, malicious);
+    var governor = simulation.getGovernor();
+    governor.submitChange(0, List.of(governor.rekeyReplica(simulation.getHost(2), 0)));
+    simulation.runUntil(
+        () -> simulation.getStatus(0).epoch() == 1 && simulation.getStatus(0).isWritable(), 30_000);
+    Clusters.setMode(simulation, MisbehaviorMode.SILENT);
+    Proof proof = simulation.signEquivocation(malicious);
+    simulation.getHost(0).callReplica(replica -> replica.submitProof(proof));
+    simulation.runFor(30_000);
+    assertThat(simulation.getStatus(0).recovery().waitingFor()).isEqualTo(BankSet.of(2));
+
+    assertThat(simulation.finishRun()).isEmpty();
+
+    assertThat(simulation.getStatus(0).committee().getBanks()).isEqualTo(BankSet.of(0, 1, 2));
+    assertThat(simulation.getCluster().getHosts().getLast().getReplica().getBank()).isEqualTo(2);
   }
 }
