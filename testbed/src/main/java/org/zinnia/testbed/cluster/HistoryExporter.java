@@ -1,5 +1,6 @@
 package org.zinnia.testbed.cluster;
 
+import java.util.Comparator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -58,17 +59,16 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
             });
   }
 
-  /**
-   * Returns the replica that ran last, because one that stopped early lacks part of the history.
-   */
+  /** A replica that stopped early or lags behind lacks part of the history. */
   private int findNewestReplica(BankSet replicas) throws IOException {
+    Comparator<StatusSample> byProgress = Comparator.comparingInt(StatusSample::epoch).thenComparing(sample -> sample.lowestHeight() == 0).thenComparingLong(StatusSample::height);
     int newestReplica = -1;
-    long newestMicros = -1;
+    StatusSample newest = null;
     for (int replica : replicas.toArray()) {
       StatusSample sample = cluster.getRecords().getStatusFile(replica).readLastSample();
-      if (sample != null && sample.timeMicros() > newestMicros) {
+      if (sample != null && (newest == null || byProgress.compare(sample, newest) > 0)) {
         newestReplica = replica;
-        newestMicros = sample.timeMicros();
+        newest = sample;
       }
     }
     return newestReplica;

@@ -66,7 +66,8 @@ public final class StateQueries {
         .setSinceMillis(status.sinceMillis())
         .setCommittedTip(WireCodec.encodeValue(status.committedTip()))
         .setCheckpointHeight(status.checkpointHeight())
-        .setFinalHeight(status.finality().height())
+        // The status is refreshed by a timer, so it can be below a final receipt that was sent.
+        .setFinalHeight(chain.createReader(head).getFinalHeight())
         .addAllUnreachableBanks(Arrays.stream(status.unreachable().toArray()).boxed().toList())
         .addAllProvenFaultyBanks(Arrays.stream(status.provenFaulty().toArray()).boxed().toList())
         .build();
