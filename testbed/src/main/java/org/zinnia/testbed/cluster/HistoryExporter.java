@@ -1,11 +1,11 @@
 package org.zinnia.testbed.cluster;
 
-import java.util.Comparator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -61,7 +61,10 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
 
   /** A replica that stopped early or lags behind lacks part of the history. */
   private int findNewestReplica(BankSet replicas) throws IOException {
-    Comparator<StatusSample> byProgress = Comparator.comparingInt(StatusSample::epoch).thenComparing(sample -> sample.lowestHeight() == 0).thenComparingLong(StatusSample::height);
+    Comparator<StatusSample> byProgress =
+        Comparator.comparingInt(StatusSample::epoch)
+            .thenComparing(sample -> sample.lowestHeight() == 0)
+            .thenComparingLong(StatusSample::height);
     int newestReplica = -1;
     StatusSample newest = null;
     for (int replica : replicas.toArray()) {
