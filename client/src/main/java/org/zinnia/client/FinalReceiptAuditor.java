@@ -9,14 +9,14 @@ import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
- * Keeps the commit certificates of the newest final submissions. Beyond the bound for finality, a
- * recovery can displace those too, and only a commit certificate then proves who caused it. Runs on
- * the client's loop.
+ * Keeps the first receipt of each of the newest final submissions. Beyond the bound for finality, a
+ * recovery can displace those too. The first receipt usually has a commit certificate, which proves
+ * who caused that. Runs on the client's loop.
  */
 final class FinalReceiptAuditor implements ReceiptAuditor.Handler {
   private static final long PRESENTATION_INTERVAL_MILLIS = 5_000;
 
-  private record Retained(Submission submission, Receipt savedReceipt, TrackedBlock block) {}
+  private record Retained(Submission submission, Receipt firstReceipt, TrackedBlock block) {}
 
   private final Caller caller;
   private final List<Integer> order;
@@ -41,25 +41,28 @@ final class FinalReceiptAuditor implements ReceiptAuditor.Handler {
     auditor = new ReceiptAuditor(caller, this, order);
   }
 
-  void retainReceipt(Submission submission, Receipt savedReceipt, TrackedBlock block) {
+  void retainReceipt(Submission submission, Receipt firstReceipt, TrackedBlock block) {
     if (block.getCertificateEpoch() < caller.getRuntime().getHistory().getEpoch()) {
       return;
     }
-    retained.add(new Retained(submission, savedReceipt, block));
+    retained.add(new Retained(submission, firstReceipt, block));
     while (retained.size() > caller.getRuntime().getRetainedReceiptLimit()) {
       retained.remove();
     }
-    newestReceipt = savedReceipt;
-    remainingPresentationCount = order.size();
+    if (!firstReceipt.blockProof().isFinal() || remainingPresentationCount == 0) {
+      newestReceipt = firstReceipt;
+      remainingPresentationCount = order.size();
+    }
   }
 
   /** Checks that the closed epoch's winner extends the retained receipts. */
   void auditClosedEpoch() {
     for (Retained next = retained.poll(); next != null; next = retained.poll()) {
-      next.submission.result = next.submission.result.withReceipt(next.savedReceipt);
+      next.submission.result = next.submission.result.withReceipt(next.firstReceipt);
       auditor.trackReceipt(next.submission, next.block);
     }
     newestReceipt = null;
+    remainingPresentationCount = 0;
   }
 
   /** Shows the newest certificate to one bank after another, until each has had it. */

@@ -236,8 +236,8 @@ public final class GatewayClient implements AutoCloseable {
    * Tries to consume {@code sequence} with a cancel. The result is CANCELLED, or the outcome of the
    * entry that executed first. Only a <b>final</b> CANCELLED permits another payment.
    *
-   * @throws IllegalArgumentException if the number was never assigned, or two journals have given
-   *     it to different orders
+   * @throws IllegalArgumentException if the number was never assigned, if two journals have given
+   *     it to different orders, or if its order lost it before a restart
    */
   public Submission cancel(long sequence) {
     return cancel(registry.registerCancel(sequence));

@@ -45,7 +45,11 @@ final class ReceiptAuditor {
   }
 
   /** A block to ask about; {@code receipt} stands for all of its submissions. */
-  private record Claim(TrackedBlock block, Receipt receipt) {}
+  private record Claim(TrackedBlock block, Receipt receipt) {
+    boolean hasCommitCertificate() {
+      return !receipt.blockProof().isFinal();
+    }
+  }
 
   private final Caller caller;
   private final Handler handler;
@@ -241,7 +245,7 @@ final class ReceiptAuditor {
   /**
    * Runs on a worker. Returns the lowest and the highest block that the replica reports as
    * conflicting. The highest can outrank the replica's chain, and is then evidence only with its
-   * branch, which may be lost.
+   * branch, which may be lost. Commit certificates come first, because they prove the culprits.
    */
   private List<Claim> verifyResolutions(
       int bank, List<Claim> claimed, Wire.ResolveBlocksResponse response) {
@@ -281,6 +285,9 @@ final class ReceiptAuditor {
       } else if (status == Wire.BlockResolution.Status.STATUS_CONFLICTING) {
         conflicting.put(claim.block.getId().height(), claim);
       }
+    }
+    if (conflicting.values().stream().anyMatch(Claim::hasCommitCertificate)) {
+      conflicting.values().removeIf(claim -> !claim.hasCommitCertificate());
     }
     return conflicting.size() <= 2
         ? List.copyOf(conflicting.values())
@@ -338,7 +345,11 @@ final class ReceiptAuditor {
     return Objects.requireNonNull(submission.result.receipt());
   }
 
+  /** A commit certificate ranks above every checkpoint certificate. */
   private static Claim selectHigher(@Nullable Claim first, Claim second) {
+    if (first != null && first.hasCommitCertificate() != second.hasCommitCertificate()) {
+      return first.hasCommitCertificate() ? first : second;
+    }
     return first != null && first.block.getId().height() > second.block.getId().height()
         ? first
         : second;

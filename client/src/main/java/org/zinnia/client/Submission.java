@@ -162,10 +162,7 @@ public final class Submission {
   /** Completes both futures. {@code outcome} has a final receipt. */
   void completeFinal(SubmissionResult outcome) {
     Receipt receipt = Objects.requireNonNull(outcome.receipt());
-    Operation executed = receipt.content().operation();
-    if (!executed.equals(content.operation())
-        && !(executed instanceof Operation.Cancel)
-        && !(content.operation() instanceof Operation.Cancel)) {
+    if (isSequenceConflict(receipt)) {
       fail(new SequenceConflictException(receipt));
       return;
     }
@@ -183,14 +180,24 @@ public final class Submission {
   }
 
   JournalEntry createOpenEntry() {
-    return createJournalEntry(result.receipt(), JournalEntry.NOT_FINAL);
+    return createJournalEntry(result.receipt(), JournalEntry.NOT_FINAL, false);
   }
 
   JournalEntry createFinalEntry(long finalMillis) {
-    return createJournalEntry(null, finalMillis);
+    boolean isSuperseded =
+        getSequence() != content.sequence()
+            || isSequenceConflict(Objects.requireNonNull(result.receipt()));
+    return createJournalEntry(null, finalMillis, isSuperseded);
   }
 
-  private JournalEntry createJournalEntry(@Nullable Receipt receipt, long finalMillis) {
+  private boolean isSequenceConflict(Receipt receipt) {
+    Operation executed = receipt.content().operation();
+    return !executed.equals(content.operation())
+        && !(executed instanceof Operation.Cancel)
+        && !(content.operation() instanceof Operation.Cancel);
+  }
+
+  private JournalEntry createJournalEntry(@Nullable Receipt receipt, long finalMillis, boolean isSuperseded) {
     return new JournalEntry(
         idempotencyKey,
         content,
@@ -198,7 +205,9 @@ public final class Submission {
         receipt,
         result.disposition(),
         result.previousOutcome(),
-        finalMillis);
+        finalMillis,
+        null,
+        isSuperseded);
   }
 
   private static SubmissionResult awaitResult(

@@ -123,6 +123,13 @@ final class SubmissionRegistry {
               + sequence
               + " was given to two orders, by two journals; cancel the Submission instead");
     }
+    if (journal != null && !superseded.containsKey(sequence) && journal.isSuperseded(sequence)) {
+      throw new IllegalArgumentException(
+          ("nothing was cancelled: the order that got sequence=%d does not have that number in the"
+                  + " log, because another journal used this gateway. It may have been paid under"
+                  + " another number; repeat it with its idempotency key to get its outcome")
+              .formatted(sequence));
+    }
     Submission submission = findHolder(sequence);
     if (submission == null) {
       submission = addSubmission(createCancel(sequence, sequence < nextSequence));

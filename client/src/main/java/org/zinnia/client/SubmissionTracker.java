@@ -233,15 +233,15 @@ final class SubmissionTracker
 
   @Override
   public void onFinal(Submission submission, TrackedBlock block, BlockProof finalProof) {
-    Receipt saved = Objects.requireNonNull(submission.result.receipt());
-    Receipt receipt = saved.withBlockProof(finalProof);
+    Receipt firstReceipt = Objects.requireNonNull(submission.result.receipt());
+    Receipt receipt = firstReceipt.withBlockProof(finalProof);
     submission.result = submission.result.withReceipt(receipt);
     submission.isProvenFinal = true;
 
     if (journal == null || submission.isHistorical || isOwnOutcome(submission, receipt)) {
       finishSubmission(submission);
-      if (!submission.isHistorical && !saved.blockProof().isFinal()) {
-        finalAuditor.retainReceipt(submission, saved, block);
+      if (!submission.isHistorical) {
+        finalAuditor.retainReceipt(submission, firstReceipt, block);
       }
       return;
     }
@@ -250,6 +250,8 @@ final class SubmissionTracker
     }
     if (submission.isForeign(receipt) || !isJournalComplete() || isDuplicate(submission)) {
       registry.markSuperseded(submission);
+    } else {
+      finalAuditor.retainReceipt(submission, firstReceipt, block);
     }
     // No epoch change withdraws it from now on, and the check can still replace it.
     submission.withdrawSavedResult();
@@ -499,12 +501,12 @@ final class SubmissionTracker
       if (replacement == null) {
         finishSubmission(submission);
       } else {
+        registry.removeSubmission(submission);
+        submission.replacement = replacement;
         Objects.requireNonNull(journal)
             .appendEntry(
                 submission.createFinalEntry(getWallClockMillis()).withIdempotencyKey(null),
                 () -> {});
-        registry.removeSubmission(submission);
-        submission.replacement = replacement;
         replacement.getFinal().thenAccept(submission::completeFinal);
         replacement
             .getFinal()

@@ -196,6 +196,49 @@ class JournalCheckTest {
   }
 
   @Test
+  void refusesAfterARestartToCancelANumberThatItsOrderHasLost() {
+    pay(active, MockChain.BALANCE + 1, 2);
+    try (var process = new SimulatedProcess(cluster)) {
+      cluster.replicas.forEach(replica -> replica.isSyncing = true);
+      var submission = process.openClient(standby).submit("order-2", createTransfer(2));
+      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+      assertThat(submission.getSequence()).isZero();
+      process.awaitFinal(submission);
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+
+      assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("nothing was cancelled");
+      assertThat(process.awaitFinal(client.cancel(1)).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+      assertThat(process.awaitFinal(client.cancel(client.findSubmission("order-2"))).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+  }
+
+  @Test
+  void reportsNoCancelAfterARestartForAnOrderThatTheStandbyHasPaid() {
+    leavePending(active, 1, 2);
+    pay(standby, 2);
+    assertThat(pay(active, 2).getFirst().receipt().content().sequence()).isZero();
+    assertThat(cluster.chain.findReceipt(1).outcome()).isEqualTo(Outcome.CANCELLED);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+
+      // Number 0 has the standby's entry in place of order 1, and number 1 a cancel of order 2.
+      assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("sequence=0");
+      assertThatThrownBy(() -> client.cancel(1)).hasMessageContaining("sequence=1");
+      assertThat(
+              process
+                  .awaitFinal(client.findSubmissionByReference(createTransfer(2).reference()))
+                  .getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+  }
+
+  @Test
   void reportsThePaidAttemptAlthoughItsNumberHasARejectedOne() {
     for (Outcome outcome : List.of(Outcome.REJECTED_INSUFFICIENT_FUNDS, Outcome.APPLIED)) {
       var content =

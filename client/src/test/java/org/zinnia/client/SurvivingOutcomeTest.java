@@ -104,6 +104,70 @@ class SurvivingOutcomeTest {
   }
 
   @Test
+  void provesTheReversalOfAReceiptThatWasNeverSaved() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      var submission = submitWithFinalReceipt(process, client, 1);
+
+      revertFirstTransfer();
+      client.submit("next", createTransfer(2));
+      process.runUntil(() -> !process.reversals.isEmpty());
+
+      var reversal = process.reversals.getFirst();
+      assertThat(reversal.displacedReceipt().blockProof().isFinal()).isTrue();
+      assertThat(reversal.verify(cluster.chain.getHistory())).isEqualTo(BankSet.of(0, 1));
+      assertThat(process.awaitFinal(submission).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.REJECTED);
+    }
+  }
+
+  @Test
+  void presentsTheCommitCertificateBelowADisplacedReceiptThatWasNeverSaved() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      var first = client.submit("first", createTransfer(1));
+      process.awaitSaved(first);
+      process.awaitFinal(first);
+      submitWithFinalReceipt(process, client, 2);
+
+      revertFirstTransfer();
+      cluster.replicas.forEach(replica -> replica.presentedReceipts.clear());
+      client.submit("next", createTransfer(3));
+      process.runUntil(() -> process.reversals.size() == 2);
+
+      assertThat(cluster.replicas.subList(2, 4))
+          .allSatisfy(
+              replica ->
+                  assertThat(replica.presentedReceipts)
+                      .anyMatch(
+                          receipt -> receipt.getEpoch() == 0 && !receipt.blockProof().isFinal()));
+    }
+  }
+
+  @Test
+  void provesTheReversalOfAFinalCancel() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+      var submission = client.submit("order", createTransfer(1));
+      process.runFor(1_000);
+      client.cancel(submission);
+      cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
+      assertThat(process.awaitFinal(submission).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.CANCELLED);
+
+      var signature = cluster.chain.listExecutions().getFirst().entry().signature();
+      cluster.chain.recoverFromFork(0);
+      cluster.chain.appendBlock(new Entry(1, submission.getContent(), signature), Outcome.APPLIED);
+      client.submit("next", createTransfer(2));
+      process.runUntil(() -> !process.reversals.isEmpty());
+
+      assertThat(process.awaitFinal(submission).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+  }
+
+  @Test
   void trustsNoClosedEpochAfterARestartFromTheGenesis() {
     MockChain closedBranch = cluster.chain.copyBranch();
     cluster.chain.recoverFromFork(0);
@@ -151,6 +215,21 @@ class SurvivingOutcomeTest {
           process.awaitFinal(process.openClient(directory).submit("order", createTransfer(2)));
       assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
     }
+  }
+
+  /** The replica finalizes the block before it answers. */
+  private Submission submitWithFinalReceipt(
+      SimulatedProcess process, GatewayClient client, long amount) {
+    var replica = cluster.replicas.get(client.getStatus().bank());
+    replica.onEntry =
+        entry -> {
+          cluster.chain.executeEntry(entry);
+          cluster.chain.certifyCheckpoint();
+        };
+    var submission = client.submit("order", createTransfer(amount));
+    assertThat(process.awaitSaved(submission).receipt().blockProof().isFinal()).isTrue();
+    replica.onEntry = _ -> {};
+    return submission;
   }
 
   private void revertFirstTransfer() {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
@@ -140,11 +141,22 @@ public final class ClientJournal implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the newest final transfer with {@code reference}, without its idempotency key. */
+  /**
+   * Returns the newest final transfer with {@code reference}, without its idempotency key. It is a
+   * superseded one only if there is no other.
+   */
   public @Nullable JournalEntry findFinalEntry(UUID reference) {
-    List<FinalRecord> records =
-        finalEntries.findRecords(FinalRecord.Key.forReference(reference, 0));
-    return records.isEmpty() ? null : records.getLast().entry();
+    return finalEntries.findRecords(FinalRecord.Key.forReference(reference, 0)).stream()
+        .map(FinalRecord::entry)
+        .max(
+            Comparator.comparing((JournalEntry entry) -> !entry.isSuperseded())
+                .thenComparingLong(entry -> entry.content().sequence()))
+        .orElse(null);
+  }
+
+  /** Returns whether a {@link JournalEntry#isSuperseded superseded} entry had {@code sequence}. */
+  public boolean isSuperseded(long sequence) {
+    return !finalEntries.findRecords(FinalRecord.Key.forSupersededSequence(sequence)).isEmpty();
   }
 
   public synchronized List<JournalEntry> listOpenEntries() {

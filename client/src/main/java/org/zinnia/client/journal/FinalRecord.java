@@ -44,6 +44,10 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       return computeKey(new ByteWriter().writeByte(2).writeString(reference.toString()), sequence);
     }
 
+    static Key forSupersededSequence(long sequence) {
+      return computeKey(new ByteWriter().writeByte(3).writeLong(sequence), sequence);
+    }
+
     /** Returns the highest key with this hash. */
     Key createUpperBound() {
       return new Key(hashHigh, hashLow, Long.MAX_VALUE);
@@ -79,6 +83,9 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
               Key.forOperation(entry.content().operation(), sequence),
               stored,
               idempotencyKey != null));
+    }
+    if (entry.isSuperseded()) {
+      records.add(new FinalRecord(Key.forSupersededSequence(sequence), stored, true));
     }
     return records;
   }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Outcome;
@@ -17,6 +18,8 @@ import org.zinnia.protocol.receipt.Receipt;
  * @param finalMillis the wall-clock time at which it became final, or {@link #NOT_FINAL}
  * @param importedOutcome set if the entry is final and was read from the log, since another journal
  *     sent it
+ * @param isSuperseded whether it is final, and the log's entry with its sequence number does not
+ *     have the outcome of its order
  */
 public record JournalEntry(
     @Nullable String idempotencyKey,
@@ -26,10 +29,13 @@ public record JournalEntry(
     @Nullable Disposition disposition,
     @Nullable Outcome previousOutcome,
     long finalMillis,
-    @Nullable Outcome importedOutcome)
+    @Nullable Outcome importedOutcome,
+    boolean isSuperseded)
     implements Encodable {
   public static final long NOT_FINAL = -1;
   private static final int MAXIMUM_KEY_LENGTH = 256;
+  private static final int CANCEL_REQUESTED_FLAG = 1;
+  private static final int SUPERSEDED_FLAG = 2;
 
   /** For an entry that this journal's client submitted. */
   public JournalEntry(
@@ -48,7 +54,8 @@ public record JournalEntry(
         disposition,
         previousOutcome,
         finalMillis,
-        null);
+        null,
+        false);
   }
 
   /** Throws unless {@code key} survives the journal's encoding. */
@@ -68,19 +75,25 @@ public record JournalEntry(
 
   public static JournalEntry importReceipt(Receipt receipt, long finalMillis) {
     return new JournalEntry(
-        null, receipt.content(), false, null, null, null, finalMillis, receipt.outcome());
+        null, receipt.content(), false, null, null, null, finalMillis, receipt.outcome(), false);
   }
 
   static JournalEntry read(ByteReader reader, int formatVersion) {
+    String key = reader.readOptional(field -> field.readString("idempotencyKey", MAXIMUM_KEY_LENGTH));
+    EntryContent content = EntryContent.read(reader);
+    int flags = reader.readByte();
+    InvalidDataException.require(
+        (flags & ~(CANCEL_REQUESTED_FLAG | SUPERSEDED_FLAG)) == 0, "unknown bits in flags=%d", flags);
     return new JournalEntry(
-        reader.readOptional(field -> field.readString("idempotencyKey", MAXIMUM_KEY_LENGTH)),
-        EntryContent.read(reader),
-        reader.readBoolean(),
+        key,
+        content,
+        (flags & CANCEL_REQUESTED_FLAG) != 0,
         reader.readOptional(Receipt::read),
         reader.readOptional(field -> field.readEnum(Disposition.values())),
         reader.readOptional(Outcome::read),
         reader.readLong(),
-        formatVersion == 1 ? null : reader.readOptional(Outcome::read));
+        formatVersion == 1 ? null : reader.readOptional(Outcome::read),
+ (flags & SUPERSEDED_FLAG) != 0);
   }
 
   @Override
@@ -90,7 +103,7 @@ public record JournalEntry(
     writer
         .writeOptional(key == null ? null : field -> field.writeString(key))
         .write(content)
-        .writeBoolean(isCancelRequested)
+        .writeByte((isCancelRequested ? CANCEL_REQUESTED_FLAG : 0) | (isSuperseded ? SUPERSEDED_FLAG : 0))
         .writeOptional(receipt)
         .writeOptional(value == null ? null : field -> field.writeByte(value.ordinal()))
         .writeOptional(previousOutcome)
@@ -111,6 +124,7 @@ public record JournalEntry(
         disposition,
         previousOutcome,
         finalMillis,
-        importedOutcome);
+        importedOutcome,
+ isSuperseded);
   }
 }
