@@ -197,7 +197,8 @@ public final class Submission {
         && !(content.operation() instanceof Operation.Cancel);
   }
 
-  private JournalEntry createJournalEntry(@Nullable Receipt receipt, long finalMillis, boolean isSuperseded) {
+  private JournalEntry createJournalEntry(
+      @Nullable Receipt receipt, long finalMillis, boolean isSuperseded) {
     return new JournalEntry(
         idempotencyKey,
         content,

@@ -79,11 +79,14 @@ public record JournalEntry(
   }
 
   static JournalEntry read(ByteReader reader, int formatVersion) {
-    String key = reader.readOptional(field -> field.readString("idempotencyKey", MAXIMUM_KEY_LENGTH));
+    String key =
+        reader.readOptional(field -> field.readString("idempotencyKey", MAXIMUM_KEY_LENGTH));
     EntryContent content = EntryContent.read(reader);
     int flags = reader.readByte();
     InvalidDataException.require(
-        (flags & ~(CANCEL_REQUESTED_FLAG | SUPERSEDED_FLAG)) == 0, "unknown bits in flags=%d", flags);
+        (flags & ~(CANCEL_REQUESTED_FLAG | SUPERSEDED_FLAG)) == 0,
+        "unknown bits in flags=%d",
+        flags);
     return new JournalEntry(
         key,
         content,
@@ -93,7 +96,7 @@ public record JournalEntry(
         reader.readOptional(Outcome::read),
         reader.readLong(),
         formatVersion == 1 ? null : reader.readOptional(Outcome::read),
- (flags & SUPERSEDED_FLAG) != 0);
+        (flags & SUPERSEDED_FLAG) != 0);
   }
 
   @Override
@@ -103,7 +106,8 @@ public record JournalEntry(
     writer
         .writeOptional(key == null ? null : field -> field.writeString(key))
         .write(content)
-        .writeByte((isCancelRequested ? CANCEL_REQUESTED_FLAG : 0) | (isSuperseded ? SUPERSEDED_FLAG : 0))
+        .writeByte(
+            (isCancelRequested ? CANCEL_REQUESTED_FLAG : 0) | (isSuperseded ? SUPERSEDED_FLAG : 0))
         .writeOptional(receipt)
         .writeOptional(value == null ? null : field -> field.writeByte(value.ordinal()))
         .writeOptional(previousOutcome)
@@ -125,6 +129,6 @@ public record JournalEntry(
         previousOutcome,
         finalMillis,
         importedOutcome,
- isSuperseded);
+        isSuperseded);
   }
 }

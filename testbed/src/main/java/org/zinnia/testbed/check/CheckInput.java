@@ -8,7 +8,6 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
-import org.zinnia.simulator.invariant.Invariant;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.RecordDirectory;
 import org.zinnia.testbed.record.StatusSample;
@@ -77,12 +76,6 @@ public record CheckInput(
         block.results().stream()
             .filter(result -> result.gateway() >= 0 || !origins.contains(result.origin()))
             .toList());
-  }
-
-  /** Returns whether two supermajorities can share only malicious replicas. */
-  boolean isBeyondFinalityBound() {
-    return getMaliciousReplicas().size()
-        > Invariant.CHECKPOINT_IS_NEVER_REVERTED.getMaliciousBound(shape.replicaCount());
   }
 
   int getFaultBound() {

@@ -52,21 +52,21 @@ final class ConflictCheck {
   }
 
   /** Beyond the bound for finality, a recovery can displace the replica's checkpoint. */
-  void checkRead(GatewayRecord.Read read, boolean isBeyondFinalityBound) {
+  void checkRead(GatewayRecord.Read read, FaultBounds bounds) {
     StatusTimeline.Freeze freeze =
         timelines.get(read.replica()).findFreeze(read.requestMicros(), read.timeMicros());
-    if (freeze != null
-        && isBeyondFinalityBound
-        && freeze.last().checkpointHeight() < freeze.first().checkpointHeight()) {
+    if (freeze == null) {
+      return;
+    }
+    verdicts.checkUnconditionalCase(
+        Promise.CONFLICT_READS_ARE_STALE,
+        read.isStale(),
+        () -> read + " came during a conflict and is not stale");
+    if (!bounds.isBeyondFinalityBound(freeze.first().epoch())
+        || freeze.last().checkpointHeight() >= freeze.first().checkpointHeight()) {
       verdicts.checkCase(
           Promise.CONFLICT_READS_ARE_STALE,
-          read.isStale(),
-          () -> read + " came during a conflict and is not stale");
-    } else if (freeze != null) {
-      verdicts.checkCase(
-          Promise.CONFLICT_READS_ARE_STALE,
-          read.isStale()
-              && read.height() >= freeze.first().checkpointHeight()
+          read.height() >= freeze.first().checkpointHeight()
               && read.height() <= freeze.last().checkpointHeight(),
           () ->
               "%s came during a conflict with certified checkpoints at heights %d to %d"

@@ -65,16 +65,18 @@ final class HistoryCheck {
     return chains;
   }
 
-  /** Returns whether two replicas hold different decisions for one epoch. */
-  boolean hasTwoSuccessors() {
+  /** Returns the first epoch for which two replicas hold different decisions, or -1. */
+  int findEpochWithTwoSuccessors() {
     List<Digest> reference = listDecisions(getReferenceChain());
-    return chains.values().stream()
-        .map(HistoryCheck::listDecisions)
-        .anyMatch(
-            decisions -> {
-              int count = Math.min(decisions.size(), reference.size());
-              return !decisions.subList(0, count).equals(reference.subList(0, count));
-            });
+    List<List<Digest>> others = chains.values().stream().map(HistoryCheck::listDecisions).toList();
+    for (int epoch = 0; epoch < reference.size(); epoch++) {
+      for (List<Digest> decisions : others) {
+        if (epoch < decisions.size() && !decisions.get(epoch).equals(reference.get(epoch))) {
+          return epoch;
+        }
+      }
+    }
+    return -1;
   }
 
   /** Tips differ by the empty blocks that were in flight, but each must cover the last transfer. */
@@ -99,7 +101,7 @@ final class HistoryCheck {
       linkedCount++;
     }
     int gapHeight = linkedCount;
-    verdicts.checkCase(
+    verdicts.checkUnconditionalCase(
         Promise.HISTORY_IS_IDENTICAL,
         gapHeight > 0 && gapHeight == links.size(),
         () -> "the history of replica " + replica + " has a gap at height " + gapHeight);

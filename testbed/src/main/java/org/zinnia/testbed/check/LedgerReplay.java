@@ -29,7 +29,7 @@ final class LedgerReplay {
   private final ChainExport chain;
   private final ConflictCheck conflictCheck;
   private final Verdicts verdicts;
-  private final boolean isBeyondFinalityBound;
+  private final FaultBounds bounds;
 
   /** By epoch, those of the decisions' segments and of the branches that a decision has missed. */
   private final Map<Integer, RangeSet<Long>> displacedHeights = new HashMap<>();
@@ -47,11 +47,11 @@ final class LedgerReplay {
       TransferTable transfers,
       ChainExport chain,
       List<GatewayRecord.Read> reads,
-      boolean isBeyondFinalityBound,
+      FaultBounds bounds,
       ConflictCheck conflictCheck,
       Verdicts verdicts) {
     this.shape = shape;
-    this.isBeyondFinalityBound = isBeyondFinalityBound;
+    this.bounds = bounds;
     this.transfers = transfers;
     this.chain = chain;
     this.conflictCheck = conflictCheck;
@@ -79,7 +79,9 @@ final class LedgerReplay {
   void executeBlock(ExportedBlock block) {
     BlockHeader header = block.header();
     if (block.isDisplaced()) {
-      getDisplacedHeights(header.epoch()).add(Range.singleton(header.height()));
+      if (bounds.mayMissBranch(header.epoch())) {
+        getDisplacedHeights(header.epoch()).add(Range.singleton(header.height()));
+      }
       block.results().forEach(result -> noteDisplacedResult(header, result));
       return;
     }
@@ -126,21 +128,20 @@ final class LedgerReplay {
 
   private void executeResult(BlockHeader header, ExportedBlock.Result result) {
     TransferTable.Row transfer = transfers.findTransfer(result.gateway(), result.sequence());
-    // The library cancels a rejected transfer that a recovery has missed.
+    // ReceiptCheck decides whether the gateway had a reason to cancel.
     boolean isCancel = result.outcome() == Outcome.CANCELLED;
-    if (transfer == null
-        || !(isCancel
-            ? transfer.hasFlag(TransferTable.Flag.REJECTED_WHEN_DISPLACED)
-            : transfer.hasContent(result))) {
-      verdicts.addViolation(
+    if (transfer == null || !(isCancel || transfer.hasContent(result))) {
+      verdicts.checkUnconditionalCase(
           Promise.LEDGER_IS_CORRECT,
-          "height " + height + " has " + result + ", which no gateway sent");
+          false,
+          () -> "height " + height + " has " + result + ", which no gateway sent");
       return;
     }
     if (transfer.getHeight() != 0) {
-      verdicts.addViolation(
+      verdicts.checkUnconditionalCase(
           Promise.LEDGER_IS_CORRECT,
-          transfer + " executed at heights " + transfer.getHeight() + " and " + height);
+          false,
+          () -> transfer + " executed at heights " + transfer.getHeight() + " and " + height);
     }
     transfer.setExecution(height, result.outcome());
     usedSequenceCounts[result.gateway()]++;
@@ -153,7 +154,7 @@ final class LedgerReplay {
             && transfer.hasFlag(TransferTable.Flag.REJECTED_WHEN_DISPLACED)
             && result.outcome() == Outcome.REJECTED_INSUFFICIENT_FUNDS;
     Outcome expected = staysRejected || isCancel ? result.outcome() : computeOutcome(result);
-    verdicts.checkCase(
+    verdicts.checkUnconditionalCase(
         Promise.LEDGER_IS_CORRECT,
         result.outcome() == expected,
         () ->
@@ -185,11 +186,15 @@ final class LedgerReplay {
    * already know the next epoch.
    */
   private boolean mayBeDisplaced(GatewayRecord.Read read) {
-    boolean isForked = getDisplacedHeights(read.epoch()).contains(read.height());
     return read.isStale()
-        ? isBeyondFinalityBound
-            && (isForked || getDisplacedHeights(read.epoch() - 1).contains(read.height()))
-        : isForked;
+        ? mayDisplaceCheckpoint(read.epoch(), read.height())
+            || mayDisplaceCheckpoint(read.epoch() - 1, read.height())
+        : getDisplacedHeights(read.epoch()).contains(read.height());
+  }
+
+  private boolean mayDisplaceCheckpoint(int epoch, long checkpointHeight) {
+    return bounds.isBeyondFinalityBound(epoch)
+        && getDisplacedHeights(epoch).contains(checkpointHeight);
   }
 
   private RangeSet<Long> getDisplacedHeights(int epoch) {

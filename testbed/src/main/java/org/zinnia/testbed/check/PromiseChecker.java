@@ -66,8 +66,10 @@ public final class PromiseChecker {
     ChainExport chain = histories.getReferenceChain();
     ExclusionCheck exclusions = new ExclusionCheck(input, histories, timelines, verdicts);
     log.visitReceipts(this::noteReceiptTime);
-    replayHistory(histories);
-    ReceiptCheck receipts = new ReceiptCheck(input, log, chain, exclusions.getHistory(), verdicts);
+    FaultBounds bounds = new FaultBounds(input, exclusions.getHistory(), window, timelines);
+    replayHistory(histories, bounds);
+    ReceiptCheck receipts =
+        new ReceiptCheck(input, log, chain, exclusions.getHistory(), bounds, verdicts);
     log.visitReceipts(receipts::checkReceipt);
     receipts.checkAccounting(
         log.getUnaccountedCount(),
@@ -87,7 +89,7 @@ public final class PromiseChecker {
         finalFeed.checkReversals(savedFeed, log.getTransfers(), verdicts);
       }
     }
-    if (input.isBeyondFinalityBound() && histories.hasTwoSuccessors()) {
+    if (bounds.isBeyondFinalityBound(histories.findEpochWithTwoSuccessors())) {
       checkStop(running);
     }
     List<StatusTimeline> honestTimelines =
@@ -161,23 +163,17 @@ public final class PromiseChecker {
     return times;
   }
 
-  private void replayHistory(HistoryCheck histories) throws IOException {
+  private void replayHistory(HistoryCheck histories, FaultBounds bounds) throws IOException {
     ChainExport chain = histories.getReferenceChain();
     ConflictCheck conflicts = new ConflictCheck(input.getHonestReplicas(), timelines, verdicts);
     List<GatewayRecord.Read> reads =
         log.getReads().stream()
             .filter(read -> input.getHonestReplicas().contains(read.replica()))
             .toList();
-    reads.forEach(read -> conflicts.checkRead(read, input.isBeyondFinalityBound()));
+    reads.forEach(read -> conflicts.checkRead(read, bounds));
     LedgerReplay replay =
         new LedgerReplay(
-            input.shape(),
-            log.getTransfers(),
-            chain,
-            reads,
-            input.isBeyondFinalityBound(),
-            conflicts,
-            verdicts);
+            input.shape(), log.getTransfers(), chain, reads, bounds, conflicts, verdicts);
     ExportedBlock.readFile(
         input.records().getBlockFile(histories.getReferenceReplica()),
         block -> {
@@ -203,6 +199,7 @@ public final class PromiseChecker {
         EnumSet.of(
             Promise.EXCLUSION_HAS_PROOF,
             Promise.CONFLICT_REFUSES_WRITES,
+            Promise.REFUSALS_ARE_RETRYABLE,
             Promise.RECORDS_ARE_COMPLETE));
     for (int replica : running.toArray()) {
       StatusSample last = timelines.get(replica).getSamples().getLast();

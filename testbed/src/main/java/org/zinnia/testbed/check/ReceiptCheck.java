@@ -5,8 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -21,7 +19,7 @@ final class ReceiptCheck {
   private final TransferTable transfers;
   private final ChainExport chain;
   private final EpochHistory history;
-  private final BankSet unreliableReporters;
+  private final FaultBounds bounds;
   private final Verdicts verdicts;
   private final boolean isBeyondFaultBound;
   private final Map<Disposition, Long> dispositionCounts = new EnumMap<>(Disposition.class);
@@ -34,17 +32,15 @@ final class ReceiptCheck {
       GatewayLog log,
       ChainExport chain,
       EpochHistory history,
+      FaultBounds bounds,
       Verdicts verdicts) {
     this.history = history;
+    this.bounds = bounds;
     this.input = input;
     this.transfers = log.getTransfers();
     this.chain = chain;
     this.verdicts = verdicts;
     isBeyondFaultBound = input.getMaliciousReplicas().size() > input.getFaultBound();
-    unreliableReporters =
-        input.scenario() == null
-            ? BankSet.EMPTY
-            : input.getMaliciousReplicas().union(input.scenario().getReplicasWithLostDisk());
     log.getReversals().forEach(this::checkReversal);
   }
 
@@ -77,6 +73,12 @@ final class ReceiptCheck {
   void checkAccounting(long unaccountedCount, boolean isCheckpointExpected) {
     transfers.visitTransfers(
         transfer -> {
+          if (transfer.getHeight() > 0 && transfer.getOutcome() == Outcome.CANCELLED) {
+            verdicts.checkCase(
+                Promise.LEDGER_IS_CORRECT,
+                transfer.hasFlag(TransferTable.Flag.MAY_BE_CANCELLED),
+                () -> transfer + " is cancelled, and had no rejection that a recovery may miss");
+          }
           if (transfer.hasFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT)) {
             verdicts.checkCase(
                 Promise.REVERSAL_HAS_PROOF,
@@ -116,11 +118,15 @@ final class ReceiptCheck {
     verdicts.checkCase(
         Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
         isBeyondFaultBound
-            && (!saved.block().isFinal() || input.isBeyondFinalityBound())
+            && (!saved.block().isFinal() || bounds.isBeyondFinalityBound(saved.block().epoch()))
             && saved.block().epoch() < chain.epochRecords().size(),
         () -> "the history lacks the block of a receipt: " + describeChange(transfer, saved));
     Disposition disposition = findDisposition(transfer, saved);
-    if (saved.outcome() == Outcome.APPLIED && isEverySavedTransferFound(saved.block().epoch())) {
+    if (bounds.mayMissBranch(saved.block().epoch())) {
+      if (saved.outcome() != Outcome.APPLIED) {
+        transfer.setFlag(TransferTable.Flag.MAY_BE_CANCELLED);
+      }
+    } else if (saved.outcome() == Outcome.APPLIED && saved.block().epoch() < history.getEpoch()) {
       // A gateway sends a displaced transfer again, which would hide an incomplete replay.
       verdicts.checkCase(
           Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
@@ -142,16 +148,6 @@ final class ReceiptCheck {
     }
   }
 
-  /** Returns whether a reliable seat is in both each quorum and each sufficient set of reports. */
-  private boolean isEverySavedTransferFound(int epoch) {
-    if (epoch >= history.getEpoch()) {
-      return false;
-    }
-    BankSet seats = history.getCommittee(epoch).getBanks();
-    return seats.intersect(unreliableReporters).size()
-        <= Thresholds.getMaximumFreshSeats(seats.size());
-  }
-
   private Disposition findDisposition(TransferTable.Row transfer, GatewayRecord.Saved saved) {
     if (transfer.getOutcome() != saved.outcome()) {
       return Disposition.REVERTED;
@@ -167,7 +163,7 @@ final class ReceiptCheck {
     boolean isProven =
         reversed.culprits().size() > input.getFaultBound()
             && input.getMaliciousReplicas().containsAll(reversed.culprits());
-    verdicts.checkCase(
+    verdicts.checkUnconditionalCase(
         Promise.REVERSAL_HAS_PROOF,
         isProven,
         () ->

@@ -28,6 +28,8 @@ final class TransferTable {
     HAS_DISPLACED_RECEIPT,
     HAS_CURRENT_RECEIPT,
     IN_REPLAY_BLOCK,
+    /** Its gateway holds a rejection in a block that the recovery was allowed to miss. */
+    MAY_BE_CANCELLED,
     /** A displaced block rejected the transfer, so a replay rejects it whatever the balance. */
     REJECTED_WHEN_DISPLACED
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** How often each promise was tested and broken, with the first messages of each. */
 public final class Verdicts {
@@ -12,6 +13,9 @@ public final class Verdicts {
   private final long[] caseCounts = new long[Promise.values().length];
   private final long[] violationCounts = new long[Promise.values().length];
   private final List<Violation> violations = new ArrayList<>();
+
+  /** The cases that {@link #retainPromises} keeps for every promise. */
+  private @Nullable Verdicts unconditional;
 
   public record Violation(Promise promise, String message) {}
 
@@ -27,15 +31,32 @@ public final class Verdicts {
     checkCase(promise, false, () -> message);
   }
 
-  /** Forgets the cases of every promise that is not in {@code promises}. */
+  /** Like {@link #checkCase}, for what must hold even if an epoch has two successors. */
+  void checkUnconditionalCase(Promise promise, boolean isKept, Supplier<String> message) {
+    checkCase(promise, isKept, message);
+    getUnconditional().checkCase(promise, isKept, message);
+  }
+
+  /** Keeps only the unconditional cases of every promise that is not in {@code promises}. */
   void retainPromises(Set<Promise> promises) {
+    Verdicts kept = getUnconditional();
     for (Promise promise : Promise.values()) {
       if (!promises.contains(promise)) {
-        caseCounts[promise.ordinal()] = 0;
-        violationCounts[promise.ordinal()] = 0;
+        caseCounts[promise.ordinal()] = kept.getCaseCount(promise);
+        violationCounts[promise.ordinal()] = kept.getViolationCount(promise);
       }
     }
     violations.removeIf(violation -> !promises.contains(violation.promise()));
+    kept.violations.stream()
+        .filter(violation -> !promises.contains(violation.promise()))
+        .forEach(violations::add);
+  }
+
+  private Verdicts getUnconditional() {
+    if (unconditional == null) {
+      unconditional = new Verdicts();
+    }
+    return unconditional;
   }
 
   public long getCaseCount(Promise promise) {

@@ -133,6 +133,19 @@ class PromiseCheckerTest {
   }
 
   @Test
+  void findsACancelAfterARecoveryThatMustFindEveryBranch() throws IOException {
+    var replayed =
+        editor.readBlocks().stream()
+            .filter(block -> block.header().hasFlag(BlockHeader.REPLAY))
+            .flatMap(block -> block.results().stream())
+            .filter(result -> result.outcome() == Outcome.REJECTED_INSUFFICIENT_FUNDS)
+            .toList()
+            .getLast();
+    editor.replaceResult(replayed, changeResult(replayed, replayed.amount(), Outcome.CANCELLED));
+    assertViolation(Promise.LEDGER_IS_CORRECT, "is cancelled");
+  }
+
+  @Test
   void findsAChangedAmount() throws IOException {
     var result = findFirstApplied();
     editor.replaceResult(result, changeResult(result, result.amount() + 1, Outcome.APPLIED));
