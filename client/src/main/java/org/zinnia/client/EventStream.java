@@ -22,8 +22,10 @@ final class EventStream implements AutoCloseable {
   private final FeedTransport.Call call;
   private long progressMillis;
   private int idleBatchCount;
-  private long silentMillis;
   private boolean isBehind;
+
+  /** The start of the first poll since the last batch. Only a poll requests the next batch. */
+  private @Nullable Long requestMillis;
 
   EventStream(
       FeedTransport transport, int replicaBank, Wire.EventCursor position, boolean includeSaved) {
@@ -61,9 +63,10 @@ final class EventStream implements AutoCloseable {
    */
   FeedVerifier.@Nullable VerifiedBatch pollBatch(long timeoutMillis) throws InterruptedException {
     try {
+      long startMillis = requestMillis == null ? transport.getTimeMillis() : requestMillis;
       Wire.EventBatch batch = call.pollBatch(timeoutMillis);
-      silentMillis = batch == null ? silentMillis + timeoutMillis : 0;
-      if (silentMillis >= STALL_TIMEOUT_MILLIS) {
+      requestMillis = batch == null ? startMillis : null;
+      if (batch == null && transport.getTimeMillis() - startMillis >= STALL_TIMEOUT_MILLIS) {
         throw new UnavailableException("no batch for " + STALL_TIMEOUT_MILLIS / 1000 + " s");
       }
       return batch == null ? null : verifyBatch(batch);

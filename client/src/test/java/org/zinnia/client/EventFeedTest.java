@@ -61,6 +61,28 @@ class EventFeedTest {
     assertThat(feed.readBatch().mayRepeat()).isFalse();
   }
 
+  /** The calls after the failover are the probe, the return to replica 0, and the audit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void findsAnOmissionAlthoughACallToItsOwnReplicaIsSilent(int callOffset) throws Exception {
+    replicas.stoppedBanks.add(0);
+    replicas.edits.put(1, omitHeight(2));
+    replicas.addTransfers(3);
+    readUntil(batch -> batch.completeHeight() == 3);
+    assertThat(listAmounts()).containsExactly(1L, 3L);
+    replicas.stoppedBanks.clear();
+    replicas.silentCallIndexes.add(replicas.callCount + callOffset);
+
+    // New blocks prevent a stall of the first stream, which would also end the silent call.
+    while (!listAmounts().contains(2L)) {
+      assertThat(replicas.getTimeMillis()).isLessThan(3 * EventStream.STALL_TIMEOUT_MILLIS);
+      replicas.addTransfers(batches.size() % 20 == 0 ? 1 : 0);
+      batches.add(feed.readBatch());
+    }
+
+    assertThat(replicas.getTimeMillis()).isGreaterThan(EventStream.STALL_TIMEOUT_MILLIS);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void checksAgainWhatItsOwnReplicaSuppliedOnceThatIsProvenFaulty(boolean omitsEvent)

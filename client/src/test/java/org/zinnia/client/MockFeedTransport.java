@@ -26,6 +26,11 @@ final class MockFeedTransport implements FeedTransport {
   /** How a bank's replica changes each batch. */
   final Map<Integer, UnaryOperator<Wire.EventBatch.Builder>> edits = new HashMap<>();
 
+  /** The calls with these indexes, counted from 0, send nothing and never end. */
+  final Set<Integer> silentCallIndexes = new HashSet<>();
+
+  int callCount;
+
   /** If not negative, a call goes back to this height first. */
   long forkHeight = -1;
 
@@ -34,6 +39,7 @@ final class MockFeedTransport implements FeedTransport {
   /** A batch has the block after the cursor, if there is one. */
   @Override
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
+    boolean isSilent = silentCallIndexes.contains(callCount++);
     return new Call() {
       private Wire.EventCursor cursor =
           forkHeight < 0
@@ -42,6 +48,10 @@ final class MockFeedTransport implements FeedTransport {
 
       @Override
       public Wire.EventBatch pollBatch(long timeoutMillis) {
+        if (isSilent) {
+          timeMillis += timeoutMillis;
+          return null;
+        }
         timeMillis += POLL_MILLIS;
         if (stoppedBanks.contains(bank)) {
           throw new UnavailableException("connection refused");

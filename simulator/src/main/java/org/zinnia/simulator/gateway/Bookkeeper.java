@@ -32,10 +32,7 @@ public final class Bookkeeper {
   }
 
   private static final int TICK_MILLIS = 100;
-
-  /** The feed counts 20 ms of silence for each poll. */
   private static final int POLLS_PER_TICK = 5;
-
   private static final long LASTING_REFUSAL_MILLIS = 30_000;
   private static final Pattern MISSING_BRANCH =
       Pattern.compile("withdraw the events above height (\\d+)");
