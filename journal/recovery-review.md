@@ -39,3 +39,7 @@ Leaving such branches out of the bundle would make it understate an incident. Th
 - `PacemakerTest.fetchesTheBatchesOfAWaitingProposalAfterTheFirstAttemptsHaveFailed` is stricter than before: it asserts the stall, the same deadline, and that no view change helped.
 - The testbed's `ReadProbe` dropped stale gateway reads in every state outside an epoch change, so a wrongly stale answer of an active or syncing replica went unchecked.
   It now drops them only in `NO_QUORUM` and `EXCLUDED`, the two states that mark the newest state as stale. A replay that stalls in `NO_QUORUM` is still not checked, since the answer does not tell the two apart.
+- `ReplayCaseTest.fetchesABlockThatBecomesCorruptDuringTheReplay` now damages the block before the record, because the replay is derived at once. One of its two cases then no longer waited
+  within the replay, so `fetchesADisplacedBlockThatARestartedReplayFindsDamaged` covers that path again. Damage between the replay's index and a later replay block is no longer covered in the simulator.
+- `SyncTest` and `RecoveredCluster` only wait for the backfill first. `LedgerPropertyTest` compares the same content and outcomes, and also the new epoch and the zero signature.
+- `SafetyMonitor` cannot check the signatures of a content-only block. Each honest voter commits that block whole and is checked, and the final audit checks the backfilled chain.

@@ -12,6 +12,7 @@ import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
@@ -68,6 +69,37 @@ class ReplayCaseTest {
     simulation.runUntilCommitted(3);
     assertThat(disk.hasBlock(corruptId)).isTrue();
     assertThat(simulation.finishRun()).containsKey(Disposition.REPLAYED);
+  }
+
+  /** After a restart no copy of the ledger has read the block, so the replay itself finds it. */
+  @Test
+  void fetchesADisplacedBlockThatARestartedReplayFindsDamaged() {
+    commitRejectedTransfer(0);
+    BlockId displacedId = commitRejectedTransfer(2);
+    simulation.runFor(6_000);
+    healFork();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                message instanceof OrderingMessage.Proposal proposal
+                        && proposal.block().header().epoch() > 0
+                    ? Verdict.DROP
+                    : Verdict.DELIVER);
+    var host = simulation.getHost(1);
+    simulation.runUntil(() -> isReplaying(1) && host.getDisk().hasBlock(displacedId), 30_000);
+    simulation.runFor(2_000);
+    holdRequests(1, displacedId);
+    host.crashReplica();
+    host.getDisk().damageRecord(displacedId);
+    host.startReplica();
+    simulation.runFor(3_000);
+    assertThat(isReplaying(1)).isTrue();
+    assertThat(host.getDisk().hasBlock(displacedId)).isFalse();
+    simulation.healNetwork();
+
+    assertThat(simulation.finishRun()).containsKey(Disposition.REPLAYED);
+    assertThat(host.getDisk().isIntact(displacedId)).isTrue();
   }
 
   @Test
