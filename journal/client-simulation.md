@@ -33,6 +33,13 @@ The first seven appeared within the first 1,400 seeds. Each has a test in `Journ
 | A cancel removed an awaited entry from the outbox, and was itself held back. | A stalled check looks up what it awaits. |
 | Found on real processes, with four faulty replicas of six: a feed dropped every event below its final height, although the recovery had displaced those blocks. | After a recovery it follows a replica below that height, and sets `mayRepeat`. |
 
+A sweep of 32,000 seeds at `50383ec9` found two more. With each fix applied to that commit, its seeds pass.
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 1075100, 1105062 | A restored journal had imported an order's rejected attempt, but not yet the paid one. The key was bound to the rejection, which was reported at once. An idle standby did the same. | An imported rejection waits for the journal's check, which starts again after 2 s without a receipt. The key then moves to the payment. Not binding the key until then would use a new number and cancel it, and a cancel stops the next restored journal. |
+| 1031141, 1031151, 1060784, 1085426, 1105119 | A stream measured silence as the sum of its polls' timeouts. A probe or audit polls for 1 ms, so a silent call to the bank's own replica lasted five minutes or more, and omissions stayed undetected. | Silence is the time since the first empty poll. `EventFeedTest` has the test. |
+
 Wrong guesses:
 
 - Counting only replicas that are not stale does not fix the hidden number. The failing run had one current honest answer and one lie.

@@ -40,12 +40,16 @@ final class IdleCheck {
     unusedSequence = Math.max(unusedSequence, nextSequence);
   }
 
+  boolean isIdle() {
+    return caller.getLoop().getNowMillis() - lastCurrentMillis > IDLE_MILLIS;
+  }
+
   /** Returns whether {@code submission} may be sent now. Otherwise it asks {@code bank} first. */
   boolean clearSubmission(Submission submission, int bank) {
     if (submission.getSequence() < unusedSequence) {
       return true;
     }
-    if (deferred.isEmpty() && caller.getLoop().getNowMillis() - lastCurrentMillis <= IDLE_MILLIS) {
+    if (deferred.isEmpty() && !isIdle()) {
       unusedSequence = submission.getSequence() + 1;
       return true;
     }

@@ -178,8 +178,7 @@ final class SubmissionRegistry {
             .filter(match -> match.entry().content().operation().equals(operation))
             .toList();
     boolean isPaid =
-        operation instanceof Operation.Transfer transfer
-            && !transfer.reference().equals(NO_REFERENCE)
+        hasReference(operation)
             && matches.stream()
                 .anyMatch(match -> match.entry().importedOutcome() == Outcome.APPLIED);
     return !isPaid && matches.stream().allMatch(ClientJournal.ImportedEntry::isClaimed)
@@ -191,6 +190,21 @@ final class SubmissionRegistry {
                             match.entry().importedOutcome() != Outcome.APPLIED)
                     .thenComparing(ClientJournal.ImportedEntry::isClaimed))
             .entry();
+  }
+
+  /** Returns whether its key is bound to another journal's rejected transfer with a reference. */
+  boolean isImportedRejection(Submission submission) {
+    String key = submission.getIdempotencyKey();
+    if (journal == null
+        || key == null
+        || !submission.isHistorical
+        || !hasReference(submission.getContent().operation())) {
+      return false;
+    }
+    JournalEntry entry = journal.findFinalEntry(key);
+    return entry != null
+        && entry.importedOutcome() != null
+        && Objects.requireNonNull(submission.result.receipt()).outcome() != Outcome.APPLIED;
   }
 
   /**
@@ -205,6 +219,9 @@ final class SubmissionRegistry {
       return null;
     }
     Operation operation = submission.getContent().operation();
+    if (key != null && submission.isHistorical) {
+      return replaceRejection(submission, key);
+    }
     // A crash can follow the claim and precede the submission's own final entry.
     JournalEntry replacement = key == null ? null : journal.findFinalEntry(key);
     if (key != null && replacement == null) {
@@ -275,6 +292,23 @@ final class SubmissionRegistry {
     List<Submission> open = new ArrayList<>(listSubmissions());
     waiting.values().forEach(open::addAll);
     return open;
+  }
+
+  /** Moves {@code key} from an imported rejection to the order's payment, if there is one. */
+  private @Nullable Submission replaceRejection(Submission rejection, String key) {
+    JournalEntry imported = findImportedEntry(rejection.getContent().operation());
+    if (imported == null
+        || imported.importedOutcome() != Outcome.APPLIED
+        || imported.content().equals(rejection.getContent())) {
+      return null;
+    }
+    ambiguousSequences.add(rejection.getSequence());
+    return restoreEntry(claimEntry(imported, key), false);
+  }
+
+  private static boolean hasReference(Operation operation) {
+    return operation instanceof Operation.Transfer transfer
+        && !transfer.reference().equals(NO_REFERENCE);
   }
 
   private @Nullable Submission findHolder(long sequence) {

@@ -52,7 +52,7 @@ final class SubmissionTracker
   private final FinalReceiptAuditor finalAuditor;
   private final GapFiller gapFiller;
 
-  /** Those whose number another entry has used, finally. They end with the journal's check. */
+  /** Those whose final receipt may be of another journal's entry. They end with the check. */
   private final List<Submission> superseded = new ArrayList<>();
 
   private volatile ClientStatus status;
@@ -238,6 +238,10 @@ final class SubmissionTracker
     submission.result = submission.result.withReceipt(receipt);
     submission.isProvenFinal = true;
 
+    if (registry.isImportedRejection(submission)) {
+      deferRejection(submission);
+      return;
+    }
     if (journal == null || submission.isHistorical || isOwnOutcome(submission, receipt)) {
       finishSubmission(submission);
       if (!submission.isHistorical) {
@@ -493,6 +497,19 @@ final class SubmissionTracker
         && registry.findImportedEntry(submission.getContent().operation()) != null;
   }
 
+  /** The journal may still lack a later attempt that has paid the order. */
+  private void deferRejection(Submission submission) {
+    superseded.add(submission);
+    if (!isJournalComplete()) {
+      return;
+    }
+    if (Objects.requireNonNull(idleCheck).isIdle()) {
+      Objects.requireNonNull(check).restartCheck();
+    } else {
+      finishSuperseded();
+    }
+  }
+
   private void finishSuperseded() {
     List<Submission> finished = List.copyOf(superseded);
     superseded.clear();
@@ -503,10 +520,12 @@ final class SubmissionTracker
       } else {
         registry.removeSubmission(submission);
         submission.replacement = replacement;
-        Objects.requireNonNull(journal)
-            .appendEntry(
-                submission.createFinalEntry(getWallClockMillis()).withIdempotencyKey(null),
-                () -> {});
+        if (!submission.isHistorical) {
+          Objects.requireNonNull(journal)
+              .appendEntry(
+                  submission.createFinalEntry(getWallClockMillis()).withIdempotencyKey(null),
+                  () -> {});
+        }
         replacement.getFinal().thenAccept(submission::completeFinal);
         replacement
             .getFinal()

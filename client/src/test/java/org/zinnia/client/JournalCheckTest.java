@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.entry.Entry;
@@ -240,15 +242,8 @@ class JournalCheckTest {
 
   @Test
   void reportsThePaidAttemptAlthoughItsNumberHasARejectedOne() {
-    for (Outcome outcome : List.of(Outcome.REJECTED_INSUFFICIENT_FUNDS, Outcome.APPLIED)) {
-      var content =
-          new EntryContent(
-              MockChain.GATEWAY_ID, cluster.chain.listExecutions().size(), createTransfer(1));
-      cluster.chain.appendBlock(
-          Entry.sign(
-              cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")),
-          outcome);
-    }
+    appendAttempt(Outcome.REJECTED_INSUFFICIENT_FUNDS);
+    appendAttempt(Outcome.APPLIED);
 
     try (var process = new SimulatedProcess(cluster)) {
       cluster.replicas.forEach(replica -> replica.isSyncing = true);
@@ -257,6 +252,51 @@ class JournalCheckTest {
 
       assertThat(process.awaitFinal(submission).getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+    assertThat(cluster.chain.listExecutions()).hasSize(2);
+  }
+
+  @Test
+  void reportsThePaidAttemptAlthoughAnOldJournalHasImportedOnlyTheRejectedOne() {
+    appendAttempt(Outcome.REJECTED_INSUFFICIENT_FUNDS);
+    pay(standby);
+    appendAttempt(Outcome.APPLIED);
+
+    // The first process crashes after it has bound the key to the rejected attempt.
+    cluster.replicas.forEach(replica -> replica.isSyncing = true);
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(process.openClient(standby).submit("order-1", createTransfer(1)).getSequence())
+          .isZero();
+      process.runFor(1_000);
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission = process.openClient(standby).submit("order-1", createTransfer(1));
+      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+
+      assertThat(process.awaitFinal(submission).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+    assertThat(pay(standby, 1).getFirst().receipt().content().sequence()).isOne();
+    assertThat(cluster.chain.listExecutions()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPLIED", "REJECTED_INSUFFICIENT_FUNDS"})
+  void checksAnIdleJournalBeforeItReportsAnImportedRejection(Outcome secondOutcome) {
+    appendAttempt(Outcome.REJECTED_INSUFFICIENT_FUNDS);
+    pay(standby);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      process.runFor(5_000);
+      appendAttempt(secondOutcome);
+      var submission = client.submit("order-1", createTransfer(1));
+      assertThat(submission.getSequence()).isZero();
+
+      assertThat(process.awaitFinal(submission).receipt().outcome()).isEqualTo(secondOutcome);
+      if (secondOutcome == Outcome.APPLIED) {
+        assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("cancel the Submission");
+      }
     }
     assertThat(cluster.chain.listExecutions()).hasSize(2);
   }
@@ -450,6 +490,17 @@ class JournalCheckTest {
                   process.awaitFinal(client.submit("order-" + amount, createTransfer(amount))))
           .toList();
     }
+  }
+
+  /** Commits the order of amount 1 under the next sequence number. */
+  private void appendAttempt(Outcome outcome) {
+    var content =
+        new EntryContent(
+            MockChain.GATEWAY_ID, cluster.chain.listExecutions().size(), createTransfer(1));
+    cluster.chain.appendBlock(
+        Entry.sign(
+            cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")),
+        outcome);
   }
 
   private void executeTransfer(long sequence, long amount) {
