@@ -23,7 +23,8 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * <p>A mark is a position with a keyed sum over the events up to it, which no replica can compute.
  * An audit reads from the confirmed mark at a trusted replica, without delivering anything. If it
  * reaches the delivered mark with another sum, a replica omitted something, and the feed goes back.
- * Not thread-safe.
+ * It goes back to the marks of closed epochs first: a replica withdraws the events of a branch that
+ * the recovery missed only if it gets a cursor on that branch. Not thread-safe.
  */
 final class FeedTracker {
   /** About 16 minutes at the peak. The older of two anchors is at least this far back. */
@@ -116,6 +117,11 @@ final class FeedTracker {
     if (batch.isSettled() && batch.position().getHeight() >= state.getRepeatedHeight()) {
       state.clearRepeatedHeight();
     }
+    if (!isTrusted
+        && state.hasDelivered()
+        && batch.position().getEpoch() > getDeliveredPosition().getEpoch()) {
+      state.addClosedEpochMarks(state.getDelivered());
+    }
     if (isTrusted && !state.getConfirmingBanksList().contains(replicaBank)) {
       state.addConfirmingBanks(replicaBank);
     }
@@ -143,7 +149,7 @@ final class FeedTracker {
   enum AuditResult {
     CONTINUING,
     CONFIRMED,
-    /** The delivered position has returned to the confirmed one. */
+    /** The delivered position has returned to that of a closed epoch, or to the confirmed one. */
     OMISSION_FOUND
   }
 
@@ -158,10 +164,16 @@ final class FeedTracker {
     Wire.FeedState.Mark delivered = getDelivered();
     state.clearDelivered();
     if (sum == running.target.getSum()) {
+      state.clearClosedEpochMarks();
       confirmMark(delivered);
       return AuditResult.CONFIRMED;
     }
-    state.setRepeatedHeight(Math.max(1, delivered.getPosition().getHeight()));
+    int lastIndex = state.getClosedEpochMarksCount() - 1;
+    if (lastIndex >= 0) {
+      state.setDelivered(state.getClosedEpochMarks(lastIndex)).removeClosedEpochMarks(lastIndex);
+    }
+    state.setRepeatedHeight(
+        Math.max(Math.max(1, state.getRepeatedHeight()), delivered.getPosition().getHeight()));
     return AuditResult.OMISSION_FOUND;
   }
 

@@ -3,8 +3,11 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -12,7 +15,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
 
 /** The feed of bank 0, against replicas that stop, lag and lie. */
 @Timeout(60)
@@ -124,6 +134,41 @@ class EventFeedTest {
   }
 
   @Test
+  void withdrawsABranchThatAnotherBanksReplicaLeftWithoutReversals() throws Exception {
+    replicas.stoppedBanks.add(2);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    Receipt displaced = readUntil(batch -> batch.completeHeight() == 1).transfers().getFirst();
+    var displacedHash = WireCodec.encodeValue(displaced.blockProof().header().computeId().hash());
+    replicas.chain.recoverFromFork(0);
+    creditBankTwo(8);
+    creditBankTwo(9);
+    // No decision lists the branch, so replica 2 learns of it only from a cursor.
+    replicas.onCall =
+        (bank, cursor) -> {
+          boolean isDisplaced = cursor.getBlockHash().equals(displacedHash);
+          replicas.forkHeight = isDisplaced ? 0 : -1;
+          if (isDisplaced && bank == 2 && !replicas.stoppedBanks.contains(2)) {
+            replicas.edits.put(2, batch -> batch.setDisplaced(createWithdrawal(displaced)));
+          }
+        };
+    var cursor = readUntil(batch -> batch.completeHeight() == 2).cursor();
+    assertThat(batches).allMatch(batch -> batch.reversals().isEmpty());
+
+    replicas.stoppedBanks.clear();
+    feed = openFeedOfBankTwo(Wire.EventCursor.parseFrom(cursor.toByteArray()));
+    var last = readUntil(batch -> batch.cursor().getHeight() == 2);
+
+    Map<EventId, Long> books = new HashMap<>();
+    for (var batch : batches) {
+      batch.reversals().forEach(reversal -> books.remove(EventId.of(reversal)));
+      batch.transfers().forEach(receipt -> books.put(EventId.of(receipt), getAmount(receipt)));
+    }
+    assertThat(books.values()).containsExactlyInAnyOrder(8L, 9L);
+    assertThat(last.cursor().getFeedState().getClosedEpochMarksList()).isEmpty();
+  }
+
+  @Test
   void leavesAReplicaWhoseBatchesStayEmptyWhateverCursorItClaims() throws Exception {
     replicas.edits.put(
         0,
@@ -212,8 +257,43 @@ class EventFeedTest {
   private List<Long> listAmounts() {
     return batches.stream()
         .flatMap(batch -> batch.transfers().stream())
-        .map(receipt -> ((Operation.Transfer) receipt.content().operation()).amount())
+        .map(EventFeedTest::getAmount)
         .toList();
+  }
+
+  private static long getAmount(Receipt receipt) {
+    return ((Operation.Transfer) receipt.content().operation()).amount();
+  }
+
+  /** Bank 2 keeps its seat in a recovery. */
+  private EventFeed openFeedOfBankTwo(Wire.EventCursor cursor) {
+    return new EventFeed(
+        replicas,
+        () -> List.of(2, 3),
+        new FeedTracker(cursor, replicas.getHistory(), 2, new Random(1)),
+        true);
+  }
+
+  private void creditBankTwo(long amount) {
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(0, 1), Ids.createAccountId(2, 1), amount, new UUID(0, amount));
+    var content =
+        new EntryContent(MockChain.GATEWAY_ID, replicas.chain.listExecutions().size(), transfer);
+    replicas.chain.appendBlock(
+        new Entry(0, content, Signature.of(new byte[Signature.LENGTH])), Outcome.APPLIED);
+  }
+
+  private Wire.DisplacedBlock.Builder createWithdrawal(Receipt displaced) {
+    return Wire.DisplacedBlock.newBuilder()
+        .setReceipts(
+            WireCodec.encodeBlockProof(displaced.blockProof()).toBuilder()
+                .addResults(
+                    WireCodec.encodeResult(
+                        WireCodec.encodeValue(displaced.content()), Outcome.APPLIED, 0, List.of())))
+        .addAllProofs(
+            WireCodec.encodeValues(replicas.getHistory().getRecords().getLast().getAllProofs()))
+        .setWithdrawsEvents(true);
   }
 
   private static UnaryOperator<Wire.EventBatch.Builder> omitHeight(long height) {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -34,12 +35,16 @@ final class MockFeedTransport implements FeedTransport {
   /** If not negative, a call goes back to this height first. */
   long forkHeight = -1;
 
+  /** Gets the bank and the cursor of each call before it starts. */
+  BiConsumer<Integer, Wire.EventCursor> onCall = (_, _) -> {};
+
   private long timeMillis;
 
   /** A batch has the block after the cursor, if there is one. */
   @Override
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
     boolean isSilent = silentCallIndexes.contains(callCount++);
+    onCall.accept(bank, request.getCursor());
     return new Call() {
       private Wire.EventCursor cursor =
           forkHeight < 0
