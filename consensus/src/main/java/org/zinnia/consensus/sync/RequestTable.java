@@ -1,5 +1,6 @@
 package org.zinnia.consensus.sync;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,10 +10,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.PublicKey;
 
 /** Outstanding requests, each for one key, with a limit for each peer and a timeout. */
 final class RequestTable<K, V> {
@@ -27,6 +30,8 @@ final class RequestTable<K, V> {
    * Before the first answer, the usual latency is one unit.
    */
   private static final int SLOW_LATENCY_FACTOR = 3;
+
+  private static final int MAXIMUM_REMEMBERED_KEY_COUNT = 4_096;
 
   private record Request<V>(
       Peer peer,
@@ -44,6 +49,12 @@ final class RequestTable<K, V> {
 
   /** The slow requests that went to a second peer too. */
   private final Map<K, Request<V>> repeats = new LinkedHashMap<>();
+
+  /**
+   * The peers that each key was requested from, the most recent one last. Without them, a periodic
+   * retry can reach the same peer every time, and never the only one that holds the data.
+   */
+  private final Map<K, List<PublicKey>> askedPeers = new BoundedMap<>(MAXIMUM_REMEMBERED_KEY_COUNT);
 
   private final Map<Peer, RequestWindow> windows = new WeakHashMap<>();
   private long smoothedLatencyMillis;
@@ -78,7 +89,7 @@ final class RequestTable<K, V> {
         value,
         weight,
         holders,
-        () -> selector.selectPeer(holders, this::hasCapacity),
+        () -> selector.selectPeer(holders, this::hasCapacity, listAskedPeers(key)),
         message);
   }
 
@@ -90,7 +101,10 @@ final class RequestTable<K, V> {
         1,
         seats,
         () ->
-            selector.selectPeer(seats, peer -> seats.contains(peer.getBank()) && hasCapacity(peer)),
+            selector.selectPeer(
+                seats,
+                peer -> seats.contains(peer.getBank()) && hasCapacity(peer),
+                listAskedPeers(key)),
         message);
   }
 
@@ -115,6 +129,9 @@ final class RequestTable<K, V> {
             value,
             holders,
             message));
+    List<PublicKey> asked = askedPeers.computeIfAbsent(key, _ -> new ArrayList<>());
+    asked.remove(peer.getKey());
+    asked.add(peer.getKey());
     context.getPeers().send(peer, message);
     return true;
   }
@@ -139,7 +156,9 @@ final class RequestTable<K, V> {
                       && !repeats.containsKey(key)
                       && isNeeded.test(slow.value)
                   ? selector.selectPeer(
-                      slow.holders, other -> !other.equals(slow.peer) && hasCapacity(other))
+                      slow.holders,
+                      other -> !other.equals(slow.peer) && hasCapacity(other),
+                      listAskedPeers(key))
                   : null;
           if (peer != null) {
             repeats.put(
@@ -206,6 +225,10 @@ final class RequestTable<K, V> {
         onExpired.accept(request.value);
       }
     }
+  }
+
+  private List<PublicKey> listAskedPeers(K key) {
+    return askedPeers.getOrDefault(key, List.of());
   }
 
   private boolean hasCapacity(Peer peer) {

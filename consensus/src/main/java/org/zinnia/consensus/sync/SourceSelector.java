@@ -1,5 +1,6 @@
 package org.zinnia.consensus.sync;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -9,6 +10,7 @@ import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.context.RoundTripProbe;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.PublicKey;
 
 /**
  * Spreads requests over the nearest free peers, and avoids for a while those that failed to answer.
@@ -29,13 +31,26 @@ final class SourceSelector {
     rotation = context.getPeers().getOwnKey().hashCode();
   }
 
-  /** Returns an available peer, one of {@code holders} if possible, or null. */
-  @Nullable Peer selectPeer(BankSet holders, Predicate<Peer> hasCapacity) {
-    List<Peer> available = listAvailablePeers(holders, hasCapacity);
+  /**
+   * Returns an available peer, one of {@code holders} if possible, or null. Among those it prefers
+   * one that was not asked for the same data, and then the one that was asked longest ago.
+   *
+   * @param askedKeys the peers that were asked for the same data, the most recent one last
+   */
+  @Nullable Peer selectPeer(
+      BankSet holders, Predicate<Peer> hasCapacity, List<PublicKey> askedKeys) {
+    List<Peer> candidates = listAvailablePeers(holders, hasCapacity);
+    List<Peer> available =
+        candidates.stream().filter(peer -> !askedKeys.contains(peer.getKey())).toList();
+    if (available.isEmpty()) {
+      return candidates.stream()
+          .min(Comparator.comparingInt(peer -> askedKeys.indexOf(peer.getKey())))
+          .orElse(null);
+    }
     if (context.getTimeMillis() >= ignoresDistanceUntilMillis) {
       available = selectNearestPeers(available);
     }
-    return available.isEmpty() ? null : available.get(Math.floorMod(rotation++, available.size()));
+    return available.get(Math.floorMod(rotation++, available.size()));
   }
 
   List<Peer> listAvailablePeers(BankSet holders, Predicate<Peer> hasCapacity) {

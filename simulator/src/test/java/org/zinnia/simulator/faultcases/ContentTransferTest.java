@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.chain.Committer;
@@ -67,6 +68,30 @@ class ContentTransferTest {
       host.getDisk().getBlock(displacedId).verifyStructure();
       host.getDisk().getBlock(winningId).verifyStructure();
     }
+  }
+
+  /** The retries are periodic, and alternate between the voters of the block and all peers. */
+  @ParameterizedTest
+  @CsvSource({"0, 2, 3", "1, 2, 3", "0, 3, 2", "1, 3, 2"})
+  void backfillsFromTheOnlyPeerThatServesTheWholeBlock(int stoppedVoter, int requester, int holder) {
+    fork.healFork();
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == requester && message instanceof SyncMessage.BlockResponse);
+    script.runUntilWritable(HONEST, 1);
+    script.runUntil(() -> hasAllSignatures(script.getStatus(holder)));
+    assertThat(getDisk(requester).getBlock(winningId).isContentOnly()).isTrue();
+
+    script.getHost(stoppedVoter).crashReplica();
+    script.removeFilters();
+    script.rewriteMessages(
+        fork.firstSide(),
+        message ->
+            message instanceof SyncMessage.BlockResponse response
+                ? new SyncMessage.BlockResponse(response.firstId(), List.of())
+                : message);
+
+    script.runUntil(() -> getDisk(requester).hasWholeBlock(winningId));
   }
 
   @Test
