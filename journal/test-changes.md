@@ -200,3 +200,15 @@ within another 180 s. It does so only if the honest seats and those with a prove
 whose earlier key is proven (`FinalAudit.findRekeyedCulprits`). `PROVEN_SEAT_IS_EXCLUDED` still fails a decision that had the proof and kept the seat.
 
 **Strictness.** No run is exempt: the documented remedy must work. `ContinuedCulpritTest` scripts the case.
+
+## The last check of identical histories allows entries in flight
+
+Seed 1080070 at `50383ec9` (2 malicious replicas of 7) failed `HISTORY_IS_IDENTICAL_AND_GAP_FREE` with two replicas one block behind the other three.
+
+**Cause.** The malicious banks kept sending valid entries, so every block had some, and the links took up to 150 ms for blocks 60 ms apart. The audit required equal entry counts
+at one instant, and none of its samples had them. No replica was stuck, and nothing promises simultaneous commits.
+
+**Change.** Every attempt before the timeout is as before. The last one requires each honest history to be a prefix of the longest, and to hold every entry that any
+honest replica had committed 400 ms earlier. Receipts and balances are checked as before.
+
+**Strictness.** A replica that lacks one entry for longer than that still fails, which `PlantedFaultTest` shows.

@@ -312,11 +312,12 @@ public final class Simulation {
     while (true) {
       audit.presentReceipts();
       audit.reportCorruptBlocks();
+      long earlierEntryCount = audit.getHighestEntryCount();
       runFor(AUDIT_INTERVAL_MILLIS);
       long elapsedMillis = getTimeMillis() - startMillis;
       boolean isExpired = elapsedMillis >= REQUIRED_CONVERGENCE_MILLIS;
       String obstacle = audit.findObstacle();
-      if (obstacle == null && tryCheckConvergence(audit, isExpired)) {
+      if (obstacle == null && tryCheckConvergence(audit, isExpired, earlierEntryCount)) {
         checkFinality(audit);
         return audit.countDispositions();
       }
@@ -367,11 +368,16 @@ public final class Simulation {
     }
   }
 
-  /** A replica can lag or still lack a proof, so a failed check counts only at the timeout. */
-  private static boolean tryCheckConvergence(FinalAudit audit, boolean isLastAttempt) {
+  /**
+   * A replica can lag or still lack a proof, so a failed check counts only at the timeout. While
+   * malicious banks keep adding entries, the tips may never be equal at one instant. So the last
+   * attempt requires the {@code earlierEntryCount} entries that were committed one interval ago.
+   */
+  private static boolean tryCheckConvergence(
+      FinalAudit audit, boolean isLastAttempt, long earlierEntryCount) {
     try {
       audit.checkProofs();
-      audit.checkConvergence();
+      audit.checkConvergence(isLastAttempt ? earlierEntryCount : Long.MAX_VALUE);
       return true;
     } catch (InvariantViolation violation) {
       if (isLastAttempt) {

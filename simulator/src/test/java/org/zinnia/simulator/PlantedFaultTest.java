@@ -15,12 +15,14 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.invariant.FinalAudit;
 import org.zinnia.simulator.invariant.Invariant;
 import org.zinnia.simulator.invariant.InvariantViolation;
 import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.simulator.world.MessageFilter;
 
 /** Shows that the checks fail when their assumptions are broken on purpose. */
 class PlantedFaultTest {
@@ -109,6 +111,27 @@ class PlantedFaultTest {
     simulation.getHost(0).startReplica();
 
     assertViolation(Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE, audit::checkConvergence);
+  }
+
+  @Test
+  void detectsAReplicaThatLacksOneRequiredEntry() {
+    var simulation = Clusters.startCluster(1, 4, BankSet.of(3));
+    simulation.finishRun();
+    var audit = new FinalAudit(simulation.getCluster(), simulation.getMonitor());
+    long entryCount = simulation.getStatus(0).entryCount();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, receiver, _) ->
+                receiver.getBank() == 0
+                    ? MessageFilter.Verdict.HOLD
+                    : MessageFilter.Verdict.DELIVER);
+    Clusters.setMode(simulation, MisbehaviorMode.COSTLY_ENTRIES);
+    simulation.runUntil(() -> audit.getHighestEntryCount() > entryCount, 30_000);
+
+    audit.checkConvergence(entryCount);
+    assertViolation(
+        Invariant.HISTORY_IS_IDENTICAL_AND_GAP_FREE, () -> audit.checkConvergence(entryCount + 1));
   }
 
   private static Statement createStatement(StatementKind kind, long hashWord) {

@@ -120,6 +120,10 @@ public final class FinalAudit {
     return hosts.stream().mapToLong(FinalAudit::getHeight).max().orElseThrow();
   }
 
+  public long getHighestEntryCount() {
+    return hosts.stream().mapToLong(FinalAudit::getEntryCount).max().orElseThrow();
+  }
+
   public List<Host> listHostsNotFinalAt(long height) {
     return hosts.stream()
         .filter(
@@ -186,11 +190,17 @@ public final class FinalAudit {
 
   /** Throws unless all histories agree and account for every receipt. */
   public void checkConvergence() {
+    checkConvergence(Long.MAX_VALUE);
+  }
+
+  /** The same, but a history with {@code requiredEntryCount} entries may be a prefix of another. */
+  public void checkConvergence(long requiredEntryCount) {
     Host reference = Collections.max(hosts, Comparator.comparingLong(FinalAudit::getHeight));
-    long entryCount = reference.getReplica().getStatus().entryCount();
+    long entryCount = Math.min(requiredEntryCount, getEntryCount(reference));
     for (Host host : hosts) {
       boolean isIdentical =
-          host.getReplica().getStatus().entryCount() == entryCount
+          getEntryCount(host) >= entryCount
+              && getEntryCount(host) <= getEntryCount(reference)
               && listCorruptHeights(host).isEmpty();
       for (long height = getHeight(host); height >= 0 && isIdentical; height--) {
         BlockId id = host.getDisk().getCommittedId(height);
@@ -380,6 +390,10 @@ public final class FinalAudit {
         .filter(height -> host.getDisk().getCommittedBlock(height) == null)
         .boxed()
         .toList();
+  }
+
+  private static long getEntryCount(Host host) {
+    return host.getReplica().getStatus().entryCount();
   }
 
   private static long getConfirmedHeight(Host host) {
