@@ -274,6 +274,8 @@ final class SubmissionTracker
       submission.result = submission.result.withReceipt(null);
     } else {
       submission.displacement = displacement;
+      // The journal's check may have counted the displaced entry, whose number can now be unused.
+      submission.isKnownUsed = false;
       // The application may have repeated a payment that did not apply, so only its number is
       // consumed.
       submission.isCancelRequested =

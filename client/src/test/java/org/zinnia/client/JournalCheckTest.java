@@ -153,6 +153,26 @@ class JournalCheckTest {
   }
 
   @Test
+  void sendsAnEntryAgainWhoseUseItCountedBeforeARecoveryLostIt() {
+    leavePending(active, 1);
+    executeTransfer(0, 1);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission = process.openClient(active).submit("order-1", createTransfer(1));
+      assertThat(process.awaitSaved(submission).receipt().getEpoch()).isZero();
+      process.runFor(1_000);
+      cluster.chain.recoverFromFork(0);
+
+      var result = process.awaitFinal(submission);
+
+      assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+      assertThat(result.receipt().getEpoch()).isOne();
+      assertThat(process.reversals).hasSize(1);
+    }
+    assertPaidOnce(1);
+  }
+
+  @Test
   void continuesAfterTheCancelOfAnEntryWhoseReceiptItAwaits() {
     cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
     try (var process = new SimulatedProcess(cluster)) {
