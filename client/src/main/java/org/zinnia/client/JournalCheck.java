@@ -200,7 +200,7 @@ final class JournalCheck {
     try {
       importWindow();
       if (journal.getKnownSequence() < survey.nextSequence()) {
-        openWindow();
+        openWindow(survey.nextSequence());
       } else if (!needsSurvey) {
         finishCheck();
       } else if (nowMillis >= nextSurveyMillis) {
@@ -290,8 +290,7 @@ final class JournalCheck {
     runTasks();
   }
 
-  private void openWindow() {
-    long end = survey.nextSequence();
+  private void openWindow(long end) {
     long oldestRetained = end - options.maximumImportCount;
     if (journal.getKnownSequence() < oldestRetained) {
       requireAcknowledged(
@@ -334,8 +333,24 @@ final class JournalCheck {
     journal.skipSequences(importedSequence);
   }
 
+  /**
+   * A gap below an own submission has numbers that a survey before a restart counted as used. Their
+   * block can be on a branch that the last survey did not see, so they are settled first.
+   */
   private void finishCheck() {
     journal.skipSequences(options.firstSequence);
+    long knownSequence = journal.getKnownSequence();
+    long gapEnd =
+        registry.listSubmissions().stream()
+            .filter(submission -> !submission.isHistorical)
+            .mapToLong(submission -> submission.getContent().sequence())
+            .filter(sequence -> sequence >= knownSequence)
+            .min()
+            .orElse(knownSequence);
+    if (gapEnd > knownSequence) {
+      openWindow(gapEnd);
+      return;
+    }
     isComplete = true;
     handler.onJournalComplete(survey.nextSequence());
     firstAttempt.complete(true);

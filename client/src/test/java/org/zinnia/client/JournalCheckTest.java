@@ -172,6 +172,27 @@ class JournalCheckTest {
     assertPaidOnce(1);
   }
 
+  /** After the restart, the replicas that answer are on a branch without the first payment. */
+  @Test
+  void settlesANumberThatOnlyASurveyBeforeARestartCounted() {
+    MockChain otherBranch = cluster.chain.copyBranch();
+    executeTransfer(0, 1);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      process.runFor(1_000);
+      assertThat(client.submit("order-1", createTransfer(1)).getSequence()).isOne();
+      process.runFor(1_000);
+    }
+    cluster.replicas.forEach(replica -> replica.chain = otherBranch);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission = process.openClient(standby).submit("order-1", createTransfer(1));
+      process.runFor(20_000);
+      assertThat(otherBranch.listOperations()).containsExactly(new Operation.Cancel());
+      assertThat(submission.getCurrentResult()).isEqualTo(SubmissionResult.UNKNOWN);
+    }
+  }
+
   @Test
   void continuesAfterTheCancelOfAnEntryWhoseReceiptItAwaits() {
     cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);

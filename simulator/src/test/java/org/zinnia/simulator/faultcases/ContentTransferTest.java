@@ -73,7 +73,8 @@ class ContentTransferTest {
   /** The retries are periodic, and alternate between the voters of the block and all peers. */
   @ParameterizedTest
   @CsvSource({"0, 2, 3", "1, 2, 3", "0, 3, 2", "1, 3, 2"})
-  void backfillsFromTheOnlyPeerThatServesTheWholeBlock(int stoppedVoter, int requester, int holder) {
+  void backfillsFromTheOnlyPeerThatServesTheWholeBlock(
+      int stoppedVoter, int requester, int holder) {
     fork.healFork();
     script.dropMessages(
         (_, receiver, message) ->
