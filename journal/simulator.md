@@ -97,3 +97,17 @@ Another 120,000 seeds at `34d426a` found two defects of the core, both older tha
   certificate; they stay stored and are committed again. Writing the certificate first would not cover a catch-up, which commits in many steps.
 - **413940** (20 malicious of 31). The recovery reverted a checkpoint, as it may with that many. The replica kept it, tried to prove every lower
   block by it, and so served no receipt for those. A rollback now drops a checkpoint above the new tip.
+
+## Defects found after the client library joined the runs
+
+Each appeared once or twice in 12,500 seeds at `68013841`, two thirds of them with 2 malicious replicas of 4, or 3 or 4 of 7.
+
+- **3340** (4 of 7), **3641** (2 of 4). A replica never got the signatures that one peer held. All requests shared one rotation over the peers, and the backfill alternates
+  between a block's voters and all peers, so with two peers every retry reached the same one. A request table now remembers whom it asked for each key.
+  Shifting the rotation would have moved the coincidence to another committee size.
+- **528** (2 of 4). An order stayed open for ever. The journal's check had marked its number as used, a recovery lost the branch, and the mark overruled every denial.
+- **11150** (2 of 4). An order was paid twice after a lost journal. A survey saw its first payment on one side of a fork, the client restarted, and the next survey asked the other side.
+  The check ended with that number missing below the client's own. It now settles such a gap first. If the first survey misses the payment too, the documented limit for forks remains.
+
+Seed **2297** at `4a9ea5b1` (4 of 7) was a defect of the script. Its attack ended in a recovery, and the committee change that was meant for the forked epoch went to the next one,
+whose four seats needed the remaining malicious one or a waiver. Since `7f4cd526` the script submits that change only in the epoch of the attack.
