@@ -63,7 +63,12 @@ final class MemberReadyCommand extends BaseCommand {
     try (ClientRuntime runtime = genesis.connectRuntime()) {
       statement.verifyBank(runtime.getHistory());
       SeatSurvey survey = new SeatSurvey(runtime);
-      waitUntilCaughtUp(survey.getEpoch(), survey.getCheckpointHeight());
+      int epoch = survey.getEpoch();
+      waitUntilCaughtUp(
+          new Target(
+              epoch,
+              runtime.getHistory().getStartHeader(epoch).height(),
+              survey.getCheckpointHeight()));
       byte[] request =
           Documents.formatJson(RecordMapper.toJson(new ReadinessRoute.Request(statement, isFresh)))
               .getBytes(StandardCharsets.UTF_8);
@@ -82,10 +87,9 @@ final class MemberReadyCommand extends BaseCommand {
     return ExitCodes.SUCCESS;
   }
 
-  private void waitUntilCaughtUp(int epoch, long checkpointHeight)
-      throws IOException, InterruptedException {
+  private void waitUntilCaughtUp(Target target) throws IOException, InterruptedException {
     for (long waitedMillis = 0; ; waitedMillis += POLL_MILLIS) {
-      String progress = describeLag(epoch, checkpointHeight);
+      String progress = describeLag(target);
       if (progress == null) {
         return;
       }
@@ -101,8 +105,7 @@ final class MemberReadyCommand extends BaseCommand {
   }
 
   /** Returns null if the node has caught up. One that is starting or loading has not. */
-  private @Nullable String describeLag(int epoch, long checkpointHeight)
-      throws IOException, InterruptedException {
+  private @Nullable String describeLag(Target target) throws IOException, InterruptedException {
     JsonNode status;
     try {
       status = Documents.parseJson(operator.getResource("/v1/status"));
@@ -112,11 +115,28 @@ final class MemberReadyCommand extends BaseCommand {
       }
       return "the node has no status: " + exception.getMessage();
     }
-    int nodeEpoch = status.path("epoch").asInt(0);
-    long nodeHeight = status.at("/checkpoint/height").asLong(0);
-    return nodeEpoch >= epoch && nodeHeight >= checkpointHeight
-        ? null
-        : "the node is at epoch %d and checkpoint %d, and the committee at epoch %d and checkpoint %d"
-            .formatted(nodeEpoch, nodeHeight, epoch, checkpointHeight);
+    return target.describeLag(status);
+  }
+
+  /** The committee's state. {@code startHeight} is that of the block that the epoch extends. */
+  record Target(int epoch, long startHeight, long checkpointHeight) {
+    /**
+     * Returns null if the node with {@code status} has caught up. A node may accept a closed
+     * epoch's checkpoint only from a quorum, which the committee can lack until this node has its
+     * seat. So in that case it suffices that the node has executed the closed epoch's winner.
+     */
+    @Nullable String describeLag(JsonNode status) {
+      int nodeEpoch = status.path("epoch").asInt(0);
+      long nodeCheckpointHeight = status.at("/checkpoint/height").asLong(0);
+      boolean coversClosedCheckpoint =
+          checkpointHeight <= startHeight
+              && status.path("height").asLong(0) >= startHeight
+              && !status.at("/recovery/phase").asString("").equals("RECONCILING");
+      return nodeEpoch >= epoch
+              && (nodeCheckpointHeight >= checkpointHeight || coversClosedCheckpoint)
+          ? null
+          : "the node is at epoch %d and checkpoint %d, and the committee at epoch %d and checkpoint %d"
+              .formatted(nodeEpoch, nodeCheckpointHeight, epoch, checkpointHeight);
+    }
   }
 }
