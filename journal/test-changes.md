@@ -212,3 +212,16 @@ at one instant, and none of its samples had them. No replica was stuck, and noth
 honest replica had committed 400 ms earlier. Receipts and balances are checked as before.
 
 **Strictness.** A replica that lacks one entry for longer than that still fails, which `PlantedFaultTest` shows.
+
+## `WRITES_RESUME` allows a waiver when malicious seats stop signing in a committee change
+
+Seeds 3591499 (2 malicious replicas of 7) and 3480816 (1 of 4) at `4cd16f14` stalled in `RECONFIGURING`, with all reports present.
+
+**Cause.** The adaptive attacker signed with the malicious keys. The malicious replicas took that for a clone and stopped signing for good, although the script ends their
+misbehavior so that they vote. The honest seats alone are no supermajority, nobody is proven, and the guarantees name a waiver as the way out.
+
+**Change.** After the usual 180 s the audit submits a waiver for the honest seats, if they make a quorum, all of them are `RECONFIGURING`, they and the signing malicious
+replicas are fewer than a supermajority, and the script has submitted no waiver in that epoch (`FinalAudit.findSeatsOfStalledChange`).
+
+**Strictness.** A stall with a signing supermajority fails as before, and so does a stalled recovery or a script's waiver that has no effect. Every final invariant
+must hold within 180 s of the waiver. `EpochChangeCaseTest` scripts the case.

@@ -29,6 +29,7 @@ public final class Governor {
   private final Cluster cluster;
   private int changeCount;
   private int keyCount;
+  private int lastWaiverEpoch = -1;
 
   Governor(Cluster cluster) {
     this.cluster = cluster;
@@ -87,7 +88,13 @@ public final class Governor {
     submitUntilClosed(change.epoch(), replica -> replica.submitCommitteeChange(change));
   }
 
+  /** Returns the highest epoch for which a waiver was submitted, or -1. */
+  int getLastWaiverEpoch() {
+    return lastWaiverEpoch;
+  }
+
   public void submitWaiver(int epoch, BankSet seats) {
+    lastWaiverEpoch = Math.max(lastWaiverEpoch, epoch);
     byte[] message =
         new Waiver(epoch, seats, List.of())
             .createSignedBytes(cluster.getGenesisHistory().getChainId());

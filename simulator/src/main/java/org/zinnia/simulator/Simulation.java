@@ -391,6 +391,9 @@ public final class Simulation {
   private boolean trySubmitWaiver(FinalAudit audit) {
     int epoch = cluster.getNewestHistory().getEpoch();
     BankSet seats = audit.findWaiverSeats();
+    if (seats == null && governor.getLastWaiverEpoch() < epoch) {
+      seats = audit.findSeatsOfStalledChange();
+    }
     if (seats == null || epoch == waivedEpoch) {
       return false;
     }

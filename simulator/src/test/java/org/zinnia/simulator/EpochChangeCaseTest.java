@@ -224,6 +224,18 @@ class EpochChangeCaseTest {
   }
 
   @Test
+  void needsAWaiverWhenAMaliciousSeatStopsSigningInACommitteeChange() {
+    var simulation = Clusters.startCluster(1, 4, BankSet.of(3));
+    simulation.getHost(3).crashReplica();
+    simulation.getGovernor().submitChange(0, List.of());
+    simulation.runFor(30_000);
+    assertThat(simulation.getStatus(0).recovery().waitingFor()).isEqualTo(BankSet.of(3));
+
+    assertThat(simulation.finishRun()).isEmpty();
+    assertThat(simulation.hasNeededWaiver()).isTrue();
+  }
+
+  @Test
   void dropsACheckpointThatTwentyMaliciousReplicasHaveReverted() {
     var simulation = Clusters.startCluster(1, 31, BankSet.of(IntStream.range(11, 31).toArray()));
     var twins = simulation.startTwins(BankSet.of(0, 1, 2, 3, 4), BankSet.of(5, 6, 7, 8, 9, 10));

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.protocol.block.FullBlock;
@@ -88,6 +89,30 @@ public final class FinalAudit {
             && honestSeats.size() < committee.getQuorum()
             && honestSeats.size() + provenCount < committee.getSupermajority();
     return isBlocked ? honestSeats : null;
+  }
+
+  /**
+   * Returns the honest seats if a committee change alone has frozen the epoch, they make a quorum,
+   * and malicious replicas that have stopped signing leave no supermajority. Otherwise returns
+   * null.
+   */
+  public @Nullable BankSet findSeatsOfStalledChange() {
+    Committee committee = cluster.getNewestHistory().getCommittee();
+    BankSet honestSeats = getHonestSeats(committee);
+    BankSet availableSeats = honestSeats;
+    for (Host host : cluster.getHosts()) {
+      if (host.isMalicious() && host.isRunning() && host.getReplica().getStatus().isSigning()) {
+        availableSeats = availableSeats.add(host.getBank());
+      }
+    }
+    boolean isStalled =
+        honestSeats.size() >= committee.getQuorum()
+            && availableSeats.size() < committee.getSupermajority()
+            && hosts.stream()
+                .map(Host::getReplica)
+                .filter(replica -> honestSeats.contains(replica.getBank()))
+                .allMatch(replica -> replica.getStatus().state() == ReplicaState.RECONFIGURING);
+    return isStalled ? honestSeats : null;
   }
 
   /**
