@@ -281,3 +281,35 @@ No transfer was pending after any of them. `overload` has 4 replicas and `drill`
 The stalls of `no-blame`, `fourteen-silent`, `drill` and the three new fork schedules are the scenarios' own outages. In `no-blame`, ten
 or eleven JVMs restart at once on each machine, and the slowest replica voted after 35 to 44 s. Under ten liars the longest stall meets its
 limit, but single transfers waited longer: p99 was 9.2 to 9.9 s.
+
+## The third check
+
+Seven replica processes and 14 gateways ran on one loaded machine, mostly at 20 to 100 transfers a second. A checker that shares no code with the testbed's
+compared every submission, receipt, reversal, feed event, read and status sample with the exported chains. It covers the five promises, finality, execution at most once,
+the replay rules and the feeds, and runs `log verify` and `verify` on each incident. It does not cover journals, revocations, overload or full disks.
+
+| Schedule | Commit | Result |
+|---|---|---|
+| Two forks by 3 of 7 with a readmission between them. During the recoveries: an old disk, a wipe, a pause, a one-way partition, and a kill of all honest replicas | `fbc6c37f` | Passed |
+| The same | `a9a883f1` | **Failed (2)** |
+| No fork, heavy loss: two accusers, five killed at once, an old disk, a lost signer state, partitions | `ea6b3bcb` | Passed |
+| Random lifetime of four epoch changes, seed 90211 | `ea6b3bcb` | Passed |
+| The same, seed 90212 | `a9a883f1` | **Failed (2)** |
+| A longer losing branch (3), a feed after a wipe, an old disk in a conflict, fresh seats from a backup | `fbc6c37f` | Passed |
+| No quorum after a decision, a fork during a replay | `ea6b3bcb` | Passed |
+| A feed after four backfills, fresh seats in a conflict | `4cd16f14` with the fix of (1) | Passed |
+| A waiver, then fresh seats | `ea6b3bcb`, `a9a883f1` | **Failed (1)**, passed |
+| Fork under `f7d76ed`, upgrade, readmission and a second fork, with gateways of `f7d76ed` throughout | `fbc6c37f`, `a9a883f1` | Passed |
+| The upgrade during a conflict, and between the decision and the replay, each with a second fork | `ea6b3bcb` | Passed |
+
+1. **Writes never resumed.** The new committee had two of four seats, and its last checkpoint was of the closed epoch. A new machine accepts that from a quorum only, unless the state is among its
+   three newest. So it stayed without a checkpoint, and `member ready` waited for ever. The command now also accepts a node that has executed the closed epoch's winner. The seat file then names an older height.
+2. **Stale reads came from an older checkpoint, against promise 4. Not fixed.** A wiped replica gave three answers with the genesis balances over 0.6 s while checkpoint 449 was certified.
+   In the other run, a replica that had been cut off gave one answer from checkpoint 205 instead of 246. Each was marked stale and named its height. The cause is as in (1): a replica that does not count
+   a closed epoch's certificate does not know that it lacks a checkpoint. By reading, that lasts until it has executed the blocks or a quorum names the checkpoint.
+   Refusing reads while an unproven seat names a higher one with a valid certificate was not tried.
+3. The checker first reported four old reads here, because it took a final receipt for a checkpoint, which was right before every block became final. No replica had a newer checkpoint.
+   It now compares with the highest checkpoint that any replica reported 20 s earlier, and that version found (2).
+
+The upgrade steps in the changelog were right but incomplete. They did not say that gateways can keep running, which command writes a trust anchor, that a chain with a closed epoch needs one at once,
+or that 0.1.0 cannot read it.
