@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
@@ -31,7 +30,7 @@ final class LocalFaults {
 
   /** No vote leaves the replica before its sync returns. */
   boolean isDiskStalled() {
-    return parts.signer.getSyncAgeMillis() > getStallMillis();
+    return parts.signer.getSyncAgeMillis() > context.getTimeouts().getStallMillis();
   }
 
   /** Returns why a stale read would not be from the last certified checkpoint, or null. */
@@ -41,6 +40,11 @@ final class LocalFaults {
     }
     Certificate certified = parts.checkpointer.getHighestCertificate();
     CertifiedSnapshot held = parts.checkpointer.getCheckpoint();
+    // A closed epoch's checkpoint is unknown here until it is computed, or a quorum names it.
+    if (held == null
+        && context.getHistory().getStartHeader(context.getEpoch()).checkpointHeight() > 0) {
+      return "this replica lacks the checkpoints of the closed epochs";
+    }
     return certified == null
             || (held != null && held.snapshot().getHeight() >= certified.getRank().height())
         ? null
@@ -88,7 +92,7 @@ final class LocalFaults {
     Committee committee = context.getCommittee();
     BankSet reachable =
         committee.getBanks().subtract(unreachable).subtract(parts.proofs.getProvenSeats());
-    if (context.getTimeMillis() - parts.lastCommitMillis <= getStallMillis()
+    if (context.getTimeMillis() - parts.lastCommitMillis <= context.getTimeouts().getStallMillis()
         || !committee.isSufficient(reachable)
         || parts.snapshotFetcher.isActive()
         || parts.executor.getDivergence() != null) {
@@ -129,10 +133,5 @@ final class LocalFaults {
     List<PublicKey> seatKeys = context.getCommittee().getKeys(context.getPeers().getOwnBank());
     return !seatKeys.isEmpty()
         && parts.keys.stream().map(SigningKey::getPublicKey).noneMatch(seatKeys::contains);
-  }
-
-  /** Without backoff, which a stall would raise. */
-  private long getStallMillis() {
-    return Timeouts.of(context.getConfig(), 0).getStallMillis();
   }
 }

@@ -93,7 +93,11 @@ public final class Node implements AutoCloseable {
    * Keeps proposing and voting until the next leader has taken over, so that commits do not pause.
    */
   private void handOverLead() {
-    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT_NANOS;
+    // A leader that has just taken over declines only after one unit.
+    long deadlineNanos =
+        System.nanoTime()
+            + HANDOVER_TIMEOUT_NANOS
+            + TimeUnit.MILLISECONDS.toNanos(runner.getConfig().replica().timeoutUnitMillis());
     while (System.nanoTime() < deadlineNanos
         && runner
             .callReplica(Node::declineLead)

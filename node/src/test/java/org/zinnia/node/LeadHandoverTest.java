@@ -29,7 +29,9 @@ class LeadHandoverTest {
             new MessageInterceptor() {
               @Override
               public Message interceptOutbound(PublicKey peer, Message message) {
-                if (message instanceof OrderingMessage.Timeout) {
+                // A replica whose own timeout completes the certificate sends only the new view.
+                if (message instanceof OrderingMessage.Timeout
+                    || message instanceof OrderingMessage.NewView) {
                   timeoutSenders.add(bank);
                 }
                 return message;
@@ -44,6 +46,8 @@ class LeadHandoverTest {
       IntStream.range(0, 4).forEach(cluster::waitUntilActive);
       cluster.commitTransfer(0, 0);
       int leader = cluster.getHost(0).getStatus().leader();
+      TestNetwork.waitUntil(
+          "the leader's own status", () -> cluster.getHost(leader).getStatus().leader() == leader);
       timeoutSenders.clear();
 
       cluster.stopNode(leader);

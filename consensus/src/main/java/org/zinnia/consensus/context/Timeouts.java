@@ -126,9 +126,12 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
     return 7 * unitMillis;
   }
 
-  /** Without a commit for this long, more leaders have failed than a few faults explain. */
+  /**
+   * Without a commit for this long, the status shows a stall. That is promised in seconds, so it
+   * follows neither the round trips nor the backoff.
+   */
   public long getStallMillis() {
-    return 5 * getRequestMillis();
+    return 35 * minimumUnitMillis;
   }
 
   /** The time between heartbeats that carry news. It matches the default batch interval. */

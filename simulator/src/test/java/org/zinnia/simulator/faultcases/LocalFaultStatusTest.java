@@ -6,9 +6,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.world.FakeSignatures;
@@ -146,5 +149,52 @@ class LocalFaultStatusTest {
     assertThat(script.getStatus(0).state()).isEqualTo(ReplicaState.NO_QUORUM);
     assertThat(script.getStatus(0).nextAction())
         .contains("Restore the replicas of banks " + BankSet.of(2));
+  }
+
+  @Test
+  void servesNoGenesisBalanceWhileItLacksTheCheckpointOfAClosedEpoch() {
+    var script = new ScriptedCluster(7, BankSet.of(5, 6));
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 30);
+    script.dropMessages(
+        (_, _, message) -> ScriptedCluster.hasVote(message, vote -> vote.kind().isCheckpoint()));
+    script.proveEquivocation(BankSet.of(6), 1);
+    script.runUntilWritable(ScriptedCluster.createRange(0, 6), 1);
+    script.runUnderLoad(20);
+    script.dropMessages((_, _, message) -> message instanceof GossipMessage.ReportMessage);
+    script.proveEquivocation(BankSet.of(5), 1);
+    script.simulation.runFor(1_000);
+    script.dropMessages((_, _, message) -> message instanceof SyncMessage);
+
+    script.restartWithDisk(
+        0, new MemoryDisk(null).copyWithSignerState(script.getHost(0).getDisk().getSignerState()));
+
+    for (int step = 0; step < 500; step++) {
+      script.simulation.runFor(10);
+      ReplicaStatus status = script.getStatus(0);
+      assertThat(status.isReadable() && status.isStale() && status.checkpointHeight() == 0)
+          .as(status.toString())
+          .isFalse();
+    }
+    assertThat(script.getStatus(0).reason()).contains("lacks the checkpoints of the closed epochs");
+  }
+
+  @Test
+  void showsAStallHoweverLongTheRoundTripsAre() {
+    var script =
+        new ScriptedCluster(
+            ScriptedCluster.createOptions(4, BankSet.EMPTY).withConfig(ReplicaConfig.DEFAULT));
+    script.delayMessages(500, (_, _, _) -> true);
+    script.simulation.runFor(20_000);
+    script.runUntilWritable(TARGET, 0);
+
+    script.removeFilters();
+    script.dropMessages(
+        (_, _, message) ->
+            message instanceof OrderingMessage.VoteMessage
+                || message instanceof OrderingMessage.Proposal);
+    script.delayMessages(500, (_, _, _) -> true);
+    script.simulation.runFor(15_000);
+
+    assertThat(script.getStatus(0).state()).isEqualTo(ReplicaState.NO_QUORUM);
   }
 }
