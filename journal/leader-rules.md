@@ -80,4 +80,4 @@ bandwidth limit, had kept the leader. The status samples of the second run sugge
 - One honest leader committed nothing after a faulty one. It had a backlog and no penalties. Now a leader takes only due batches for its first 5Δ. The backlog is due
   anyway, and after a clean handover it adds the time of an acknowledgement for 1.5 s.
 
-Both causes were read from the trace, and the two changes were measured only together.
+Both causes were read from the trace, and the two changes were measured only together. The honest banks' p99 over all seven modes fell from 4,297 to 2,365 ms, in one run each, with other changes in between.

@@ -1,7 +1,7 @@
 # A long history and a long fork
 
 Start-up, memory, lookups and recovery must not grow with the log. The figures are in
-[the manual](../docs/performance.md#with-a-long-history). The runs before ["On separate machines"](#on-separate-machines) shared a 32-core machine with other clusters, builds and tests.
+[the manual](first-version-figures.md#with-a-long-history). The runs before ["On separate machines"](#on-separate-machines) shared a 32-core machine with other clusters, builds and tests.
 
 ## Generating history
 

@@ -225,3 +225,8 @@ replicas are fewer than a supermajority, and the script has submitted no waiver 
 
 **Strictness.** A stall with a signing supermajority fails as before, and so does a stalled recovery or a script's waiver that has no effect. Every final invariant
 must hold within 180 s of the waiver. `EpochChangeCaseTest` scripts the case.
+
+## The lead's handover
+
+`LeadHandoverTest` required a `Timeout` message from the stopping leader. If two others time out first, the leader's own vote completes the certificate, and it sends only a `NewView`. The test now accepts
+either. A leader that stops without a handover sends neither.

@@ -1,6 +1,6 @@
 # Bottlenecks on a real network
 
-[Performance on a network](../docs/performance.md#on-a-network) has the method and the final figures. Each row here is one run.
+[Performance on a network](first-version-figures.md#on-a-network) has the method and the final figures. Each row here is one run.
 
 ## 31 replicas on ten machines at 60,000 a second
 

@@ -2,7 +2,7 @@
 
 At 60,000 transfers a second each replica link carries 230 kB/s, and 2.4 MB/s from a bank that sends a third. A loss-based
 congestion control sustains about `1.22 × MSS / (RTT × √loss)`: 34 kB/s at 300 ms and 3%. The choice was therefore between
-ignoring random loss and multiplying connections. [The runs](../docs/performance.md#loss) compare two choices.
+ignoring random loss and multiplying connections. [The runs](first-version-figures.md#loss) compare two choices.
 
 | Choice | Result at 60,000 a second, 1% to 3% loss |
 |---|---|
