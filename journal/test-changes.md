@@ -228,5 +228,5 @@ must hold within 180 s of the waiver. `EpochChangeCaseTest` scripts the case.
 
 ## The lead's handover
 
-`LeadHandoverTest` required a `Timeout` message from the stopping leader. If two others time out first, the leader's own vote completes the certificate, and it sends only a `NewView`. The test now accepts
-either. A leader that stops without a handover sends neither.
+`LeadHandoverTest` required a `Timeout` message from the stopping leader. If two others time out first, the leader's own vote completes the certificate, and it sends only a `NewView`. The test now also accepts
+a `NewView` whose certificate has the leader's vote. A second reader found that any `NewView` would be too weak, and that `findRekeyedCulprits` did not check that a key had changed; both are corrected.

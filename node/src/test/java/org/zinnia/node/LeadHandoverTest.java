@@ -31,7 +31,8 @@ class LeadHandoverTest {
               public Message interceptOutbound(PublicKey peer, Message message) {
                 // A replica whose own timeout completes the certificate sends only the new view.
                 if (message instanceof OrderingMessage.Timeout
-                    || message instanceof OrderingMessage.NewView) {
+                    || (message instanceof OrderingMessage.NewView newView
+                        && newView.viewEntry().signers().contains(bank))) {
                   timeoutSenders.add(bank);
                 }
                 return message;

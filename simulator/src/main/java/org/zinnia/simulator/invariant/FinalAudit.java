@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +131,21 @@ public final class FinalAudit {
     }
     return countedSeats.size() >= committee.getSupermajority()
         ? BankSet.EMPTY
-        : committee.getBanks().intersect(monitor.getProvenBanks()).subtract(countedSeats);
+        : committee
+            .getBanks()
+            .intersect(monitor.getProvenBanks())
+            .subtract(countedSeats)
+            .filter(this::hasChangedKey);
+  }
+
+  private boolean hasChangedKey(int bank) {
+    EpochHistory history = cluster.getNewestHistory();
+    return IntStream.rangeClosed(0, history.getEpoch())
+            .boxed()
+            .flatMap(epoch -> history.getCommittee(epoch).getKeys(bank).stream())
+            .distinct()
+            .count()
+        > 1;
   }
 
   /** Malicious seats can withhold their attestations. */
