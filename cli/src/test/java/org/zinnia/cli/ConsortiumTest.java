@@ -138,6 +138,9 @@ class ConsortiumTest {
   @Test
   void replacesALostReplicaByAFreshSeat() throws IOException {
     banks.runJson(0, "transfer submit --from 0:0 --to 3:0 --amount 5 --wait final" + GATEWAY);
+    // A final receipt implies no checkpoint, and three of four seats cannot certify one.
+    TestConsortium.waitUntil(
+        () -> banks.streamSigningNodes(0).filter(node -> node.checkpointHeight() > 0).count() == 4);
     banks.stopNode("bank3");
     banks.createMachine(3, "standby", "admin.key");
     banks.initializeNode("standby", " --member @standby/member.json");
