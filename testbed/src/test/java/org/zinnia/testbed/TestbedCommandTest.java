@@ -90,16 +90,20 @@ class TestbedCommandTest {
             writeScenario(
                 """
         {"at_s": 0, "action": "copy-disk", "replicas": [1]},
+        {"at_s": 0, "action": "delay-syncs", "replicas": "all", "delay_ms": 20},
+        {"at_s": 1, "action": "phase", "name": "faults"},
         {"at_s": 1, "action": "pause", "replicas": "leader"},
         {"at_s": 3, "action": "resume", "replicas": "all"},
         {"at_s": 4, "action": "restore-disk", "replicas": [1], "keep_signer_state": true},
         {"at_s": 4, "action": "start", "replicas": "all"},
         {"at_s": 6, "action": "wipe", "replicas": [2], "keep_signer_state": true},
+        {"at_s": 6, "action": "stop", "replicas": [3]},
         {"at_s": 6, "action": "start", "replicas": "all"}
         """));
+    assertThat(report.path("phases").findValuesAsString("name")).containsExactly("start", "faults");
     assertThat(report.path("excluded")).isEmpty();
     assertThat(report.path("stopped_replicas")).isEmpty();
-    for (int replica : List.of(1, 2)) {
+    for (int replica : List.of(1, 2, 3)) {
       var samples =
           new ClusterDirectory(directory).getRecords().getStatusFile(replica).readSamples();
       assertThat(samples.stream().map(StatusSample::processId).distinct()).hasSize(2);

@@ -95,6 +95,10 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
     }
   }
 
+  NodeHooks getHooks() {
+    return hooks;
+  }
+
   void flushMessages() {
     transport.flushFrames();
   }

@@ -119,6 +119,7 @@ final class ReplicaSession implements Environment {
     runElsewhere(
         threads.syncExecutor(),
         () -> {
+          link.getHooks().beforeSync().run();
           if (trust != null) {
             storage.saveTrustState(trust);
           }

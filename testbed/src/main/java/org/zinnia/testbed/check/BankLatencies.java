@@ -13,9 +13,12 @@ public final class BankLatencies {
 
   private final List<Histogram> latenciesByBank;
 
-  BankLatencies(ClusterShape shape) {
+  BankLatencies(ClusterShape shape, int significantDigitCount) {
     this.shape = shape;
-    latenciesByBank = Stream.generate(() -> new Histogram(3)).limit(shape.replicaCount()).toList();
+    latenciesByBank =
+        Stream.generate(() -> new Histogram(significantDigitCount))
+            .limit(shape.replicaCount())
+            .toList();
   }
 
   void addLatency(int gateway, long latencyMicros) {
@@ -28,7 +31,8 @@ public final class BankLatencies {
   }
 
   public double getMillis(BankSet banks, double percentile) {
-    Histogram latencies = new Histogram(3);
+    Histogram latencies =
+        new Histogram(latenciesByBank.getFirst().getNumberOfSignificantValueDigits());
     streamLatencies(banks).forEach(latencies::add);
     return getMillis(latencies, percentile);
   }

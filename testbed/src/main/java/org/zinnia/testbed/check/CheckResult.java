@@ -22,6 +22,7 @@ public record CheckResult(
     Verdicts verdicts,
     TrafficFigures traffic,
     RecoveryFigures recovery,
+    FinalityFigures finality,
     CatchUpFigures catchUp,
     List<Double> changePauseSeconds,
     Cost cost,

@@ -23,7 +23,7 @@ final class GatewayLog {
   private final Map<Integer, FeedCheck> feeds = new HashMap<>();
   private final Map<Integer, FeedCheck> finalFeeds = new HashMap<>();
   private final TransferTable transfers;
-  private final BankLatencies finalLatencies;
+
   private final List<GatewayRecord.Read> reads = new ArrayList<>();
   private final List<GatewayRecord.Reversed> reversals = new ArrayList<>();
   private final Map<ReplicaState, Long> refusalCounts = new EnumMap<>(ReplicaState.class);
@@ -42,26 +42,25 @@ final class GatewayLog {
     InvalidDataException.require(
         !files.isEmpty(), "%s has no gateway records", input.records().directory());
     transfers = new TransferTable(input.shape());
-    finalLatencies = new BankLatencies(input.shape());
+
     for (Path file : files) {
       GatewayRecordReader.readRecords(file, this::addRecord);
     }
   }
 
-  void visitReceipts(Consumer<GatewayRecord.Saved> visitor) throws IOException {
+  void visitRecords(Consumer<GatewayRecord> visitor) throws IOException {
     for (Path file : files) {
-      GatewayRecordReader.readRecords(
-          file,
-          record -> {
-            if (record instanceof GatewayRecord.Saved saved) {
-              visitor.accept(saved);
-            }
-          });
+      GatewayRecordReader.readRecords(file, visitor);
     }
   }
 
-  BankLatencies getFinalLatencies() {
-    return finalLatencies;
+  void visitReceipts(Consumer<GatewayRecord.Saved> visitor) throws IOException {
+    visitRecords(
+        record -> {
+          if (record instanceof GatewayRecord.Saved saved) {
+            visitor.accept(saved);
+          }
+        });
   }
 
   TransferTable getTransfers() {
@@ -119,9 +118,7 @@ final class GatewayLog {
               Promise.LEDGER_IS_CORRECT, "the sequence number of " + sent + " was used twice");
         }
       }
-      case GatewayRecord.Saved _ -> {}
-      case GatewayRecord.Finalized finalized ->
-          finalLatencies.addLatency(finalized.gateway(), finalized.latencyMicros());
+      case GatewayRecord.Saved _, GatewayRecord.Finalized _, GatewayRecord.FinalityStatus _ -> {}
       case GatewayRecord.Refused refused -> {
         refusalCounts.merge(refused.state(), (long) refused.transferCount(), Long::sum);
         if (honestReplicas.contains(refused.replica())) {

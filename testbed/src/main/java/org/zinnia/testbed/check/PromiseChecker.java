@@ -33,6 +33,8 @@ public final class PromiseChecker {
   private final FeedLag feedLag = new FeedLag();
   private final GatewayLog log;
   private final RunWindow window;
+  private final TrafficFigures traffic;
+  private final FinalityFigures finality;
   private long evidenceBytes;
 
   private PromiseChecker(CheckInput input) throws IOException {
@@ -42,6 +44,8 @@ public final class PromiseChecker {
     }
     log = new GatewayLog(input, verdicts);
     window = log.getWindow();
+    traffic = new TrafficFigures(window, input);
+    finality = new FinalityFigures(input, window);
   }
 
   /** Throws {@link InvalidDataException} if records are missing or unreadable. */
@@ -65,7 +69,7 @@ public final class PromiseChecker {
             verdicts);
     ChainExport chain = histories.getReferenceChain();
     ExclusionCheck exclusions = new ExclusionCheck(input, histories, timelines, verdicts);
-    log.visitReceipts(this::noteReceiptTime);
+    log.visitRecords(this::noteRecordTime);
     FaultBounds bounds = new FaultBounds(input, exclusions.getHistory(), window, timelines);
     replayHistory(histories, bounds);
     ReceiptCheck receipts =
@@ -94,13 +98,7 @@ public final class PromiseChecker {
     }
     List<StatusTimeline> honestTimelines =
         Arrays.stream(input.getHonestReplicas().toArray()).mapToObj(timelines::get).toList();
-    TrafficFigures traffic =
-        new TrafficFigures(
-            window,
-            input.shape(),
-            log.getTransfers(),
-            log.getFinalLatencies(),
-            listProgressMicros());
+    traffic.addTransfers(log.getTransfers(), listProgressMicros());
     return new CheckResult(
         input,
         window,
@@ -114,6 +112,7 @@ public final class PromiseChecker {
             resumeMicrosByEpoch,
             receipts.getLastReplacementMicros(),
             feedLag.findFeedsCurrentMicros(log.listFeeds())),
+        finality,
         CatchUpFigures.compute(input, window, timelines, divergence),
         seatChanges.listPauseSeconds(resumeMicrosByEpoch),
         computeCost(honestTimelines),
@@ -139,7 +138,17 @@ public final class PromiseChecker {
             > history.getStartHeader(history.getEpoch()).height();
   }
 
+  private void noteRecordTime(GatewayRecord record) {
+    switch (record) {
+      case GatewayRecord.Saved saved -> noteReceiptTime(saved);
+      case GatewayRecord.Finalized finalized -> traffic.addFinalReceipt(finalized);
+      case GatewayRecord.FinalityStatus status -> finality.addStatus(status);
+      default -> {}
+    }
+  }
+
   private void noteReceiptTime(GatewayRecord.Saved saved) {
+    finality.addReceipt(saved);
     firstReceiptMicros.merge(saved.block(), saved.timeMicros(), Math::min);
     TransferTable.Row transfer = log.getTransfers().findTransfer(saved.gateway(), saved.sequence());
     feedLag.addReceipt(saved);

@@ -2,12 +2,16 @@ package org.zinnia.testbed.check;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.record.GatewayRecord;
 
 /** Throughput and latency. Latency counts from the scheduled send time to the first receipt. */
 public final class TrafficFigures {
@@ -15,8 +19,10 @@ public final class TrafficFigures {
   private static final int BACKLOG_AGE_MILLIS = 2000;
 
   private static final int MAXIMUM_POINT_COUNT = 1000;
+  private static final int SIGNIFICANT_DIGIT_COUNT = 3;
 
   private final RunWindow window;
+  private final NavigableMap<Long, RunPhase> phases;
 
   private final int[] sentCountByMillis;
   private final int[] savedCountByMillis;
@@ -39,27 +45,40 @@ public final class TrafficFigures {
       double p50Millis,
       double p99Millis) {}
 
-  /** {@code progressMicros} are the times of the receipts that named a new highest block. */
-  TrafficFigures(
-      RunWindow window,
-      ClusterShape shape,
-      TransferTable transfers,
-      BankLatencies finalLatencies,
-      List<Long> progressMicros) {
+  TrafficFigures(RunWindow window, CheckInput input) {
     this.window = window;
-    this.finalLatencies = finalLatencies;
+    phases = RunPhase.splitRun(input, window);
+    savedLatencies = new BankLatencies(input.shape(), SIGNIFICANT_DIGIT_COUNT);
+    finalLatencies = new BankLatencies(input.shape(), SIGNIFICANT_DIGIT_COUNT);
     int lengthMillis = Math.toIntExact((window.finishMicros() - window.startMicros()) / 1000 + 1);
     sentCountByMillis = new int[lengthMillis];
     savedCountByMillis = new int[lengthMillis];
     latestSaveBySentMillis = new int[lengthMillis];
     pointMillis = 1000 * Math.ceilDiv(lengthMillis, 1000 * MAXIMUM_POINT_COUNT);
-    savedLatencies = new BankLatencies(shape);
+
     latenciesByPoint =
         Stream.generate(() -> new Histogram(2))
             .limit(Math.ceilDiv(lengthMillis, pointMillis))
             .toList();
+  }
+
+  /** {@code progressMicros} are the times of the receipts that named a new highest block. */
+  void addTransfers(TransferTable transfers, List<Long> progressMicros) {
     progressMicros.forEach(timeMicros -> progressMillis.set(toMillis(timeMicros)));
     transfers.visitTransfers(this::addTransfer);
+  }
+
+  void addFinalReceipt(GatewayRecord.Finalized finalized) {
+    finalLatencies.addLatency(finalized.gateway(), finalized.latencyMicros());
+    Map.Entry<Long, RunPhase> phase =
+        phases.floorEntry(finalized.timeMicros() - finalized.latencyMicros());
+    if (phase != null) {
+      phase.getValue().finalLatencies().addLatency(finalized.gateway(), finalized.latencyMicros());
+    }
+  }
+
+  public Collection<RunPhase> getPhases() {
+    return phases.values();
   }
 
   public long getSubmittedCount() {
@@ -75,7 +94,13 @@ public final class TrafficFigures {
     return measuredSavedCount;
   }
 
-  /** Returns the latency of the gateways of {@code banks}. */
+  /** Returns the first receipts a second between the two times. */
+  public double computeSavedRate(long fromMicros, long toMicros) {
+    return Arrays.stream(savedCountByMillis, toMillis(fromMicros), toMillis(toMicros)).sum()
+        * 1e6
+        / (double) (toMicros - fromMicros);
+  }
+
   public BankLatencies getSavedLatencies() {
     return savedLatencies;
   }
@@ -87,9 +112,10 @@ public final class TrafficFigures {
 
   /**
    * Returns the longest time after the warm-up in which transfers were pending and no receipt named
-   * a new highest block. Late receipts of old blocks do not end a stall.
+   * a new highest block, of those that begin between the two times. Late receipts of old blocks do
+   * not end a stall.
    */
-  public double getLongestStallSeconds() {
+  public double findLongestStallSeconds(long fromMicros, long toMicros) {
     int warmupMillis = toMillis(window.warmupEndMicros());
     long pendingCount = 0;
     int stallMillis = 0;
@@ -98,7 +124,10 @@ public final class TrafficFigures {
       pendingCount += sentCountByMillis[millis] - savedCountByMillis[millis];
       boolean isStalled = millis >= warmupMillis && pendingCount > 0 && !progressMillis.get(millis);
       stallMillis = isStalled ? stallMillis + 1 : 0;
-      longestMillis = Math.max(longestMillis, stallMillis);
+      long beginMicros = window.startMicros() + 1000L * (millis + 1 - stallMillis);
+      if (beginMicros >= fromMicros && beginMicros < toMicros) {
+        longestMillis = Math.max(longestMillis, stallMillis);
+      }
     }
     return longestMillis / 1e3;
   }
@@ -147,6 +176,10 @@ public final class TrafficFigures {
     latenciesByPoint.get(sentMillis / pointMillis).recordValue(latencyMicros);
     if (window.isMeasured(transfer.getSentMicros())) {
       savedLatencies.addLatency(transfer.gateway(), latencyMicros);
+      Objects.requireNonNull(phases.floorEntry(transfer.getSentMicros()))
+          .getValue()
+          .savedLatencies()
+          .addLatency(transfer.gateway(), latencyMicros);
     }
   }
 

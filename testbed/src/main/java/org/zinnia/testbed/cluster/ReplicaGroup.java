@@ -33,6 +33,7 @@ public final class ReplicaGroup implements Closeable {
   private final NavigableMap<Integer, ReplicaProcess> processes = new ConcurrentSkipListMap<>();
   private final ReplicaLauncher launcher;
   private final Map<Integer, AdversaryCommand> misbehaviors = new HashMap<>();
+  private final Map<Integer, Integer> syncDelaysMillis = new HashMap<>();
   private final BankSet replicas;
   private final BankSet maliciousReplicas;
   private volatile BankSet standbys = BankSet.EMPTY;
@@ -65,17 +66,18 @@ public final class ReplicaGroup implements Closeable {
       changeSeats(change.replicas(), change.waiverSeats());
       return;
     }
-    BankSet nextLeaders =
-        event instanceof Event.Misbehave misbehave ? misbehave.getNextLeaders() : BankSet.EMPTY;
+    if (event instanceof Event.DelaySyncs delay) {
+      for (int replica : findTargets(delay.replicas()).toArray()) {
+        syncDelaysMillis.put(replica, delay.delayMillis());
+      }
+    }
     for (int replica : replicas.union(standbys).toArray()) {
       AdversaryCommand attack = createAttack(event, replica);
       if (attack instanceof AdversaryCommand.Misbehave) {
         misbehaviors.put(replica, attack);
       }
       getProcess(replica)
-          .sendMessage(
-              ControlMessage.create(network, machines.shape().getBank(replica), attack)
-                  .withNextLeaders(nextLeaders));
+          .sendMessage(createMessage(replica, attack).withNextLeaders(event.getNextLeaders()));
     }
   }
 
@@ -165,20 +167,26 @@ public final class ReplicaGroup implements Closeable {
     };
   }
 
+  private ControlMessage createMessage(int replica, @Nullable AdversaryCommand attack) {
+    return ControlMessage.create(network, machines.shape().getBank(replica), attack)
+        .withSyncDelay(syncDelaysMillis.getOrDefault(replica, 0));
+  }
+
+  /** Returns this machine's replicas of {@code banks}, or of the leader if that is null. */
+  private BankSet findTargets(@Nullable BankSet banks) throws IOException {
+    return replicas
+        .union(standbys)
+        .intersect(machines.getCurrent(banks == null ? findLeader() : banks));
+  }
+
   private void applyProcessFault(Event.ProcessFault fault) throws IOException {
-    BankSet targets =
-        replicas
-            .union(standbys)
-            .intersect(
-                machines.getCurrent(fault.replicas() == null ? findLeader() : fault.replicas()));
+    BankSet targets = findTargets(fault.replicas());
     for (int replica : targets.toArray()) {
       ReplicaProcess process = getProcess(replica);
       switch (fault.action()) {
         case KILL -> killReplicas(targets);
-        case START ->
-            process.startProcess(
-                ControlMessage.create(
-                    network, machines.shape().getBank(replica), misbehaviors.get(replica)));
+        case STOP -> process.stopProcess();
+        case START -> process.startProcess(createMessage(replica, misbehaviors.get(replica)));
         case PAUSE -> process.pauseProcess();
         case RESUME -> process.resumeProcess();
         case WIPE -> process.wipeDisk(fault.keepsSignerState());

@@ -88,6 +88,18 @@ final class ReplicaProcess {
     return exit;
   }
 
+  /** Sends SIGTERM and waits until the process has ended. */
+  void stopProcess() throws IOException {
+    resumeProcess();
+    Process current = process;
+    process = null;
+    if (current != null) {
+      // Process.destroy() would also close the standard input, which halts the replica.
+      current.toHandle().destroy();
+      current.onExit().join();
+    }
+  }
+
   void pauseProcess() throws IOException {
     Process current = process;
     if (current != null && pauseHolder == null) {

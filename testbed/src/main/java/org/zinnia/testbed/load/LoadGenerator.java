@@ -157,6 +157,7 @@ public final class LoadGenerator implements Closeable {
     tasks.add(startTask(() -> measureCpu(started)));
     long readIntervalMillis = scenario.scaleTimeout(READ_INTERVAL_MILLIS * shard.count());
     startTask(() -> new ReadProbe(scenario.shape(), pool, recorder).runReads(readIntervalMillis));
+    startTask(new FinalityProbe(Map.copyOf(clients), recorder)::recordStatuses);
     // Gateway number b is the first gateway of bank b.
     for (int bank : scenario.getFeedBanks().filter(clients::containsKey).toArray()) {
       long startHeight = scenario.shape().getHistoryHeight();

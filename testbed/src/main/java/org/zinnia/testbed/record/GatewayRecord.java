@@ -15,6 +15,9 @@ public sealed interface GatewayRecord {
   /** A transfer that was scheduled after the warm-up has a verified final receipt. */
   record Finalized(long timeMicros, int gateway, long latencyMicros) implements GatewayRecord {}
 
+  /** The status of a gateway's client has begun or ceased to show delayed finality. */
+  record FinalityStatus(long timeMicros, int gateway, boolean isDelayed) implements GatewayRecord {}
+
   /** The load starts at {@code timeMicros}; figures cover the time from {@code warmupEndMicros}. */
   record Started(
       long timeMicros, long warmupEndMicros, long loadEndMicros, int shardIndex, int shardCount)

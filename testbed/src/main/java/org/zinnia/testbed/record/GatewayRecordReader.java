@@ -67,6 +67,8 @@ public final class GatewayRecordReader {
               input.readEnum(OUTCOMES));
       case FINALIZED ->
           new GatewayRecord.Finalized(timeMicros, input.readInt(), input.readNumber());
+      case FINALITY_STATUS ->
+          new GatewayRecord.FinalityStatus(timeMicros, input.readInt(), input.readBoolean());
       case REFUSED ->
           new GatewayRecord.Refused(
               timeMicros,

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** Writes about 33 bytes for a transfer with its receipt. Thread-safe. */
 public final class GatewayRecordWriter implements Closeable {
-  static final String FORMAT = "zinnia-gateway-records-5";
+  static final String FORMAT = "zinnia-gateway-records-6";
 
   /** Ordinals are part of the format. {@code BLOCK} defines the next block index. */
   enum Tag {
@@ -23,7 +23,8 @@ public final class GatewayRecordWriter implements Closeable {
     FEED_EVENT,
     FEED_CURSOR,
     GATEWAY_READ,
-    FINALIZED
+    FINALIZED,
+    FINALITY_STATUS
   }
 
   private final VarintOutput output;
@@ -66,6 +67,10 @@ public final class GatewayRecordWriter implements Closeable {
           writeTag(Tag.FINALIZED, record)
               .writeNumber(finalized.gateway())
               .writeNumber(finalized.latencyMicros());
+      case GatewayRecord.FinalityStatus status ->
+          writeTag(Tag.FINALITY_STATUS, record)
+              .writeNumber(status.gateway())
+              .writeBoolean(status.isDelayed());
       case GatewayRecord.Refused refused ->
           writeTag(Tag.REFUSED, record)
               .writeNumber(refused.replica())

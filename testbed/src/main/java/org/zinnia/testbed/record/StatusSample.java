@@ -21,6 +21,7 @@ public record StatusSample(
     long sinceMillis,
     boolean isStale,
     boolean isSigning,
+    boolean isFinalityDelayed,
     int epoch,
     int leader,
     long height,
@@ -33,8 +34,8 @@ public record StatusSample(
     long attackFlags,
     Usage usage)
     implements Encodable {
-  private static final int VERSION = 2;
-  static final int LENGTH = 1 + 8 + 8 + 1 + 8 + 1 + 1 + 4 + 4 + 3 * 8 + 1 + 2 * 16 + 4 * 8;
+  private static final int VERSION = 3;
+  static final int LENGTH = 1 + 8 + 8 + 1 + 8 + 3 + 4 + 4 + 3 * 8 + 1 + 2 * 16 + 4 * 8;
 
   /** The process's totals since its start. */
   public record Usage(long cpuMicros, long peakResidentBytes) {}
@@ -48,6 +49,7 @@ public record StatusSample(
         status.sinceMillis(),
         status.isStale(),
         status.isSigning(),
+        status.finality().isDelayed(),
         status.epoch(),
         status.leader(),
         status.committedTip().height(),
@@ -79,6 +81,7 @@ public record StatusSample(
         reader.readLong(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readBoolean(),
         reader.readInt(),
         reader.readInt(),
         reader.readLong(),
@@ -102,6 +105,7 @@ public record StatusSample(
         .writeLong(sinceMillis)
         .writeBoolean(isStale)
         .writeBoolean(isSigning)
+        .writeBoolean(isFinalityDelayed)
         .writeInt(epoch)
         .writeInt(leader)
         .writeLong(height)

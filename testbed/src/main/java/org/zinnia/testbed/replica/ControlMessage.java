@@ -22,6 +22,7 @@ public record ControlMessage(
     BankSet blockedSenders,
     BankSet udpBlockedReplicas,
     int extraDelayMillis,
+    int syncDelayMillis,
     BankSet nextLeaders,
     @Nullable AdversaryCommand attack) {
 
@@ -38,13 +39,31 @@ public record ControlMessage(
         senders.filter(sender -> !unreachable.contains(sender)),
         network.udpBlockedReplicas(),
         network.getExtraDelayMillis(replica),
+        0,
         BankSet.EMPTY,
         attack);
   }
 
   public ControlMessage withNextLeaders(BankSet banks) {
     return new ControlMessage(
-        unreachablePeers, blockedSenders, udpBlockedReplicas, extraDelayMillis, banks, attack);
+        unreachablePeers,
+        blockedSenders,
+        udpBlockedReplicas,
+        extraDelayMillis,
+        syncDelayMillis,
+        banks,
+        attack);
+  }
+
+  public ControlMessage withSyncDelay(int delayMillis) {
+    return new ControlMessage(
+        unreachablePeers,
+        blockedSenders,
+        udpBlockedReplicas,
+        extraDelayMillis,
+        delayMillis,
+        nextLeaders,
+        attack);
   }
 
   static ControlMessage parseLine(String line) {

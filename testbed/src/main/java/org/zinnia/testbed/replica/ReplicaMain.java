@@ -65,6 +65,7 @@ public final class ReplicaMain {
                 config.replica(),
                 cluster.getHiddenReceiptFile())
             : null;
+    SyncDelay syncDelay = new SyncDelay();
     Node node =
         Node.start(
             config,
@@ -72,7 +73,8 @@ public final class ReplicaMain {
                 network,
                 network.addOneWayPartitions(
                     adversary == null ? MessageInterceptor.NONE : adversary),
-                adversary != null));
+                adversary != null,
+                syncDelay::awaitDelay));
     Runtime.getRuntime().addShutdownHook(new Thread(node::close));
     StatusSampler sampler =
         new StatusSampler(
@@ -82,6 +84,7 @@ public final class ReplicaMain {
     Thread.ofPlatform().name("status-sampler").start(() -> runOrHalt(sampler::runForever));
     for (ControlMessage message = first; role != Role.DETACHED; message = readControlMessage()) {
       network.setConditions(message);
+      syncDelay.setDelayMillis(message.syncDelayMillis());
       if (adversary != null && message.attack() != null) {
         adversary.executeCommand(message.attack());
       }

@@ -22,6 +22,7 @@ record StatusSampler(ReplicaHost host, LongSupplier attackFlags, StatusFile file
       if (previous == null
           || nowMicros - previous.timeMicros() >= SAMPLE_INTERVAL_MICROS
           || status.state() != previous.state()
+          || status.finality().isDelayed() != previous.isFinalityDelayed()
           || status.epoch() != previous.epoch()
           || status.leader() != previous.leader()) {
         StatusSample.Usage usage =

@@ -4,10 +4,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.check.BankLatencies;
+import org.zinnia.testbed.check.CheckInput;
 import org.zinnia.testbed.check.CheckResult;
 import org.zinnia.testbed.check.Promise;
 import org.zinnia.testbed.check.RecoveryFigures;
+import org.zinnia.testbed.check.RunPhase;
 import org.zinnia.testbed.check.TrafficFigures;
+import org.zinnia.testbed.record.StatusSample;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,6 +31,8 @@ public final class JsonReport {
     addTraffic(json, result);
     addCost(json, result);
     addRecovery(json, result);
+    ArrayNode phases = json.putArray("phases");
+    result.traffic().getPhases().forEach(phase -> addPhase(phases.addObject(), result, phase));
     ArrayNode violations = json.putArray("violations");
     result
         .verdicts()
@@ -58,16 +63,46 @@ public final class JsonReport {
             "saved_per_s",
             roundFigure(
                 (double) traffic.getMeasuredSavedCount() / result.window().getMeasuredSeconds()));
-    BankSet allBanks = result.input().shape().getAllBanks();
     BankLatencies saved = traffic.getSavedLatencies();
-    addLatency(json.putObject("latency_ms"), saved, allBanks);
-    addLatency(json.putObject("honest_latency_ms"), saved, result.input().getHonestReplicas());
-    addLatency(json.putObject("final_latency_ms"), traffic.getFinalLatencies(), allBanks);
+    addLatencies(json, result.input(), saved, traffic.getFinalLatencies());
     json.put(
         "non_final_count", Math.max(0, saved.getCount() - traffic.getFinalLatencies().getCount()));
-    json.put("longest_stall_s", traffic.getLongestStallSeconds());
+    json.put("longest_stall_s", traffic.findLongestStallSeconds(0, Long.MAX_VALUE));
     ObjectNode refusals = json.putObject("refusal_counts");
     result.refusalCounts().forEach((state, count) -> refusals.put(state.name(), count));
+  }
+
+  private static void addPhase(ObjectNode json, CheckResult result, RunPhase phase) {
+    TrafficFigures traffic = result.traffic();
+    json.put("name", phase.name())
+        .put("at_s", result.window().toEventSeconds(phase.startMicros()))
+        .put(
+            "saved_per_s",
+            roundFigure(traffic.computeSavedRate(phase.startMicros(), phase.endMicros())))
+        .put(
+            "longest_stall_s",
+            traffic.findLongestStallSeconds(phase.startMicros(), phase.endMicros()))
+        .put("replica_cpu_cores", roundFigure(phase.computeReplicaCores(result)))
+        .put("max_rss_bytes", phase.findPeakResidentBytes(result));
+    addLatencies(json, result.input(), phase.savedLatencies(), phase.finalLatencies());
+    ArrayNode leaders = json.putArray("leaders");
+    for (StatusSample sample : phase.listLeaders(result)) {
+      leaders
+          .addObject()
+          .put("bank", sample.leader())
+          .put("at_s", roundFigure(result.window().toEventSeconds(sample.timeMicros())))
+          .put("epoch", sample.epoch())
+          .put("state", sample.state().name());
+    }
+  }
+
+  private static void addLatencies(
+      ObjectNode json, CheckInput input, BankLatencies saved, BankLatencies finalized) {
+    BankSet allBanks = input.shape().getAllBanks();
+    addLatency(json.putObject("latency_ms"), saved, allBanks);
+    addLatency(json.putObject("honest_latency_ms"), saved, input.getHonestReplicas());
+    addLatency(json.putObject("faulty_latency_ms"), saved, input.getMaliciousReplicas());
+    addLatency(json.putObject("final_latency_ms"), finalized, allBanks);
   }
 
   private static void addLatency(ObjectNode json, BankLatencies latencies, BankSet banks) {
@@ -108,6 +143,11 @@ public final class JsonReport {
         .put("backlog_cleared_s", roundFigure(recovery.backlogClearedSeconds()))
         .put("receipts_replaced_s", roundFigure(recovery.receiptsReplacedSeconds()))
         .put("feeds_current_s", roundFigure(recovery.feedsCurrentSeconds()))
+        .put(
+            "replica_finality_report_s",
+            roundFigure(result.finality().findReplicaReportSeconds(result.timelines())))
+        .put("gateway_finality_report_s", roundFigure(result.finality().findGatewayReportSeconds()))
+        .put("finality_resumed_s", roundFigure(result.finality().findResumptionSeconds()))
         .put("resync_bytes", recovery.resyncBytes())
         .put("divergent_bytes", result.catchUp().divergentBytes())
         .put("displaced_block_count", result.catchUp().displacedBlockCount())

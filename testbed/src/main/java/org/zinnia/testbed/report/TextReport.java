@@ -29,7 +29,11 @@ public final class TextReport {
                   : String.format(Locale.ROOT, ", %,d violations", violationCount)));
     }
     lines.add("");
-    addFigures(lines, JsonReport.createJson(result));
+    JsonNode json = JsonReport.createJson(result);
+    addFigures(lines, json);
+    if (json.path("phases").size() > 1) {
+      json.path("phases").forEach(phase -> lines.add(formatPhase(phase)));
+    }
     result
         .verdicts()
         .getViolations()
@@ -112,6 +116,18 @@ public final class TextReport {
                   formatSeconds(json.path("recovery_s")),
                   formatSeconds(json.path("backlog_cleared_s"))));
     }
+  }
+
+  private static String formatPhase(JsonNode phase) {
+    return String.format(
+        Locale.ROOT,
+        "Phase:     from %.0f s, %,.0f saved a second, p99 %,.0f ms, stall %.1f s, leaders %s: %s",
+        phase.path("at_s").asDouble(),
+        phase.path("saved_per_s").asDouble(),
+        phase.path("latency_ms").path("p99").asDouble(),
+        phase.path("longest_stall_s").asDouble(),
+        phase.path("leaders").findValues("bank"),
+        phase.path("name").asString());
   }
 
   private static String formatSeconds(JsonNode seconds) {

@@ -56,7 +56,7 @@ final class DiskBudget {
         copyCount +=
             switch (fault.action()) {
               case WIPE, COPY_DISK, RESTORE_DISK -> replicas == null ? 1 : replicas.size();
-              case KILL, START, PAUSE, RESUME -> 0;
+              case KILL, STOP, START, PAUSE, RESUME -> 0;
             };
       }
     }

@@ -11,6 +11,7 @@ import org.zinnia.simulator.adversary.MisbehaviorMode;
 public sealed interface Event {
   enum ProcessAction {
     KILL,
+    STOP,
     START,
     PAUSE,
     RESUME,
@@ -34,6 +35,15 @@ public sealed interface Event {
   /** Adds {@code delayMillis} to everything that {@code replicas} send. */
   record Delay(BankSet replicas, int delayMillis) implements Event {}
 
+  /** Adds {@code delayMillis} to each disk sync of {@code replicas}, or of the leader if null. */
+  record DelaySyncs(@Nullable BankSet replicas, int delayMillis) implements Event {}
+
+  /** The other replicas decline to lead until one of {@code replicas} leads. */
+  record Lead(BankSet replicas) implements Event {}
+
+  /** Starts a part of the run that the report has separate figures for. */
+  record Phase(String name) implements Event {}
+
   /** {@code sides} are the two groups of honest replicas. */
   record Fork(ForkMode mode, BankSet malicious, List<BankSet> sides, BankSet oneSideOnly)
       implements Event {}
@@ -56,7 +66,7 @@ public sealed interface Event {
    * no limit.
    */
   record Misbehave(MisbehaviorMode mode, BankSet replicas, int leadingCount) implements Event {
-    /** Returns the replicas of which one must first be brought to the lead. */
+    @Override
     public BankSet getNextLeaders() {
       return leadingCount > 0 || mode.needsLeadership() ? replicas : BankSet.EMPTY;
     }
@@ -67,15 +77,31 @@ public sealed interface Event {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
+  /** Returns the replicas of which one must first be brought to the lead. */
+  default BankSet getNextLeaders() {
+    return this instanceof Lead lead ? lead.replicas : BankSet.EMPTY;
+  }
+
+  private static String formatTargets(@Nullable BankSet replicas) {
+    return replicas == null ? "the leader" : replicas.toString();
+  }
+
   default String formatDescription() {
     return switch (this) {
-      case ProcessFault fault ->
-          formatName(fault.action) + " " + (fault.replicas == null ? "the leader" : fault.replicas);
+      case ProcessFault fault -> formatName(fault.action) + " " + formatTargets(fault.replicas);
       case Partition partition ->
           (partition.isOneWay ? "one-way partition " : "partition ") + partition.sides;
       case Heal _ -> "heal";
       case BlockUdp block -> "block-udp " + block.replicas;
       case Delay delay -> "delay " + delay.replicas + " by " + delay.delayMillis + " ms";
+      case DelaySyncs delay ->
+          "delay the syncs of "
+              + formatTargets(delay.replicas)
+              + " by "
+              + delay.delayMillis
+              + " ms";
+      case Lead lead -> "lead " + lead.replicas;
+      case Phase phase -> "phase " + phase.name;
       case Fork fork -> formatName(fork.mode) + " fork by " + fork.malicious;
       case ChangeSeats change -> formatName(change.action) + " " + change.replicas;
       case Reveal _ -> "reveal";

@@ -3,6 +3,7 @@ package org.zinnia.testbed.scenario;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.simulator.adversary.ForkMode;
@@ -12,6 +13,7 @@ import org.zinnia.simulator.adversary.MisbehaviorMode;
 record EventParser(ClusterShape shape) {
   private enum Action {
     KILL,
+    STOP,
     START,
     PAUSE,
     RESUME,
@@ -21,6 +23,9 @@ record EventParser(ClusterShape shape) {
     PARTITION,
     HEAL,
     DELAY,
+    DELAY_SYNCS,
+    LEAD,
+    PHASE,
     BLOCK_UDP,
     FORK,
     REVEAL,
@@ -61,7 +66,7 @@ record EventParser(ClusterShape shape) {
   private Event readEvent(JsonFields field) {
     Action action = field.getField("action").readEnum(Action.values());
     return switch (action) {
-      case KILL, START, PAUSE, RESUME -> {
+      case KILL, STOP, START, PAUSE, RESUME -> {
         field.requireKeys("at_s", "action", "replicas");
         yield readProcessFault(field);
       }
@@ -84,6 +89,20 @@ record EventParser(ClusterShape shape) {
             readReplicas(field.getField("replicas")),
             field.getField("delay_ms").readInt(0, 600_000));
       }
+      case DELAY_SYNCS -> {
+        field.requireKeys("at_s", "action", "replicas", "delay_ms");
+        yield new Event.DelaySyncs(
+            readTargets(field.getField("replicas")),
+            field.getField("delay_ms").readInt(0, 600_000));
+      }
+      case LEAD -> {
+        field.requireKeys("at_s", "action", "replicas");
+        yield new Event.Lead(readReplicas(field.getField("replicas")));
+      }
+      case PHASE -> {
+        field.requireKeys("at_s", "action", "name");
+        yield new Event.Phase(field.getField("name").readString());
+      }
       case BLOCK_UDP -> {
         field.requireKeys("at_s", "action", "replicas");
         yield new Event.BlockUdp(readReplicas(field.getField("replicas")));
@@ -102,11 +121,10 @@ record EventParser(ClusterShape shape) {
   }
 
   private Event readProcessFault(JsonFields field) {
-    JsonFields replicas = field.getField("replicas");
-    boolean isLeader = replicas.node().isString() && replicas.readString().equals("leader");
+
     return new Event.ProcessFault(
         field.getField("action").readEnum(Event.ProcessAction.values()),
-        isLeader ? null : readReplicas(replicas),
+        readTargets(field.getField("replicas")),
         field.readOptional("keep_signer_state", false, JsonFields::readBoolean));
   }
 
@@ -155,6 +173,13 @@ record EventParser(ClusterShape shape) {
             == sides.stream().mapToInt(BankSet::size).sum(),
         "has a replica on more than one side");
     return sides;
+  }
+
+  /** Returns null for the leader. */
+  private @Nullable BankSet readTargets(JsonFields field) {
+    return field.node().isString() && field.readString().equals("leader")
+        ? null
+        : readReplicas(field);
   }
 
   private BankSet readReplicas(JsonFields field) {

@@ -37,7 +37,14 @@ public record NetworkState(
             .forEach(replica -> delays.put(replica, delay.delayMillis()));
         yield new NetworkState(partition, fork, Map.copyOf(delays), udpBlockedReplicas);
       }
-      case Event.ProcessFault _, Event.Reveal _, Event.Misbehave _, Event.ChangeSeats _ -> this;
+      case Event.ProcessFault _,
+          Event.Reveal _,
+          Event.Misbehave _,
+          Event.ChangeSeats _,
+          Event.DelaySyncs _,
+          Event.Lead _,
+          Event.Phase _ ->
+          this;
     };
   }
 

@@ -22,6 +22,7 @@ import org.zinnia.testbed.demo.OfflineVerification;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.report.JsonReport;
 import org.zinnia.testbed.run.ProgressPrinter;
 import org.zinnia.testbed.run.ScenarioRunner;
 import org.zinnia.testbed.scenario.ScenarioParser;
@@ -98,6 +99,28 @@ class PromiseCheckerTest {
     assertThat(runDirectory.resolve("reversals")).isNotEmptyDirectory();
     assertThat(new OfflineVerification(runDirectory, _ -> {}).verifyFiles()).isTrue();
     assertThat(runDirectory.resolve("replicas")).doesNotExist();
+  }
+
+  @Test
+  void splitsTheFiguresAtTheEventsAndTimesTheFinalityOfTheFork() {
+    var report = JsonReport.createJson(run);
+
+    assertThat(report.path("phases").findValuesAsString("name"))
+        .hasSize(3)
+        .startsWith("start")
+        .last()
+        .asString()
+        .startsWith("heal; misbehave (silent)");
+    assertThat(
+            run.traffic().getPhases().stream()
+                .mapToLong(phase -> phase.savedLatencies().getCount())
+                .sum())
+        .isPositive()
+        .isEqualTo(run.traffic().getSavedLatencies().getCount());
+    assertThat(report.path("phases").path(1).path("leaders")).isNotEmpty();
+    assertThat(report.path("replica_finality_report_s").isNumber()).isTrue();
+    assertThat(report.path("gateway_finality_report_s").isNumber()).isTrue();
+    assertThat(report.path("finality_resumed_s").isNumber()).isTrue();
   }
 
   @Test

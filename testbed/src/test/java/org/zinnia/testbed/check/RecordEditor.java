@@ -135,6 +135,7 @@ record RecordEditor(RecordDirectory records) {
         sample.sinceMillis(),
         sample.isStale(),
         isSigning,
+        sample.isFinalityDelayed(),
         sample.epoch(),
         sample.leader(),
         height,

@@ -1,0 +1,29 @@
+package org.zinnia.testbed.load;
+
+import java.util.BitSet;
+import java.util.Map;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.WallClock;
+
+/** Records when the status of each client shows delayed finality. */
+record FinalityProbe(Map<Integer, GatewayClient> clients, GatewayRecorder recorder) {
+  private static final long POLL_MILLIS = 100;
+
+  /** Runs until it is interrupted. */
+  void recordStatuses() throws InterruptedException {
+    BitSet delayedGateways = new BitSet();
+    while (true) {
+      Thread.sleep(POLL_MILLIS);
+      clients.forEach(
+          (gateway, client) -> {
+            boolean isDelayed = client.getStatus().isFinalityDelayed();
+            if (isDelayed != delayedGateways.get(gateway)) {
+              delayedGateways.set(gateway, isDelayed);
+              recorder.writeRecord(
+                  new GatewayRecord.FinalityStatus(WallClock.getMicros(), gateway, isDelayed));
+            }
+          });
+    }
+  }
+}
