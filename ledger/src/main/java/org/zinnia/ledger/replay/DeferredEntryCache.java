@@ -1,10 +1,8 @@
 package org.zinnia.ledger.replay;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 
 /**
  * Copies of deferred entries by their {@link ReplayBlock} address. They are spread over all
@@ -15,19 +13,16 @@ final class DeferredEntryCache {
   /** About 45 MB. Further entries are read from their blocks. */
   private static final int MAXIMUM_ENTRY_COUNT = 262_144;
 
-  private final Long2ObjectOpenHashMap<byte[]> entries = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Batch> entries = new Long2ObjectOpenHashMap<>();
 
   /** Returns a batch of that one entry, or null. */
   @Nullable Batch findEntry(long address) {
-    byte[] entry = entries.get(address);
-    return entry == null ? null : new Batch(0, Batch.REPLAY_ORIGIN, entry);
+    return entries.get(address);
   }
 
   void addEntry(long address, Batch batch, int index) {
     if (entries.size() < MAXIMUM_ENTRY_COUNT && !entries.containsKey(address)) {
-      int offset = index * Entry.LENGTH;
-      entries.put(
-          address, Arrays.copyOfRange(batch.getEntryBytes(), offset, offset + Entry.LENGTH));
+      entries.put(address, batch.copyEntry(index));
     }
   }
 

@@ -2,7 +2,6 @@ package org.zinnia.ledger.replay;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +14,6 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Outcome;
 
 /**
@@ -27,9 +25,13 @@ public final class ReplayBlock {
   private final DisplacedBlocks blocks;
   private final LedgerState state;
   private final List<Batch> batches = new ArrayList<>();
+  private final Batch.Builder unsignedBatches;
   private final LongArrayList addresses = new LongArrayList();
   private final List<Outcome> originalOutcomes = new ArrayList<>();
-  private final ByteWriter openBatch = new ByteWriter(Batch.MAXIMUM_ENTRY_COUNT * Entry.LENGTH / 8);
+
+  /** Only {@link RuleVersion#ORIGINAL} keeps the signatures. */
+  private final ByteWriter openBatch = new ByteWriter();
+
   private int scannedCount;
 
   /** Where the pass continues: an address in the first pass, a list index in a retry pass. */
@@ -41,6 +43,8 @@ public final class ReplayBlock {
     this.epoch = epoch;
     this.blocks = blocks;
     this.state = state;
+    unsignedBatches =
+        new Batch.Builder(epoch, Batch.REPLAY_ORIGIN, LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES);
   }
 
   /** Collects the entries from {@code startAddress} on. */
@@ -140,11 +144,7 @@ public final class ReplayBlock {
   public boolean hasSameEntries(List<Batch> otherBatches) {
     return otherBatches.size() == batches.size()
         && IntStream.range(0, batches.size())
-            .allMatch(
-                index ->
-                    Arrays.equals(
-                        batches.get(index).getEntryBytes(),
-                        otherBatches.get(index).getEntryBytes()));
+            .allMatch(index -> batches.get(index).hasSameEntries(otherBatches.get(index)));
   }
 
   private boolean isFull() {
@@ -170,10 +170,10 @@ public final class ReplayBlock {
     addresses.add(address);
     originalOutcomes.add(outcome);
     if (blocks.getRules() == RuleVersion.CURRENT) {
-      batch.writeUnsigned(index, epoch, openBatch);
-    } else {
-      openBatch.writeBytes(batch.getEntryBytes(), index * Entry.LENGTH, Entry.LENGTH);
+      unsignedBatches.addContent(batch, index);
+      return;
     }
+    openBatch.write(batch.getEntry(index));
     if (addresses.size() % Batch.MAXIMUM_ENTRY_COUNT == 0) {
       closeBatch();
     }
@@ -188,6 +188,7 @@ public final class ReplayBlock {
 
   private ReplayBlock finishBlock(long offset, boolean isEnd) {
     closeBatch();
+    batches.addAll(unsignedBatches.buildBatches());
     nextOffset = offset;
     isEndOfPass = isEnd;
     return this;

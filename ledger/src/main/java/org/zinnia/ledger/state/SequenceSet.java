@@ -18,7 +18,15 @@ public final class SequenceSet {
   /** The set contains every lower number and not this one. */
   private long firstUnused;
 
-  /** The exclusive end of each interval above {@link #firstUnused}, by its start. */
+  /**
+   * The highest interval above {@link #firstUnused}, which is empty if there is none. A gateway
+   * extends it for as long as one of its lower numbers stays unused.
+   */
+  private long lastStart;
+
+  private long lastEnd;
+
+  /** The exclusive end of each other interval above {@link #firstUnused}, by its start. */
   private final NavigableMap<Long, Long> endsByStart = new TreeMap<>();
 
   public SequenceSet(List<Interval> intervals) {
@@ -29,6 +37,7 @@ public final class SequenceSet {
         endsByStart.put(interval.start(), interval.end());
       }
     }
+    takeLastInterval();
   }
 
   long getFirstUnused() {
@@ -37,12 +46,15 @@ public final class SequenceSet {
 
   /** Returns the number of intervals that have an unused number below them. */
   int getDetachedIntervalCount() {
-    return endsByStart.size();
+    return endsByStart.size() + (lastEnd == 0 ? 0 : 1);
   }
 
   public boolean contains(long sequence) {
     if (sequence <= firstUnused) {
       return sequence >= 0 && sequence < firstUnused;
+    }
+    if (sequence >= lastStart) {
+      return sequence < lastEnd;
     }
     Map.Entry<Long, Long> interval = endsByStart.floorEntry(sequence);
     return interval != null && sequence < interval.getValue();
@@ -50,7 +62,38 @@ public final class SequenceSet {
 
   /** {@code sequence} must be absent. */
   public void add(long sequence) {
-    Long upperEnd = endsByStart.isEmpty() ? null : endsByStart.remove(sequence + 1);
+    if (sequence == firstUnused && lastEnd == 0) {
+      firstUnused++;
+    } else if (sequence == lastEnd && lastEnd != 0) {
+      lastEnd++;
+    } else {
+      restoreLastInterval();
+      addToIntervals(sequence);
+      takeLastInterval();
+    }
+  }
+
+  /** {@code sequence} must be present. */
+  public void remove(long sequence) {
+    restoreLastInterval();
+    removeFromIntervals(sequence);
+    takeLastInterval();
+  }
+
+  public List<Interval> listIntervals() {
+    List<Interval> intervals = new ArrayList<>(endsByStart.size() + 2);
+    if (firstUnused > 0) {
+      intervals.add(new Interval(0, firstUnused));
+    }
+    endsByStart.forEach((start, end) -> intervals.add(new Interval(start, end)));
+    if (lastEnd != 0) {
+      intervals.add(new Interval(lastStart, lastEnd));
+    }
+    return Collections.unmodifiableList(intervals);
+  }
+
+  private void addToIntervals(long sequence) {
+    Long upperEnd = endsByStart.remove(sequence + 1);
     long end = upperEnd == null ? sequence + 1 : upperEnd;
     if (sequence == firstUnused) {
       firstUnused = end;
@@ -60,8 +103,7 @@ public final class SequenceSet {
     endsByStart.put(lower != null && lower.getValue() == sequence ? lower.getKey() : sequence, end);
   }
 
-  /** {@code sequence} must be present. */
-  public void remove(long sequence) {
+  private void removeFromIntervals(long sequence) {
     long end = firstUnused;
     if (sequence < firstUnused) {
       firstUnused = sequence;
@@ -79,12 +121,15 @@ public final class SequenceSet {
     }
   }
 
-  public List<Interval> listIntervals() {
-    List<Interval> intervals = new ArrayList<>(endsByStart.size() + 1);
-    if (firstUnused > 0) {
-      intervals.add(new Interval(0, firstUnused));
+  private void takeLastInterval() {
+    Map.Entry<Long, Long> last = endsByStart.pollLastEntry();
+    lastStart = last == null ? 0 : last.getKey();
+    lastEnd = last == null ? 0 : last.getValue();
+  }
+
+  private void restoreLastInterval() {
+    if (lastEnd != 0) {
+      endsByStart.put(lastStart, lastEnd);
     }
-    endsByStart.forEach((start, end) -> intervals.add(new Interval(start, end)));
-    return Collections.unmodifiableList(intervals);
   }
 }

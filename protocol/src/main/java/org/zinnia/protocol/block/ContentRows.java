@@ -1,129 +1,149 @@
 package org.zinnia.protocol.block;
 
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 
 /**
  * The content of entries, without epochs and signatures, in about 28 bytes for a transfer instead
- * of 121. docs/formats.md has the encoding.
+ * of 121. docs/formats.md has the encoding. An instance is the position in one array of rows.
  */
 final class ContentRows {
-  private static final int REFERENCE_LENGTH = 16;
-  private static final int CONTENT_OFFSET = Integer.BYTES;
-  private static final int REFERENCE_OFFSET =
-      CONTENT_OFFSET + EntryContent.LENGTH - REFERENCE_LENGTH;
-
   /** Five varints of 32 bits, two of 64 bits, and the reference. */
-  static final int MAXIMUM_ROW_LENGTH = 5 * 5 + 2 * 10 + REFERENCE_LENGTH;
+  private static final int MAXIMUM_ROW_LENGTH = 5 * 5 + 2 * 10 + 2 * Long.BYTES;
 
-  private ContentRows() {}
+  private static final int EXPECTED_ROW_LENGTH = 32;
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private byte[] rows;
+  private int position;
+  private int previousGatewayId;
+
+  private ContentRows(byte[] rows) {
+    this.rows = rows;
+  }
 
   static byte[] encodeRows(List<Batch> batches) {
-    int entryCount = batches.stream().mapToInt(Batch::getEntryCount).sum();
-    ByteBuffer output = ByteBuffer.allocate(entryCount * MAXIMUM_ROW_LENGTH);
-    int previousGatewayId = 0;
+    int entryCount = 0;
+    for (Batch batch : batches) {
+      entryCount += batch.getEntryCount();
+    }
+    ContentRows output =
+        new ContentRows(new byte[entryCount * EXPECTED_ROW_LENGTH + MAXIMUM_ROW_LENGTH]);
     for (Batch batch : batches) {
       for (int index = 0; index < batch.getEntryCount(); index++) {
-        encodeRow(batch, index, previousGatewayId, output);
-        previousGatewayId = batch.getGatewayId(index);
+        output.encodeRow(batch, index);
       }
     }
-    return Arrays.copyOf(output.array(), output.position());
+    return Arrays.copyOf(output.rows, output.position);
   }
 
   /** Returns full batches of {@code entryCount} entries with {@code epoch} and zero signatures. */
   static List<Batch> decodeRows(byte[] rows, int entryCount, int epoch, int origin) {
-    ByteBuffer input = ByteBuffer.wrap(rows);
-    List<Batch> batches = new ArrayList<>();
-    int gatewayId = 0;
+    ContentRows input = new ContentRows(rows);
+    Batch.Builder batches = new Batch.Builder(epoch, origin, entryCount);
     try {
-      for (int start = 0; start < entryCount; start += Batch.MAXIMUM_ENTRY_COUNT) {
-        int count = Math.min(Batch.MAXIMUM_ENTRY_COUNT, entryCount - start);
-        ByteBuffer output = ByteBuffer.allocate(count * Entry.LENGTH);
-        for (int index = 0; index < count; index++) {
-          gatewayId =
-              decodeRow(input, gatewayId, output.position(index * Entry.LENGTH).putInt(epoch));
-        }
-        batches.add(new Batch(epoch, origin, output.array()));
+      for (int index = 0; index < entryCount; index++) {
+        input.decodeRow(batches);
       }
-    } catch (BufferUnderflowException unused) {
+    } catch (IndexOutOfBoundsException unused) {
       throw new InvalidDataException(
           "rows of " + rows.length + " bytes end before entryCount=" + entryCount);
     }
     InvalidDataException.require(
-        !input.hasRemaining(), "%d bytes follow the last row", input.remaining());
-    return batches;
+        input.position == rows.length,
+        "%d bytes follow the last row",
+        rows.length - input.position);
+    return batches.buildBatches();
   }
 
-  private static void encodeRow(Batch batch, int index, int previousGatewayId, ByteBuffer output) {
-    int offset = index * Entry.LENGTH;
-    if (batch.getOperationKind(index) != Operation.TRANSFER) {
-      output.put((byte) 0).put(batch.getEntryBytes(), offset + CONTENT_OFFSET, EntryContent.LENGTH);
-      return;
+  private void encodeRow(Batch batch, int index) {
+    if (rows.length - position < MAXIMUM_ROW_LENGTH) {
+      rows = Arrays.copyOf(rows, 2 * rows.length);
     }
     int difference = batch.getGatewayId(index) - previousGatewayId;
-    writeVarint(1 + Integer.toUnsignedLong(difference << 1 ^ difference >> 31), output);
-    writeVarint(batch.getSequence(index), output);
-    writeAccount(batch.getDebitAccount(index), output);
-    writeAccount(batch.getCreditAccount(index), output);
-    writeVarint(batch.getAmount(index), output);
-    output.put(batch.getEntryBytes(), offset + REFERENCE_OFFSET, REFERENCE_LENGTH);
+    previousGatewayId += difference;
+    if (batch.getOperationKind(index) != Operation.TRANSFER) {
+      writeVarint(0);
+      batch.copyContent(index, rows, position);
+      position += EntryContent.LENGTH;
+      return;
+    }
+    writeVarint(1 + Integer.toUnsignedLong(difference << 1 ^ difference >> 31));
+    writeVarint(batch.getSequence(index));
+    writeAccount(batch.getDebitAccount(index));
+    writeAccount(batch.getCreditAccount(index));
+    writeVarint(batch.getAmount(index));
+    writeLong(batch.getReferenceHigh(index));
+    writeLong(batch.getReferenceLow(index));
   }
 
-  /** Returns the row's gateway id. */
-  private static int decodeRow(ByteBuffer input, int previousGatewayId, ByteBuffer output) {
-    long tag = readVarint(input);
+  private void decodeRow(Batch.Builder batches) {
+    long tag = readVarint();
     if (tag == 0) {
-      int gatewayId = input.getInt();
-      input.get(
-          output.putInt(gatewayId).array(), output.position(), EntryContent.LENGTH - Integer.BYTES);
-      return gatewayId;
+      previousGatewayId = (int) INT_VIEW.get(rows, position);
+      batches.addContent(rows, position);
+      position += EntryContent.LENGTH;
+      return;
     }
     int zigzag = (int) (tag - 1);
-    int gatewayId = previousGatewayId + (zigzag >>> 1 ^ -(zigzag & 1));
-    output
-        .putInt(gatewayId)
-        .putLong(readVarint(input))
-        .put((byte) Operation.TRANSFER)
-        .putLong(readAccount(input))
-        .putLong(readAccount(input))
-        .putLong(readVarint(input))
-        .putLong(input.getLong())
-        .putLong(input.getLong());
-    return gatewayId;
+    previousGatewayId += zigzag >>> 1 ^ -(zigzag & 1);
+    batches.addTransfer(
+        previousGatewayId,
+        readVarint(),
+        readAccount(),
+        readAccount(),
+        readVarint(),
+        readLong(),
+        readLong());
   }
 
-  private static void writeAccount(long accountId, ByteBuffer output) {
-    writeVarint(accountId >>> Integer.SIZE, output);
-    writeVarint(Integer.toUnsignedLong((int) accountId), output);
+  private void writeAccount(long accountId) {
+    writeVarint(accountId >>> Integer.SIZE);
+    writeVarint(Integer.toUnsignedLong((int) accountId));
   }
 
-  private static long readAccount(ByteBuffer input) {
-    return readVarint(input) << Integer.SIZE | readVarint(input);
+  private long readAccount() {
+    return readVarint() << Integer.SIZE | readVarint();
   }
 
-  private static void writeVarint(long value, ByteBuffer output) {
+  private void writeLong(long value) {
+    LONG_VIEW.set(rows, position, value);
+    position += Long.BYTES;
+  }
+
+  private long readLong() {
+    position += Long.BYTES;
+    return (long) LONG_VIEW.get(rows, position - Long.BYTES);
+  }
+
+  private void writeVarint(long value) {
+    int offset = position;
     long remaining = value;
     for (; (remaining & ~0x7fL) != 0; remaining >>>= 7) {
-      output.put((byte) (remaining | 0x80));
+      rows[offset++] = (byte) (remaining | 0x80);
     }
-    output.put((byte) remaining);
+    rows[offset] = (byte) remaining;
+    position = offset + 1;
   }
 
-  private static long readVarint(ByteBuffer input) {
+  private long readVarint() {
+    int offset = position;
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      byte next = input.get();
+      byte next = rows[offset++];
       value |= (next & 0x7fL) << shift;
       if (next >= 0) {
+        position = offset;
         return value;
       }
     }

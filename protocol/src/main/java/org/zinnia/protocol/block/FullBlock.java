@@ -1,6 +1,5 @@
 package org.zinnia.protocol.block;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.EntryPayload;
@@ -10,7 +9,6 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.hash.Digest;
@@ -82,11 +80,8 @@ public record FullBlock(Block block, List<Batch> batches) implements Encodable {
       return this;
     }
     boolean hasSkippedEntry = getOutcomes().length > getHeader().resultCount();
-    List<Batch> results = hasSkippedEntry ? new ArrayList<>() : batches;
     ByteWriter outcomes = new ByteWriter(getOutcomes().length);
-    if (hasSkippedEntry) {
-      copyResults(results, outcomes);
-    }
+    List<Batch> results = hasSkippedEntry ? copyResults(outcomes) : batches;
     EntryPayload payload =
         new EntryPayload(List.of(), hasSkippedEntry ? outcomes.toBytes() : getOutcomes());
     return new FullBlock(new Block(getHeader(), payload, block.justify()), results);
@@ -126,20 +121,14 @@ public record FullBlock(Block block, List<Batch> batches) implements Encodable {
         getHeader().height());
   }
 
-  private void copyResults(List<Batch> results, ByteWriter outcomes) {
-    ByteWriter entries = new ByteWriter(getHeader().resultCount() * Entry.LENGTH);
-    int epoch = getHeader().epoch();
+  private List<Batch> copyResults(ByteWriter outcomes) {
+    Batch.Builder results =
+        new Batch.Builder(getHeader().epoch(), Batch.UNKNOWN_ORIGIN, getOutcomes().length);
     visitResults(
         (batch, index, outcome, unused) -> {
-          batch.writeUnsigned(index, epoch, entries);
+          results.addContent(batch, index);
           outcomes.write(outcome);
-          if (outcomes.getLength() % Batch.MAXIMUM_ENTRY_COUNT == 0) {
-            results.add(new Batch(epoch, Batch.UNKNOWN_ORIGIN, entries.toBytes()));
-            entries.clear();
-          }
         });
-    if (entries.getLength() > 0) {
-      results.add(new Batch(epoch, Batch.UNKNOWN_ORIGIN, entries.toBytes()));
-    }
+    return results.buildBatches();
   }
 }

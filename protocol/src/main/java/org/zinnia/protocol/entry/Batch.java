@@ -2,9 +2,9 @@ package org.zinnia.protocol.entry;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -20,6 +20,9 @@ import org.zinnia.protocol.hash.Digest;
 /**
  * An immutable run of fixed-length entries in one array, read in place. Every byte pattern is a
  * well-formed entry, so decoding checks only the length.
+ *
+ * <p>The array of an {@link Builder unsigned batch} omits the signatures, which are zero. That
+ * halves the memory traffic of a recovery, and changes neither the encoding nor the digest.
  */
 public final class Batch implements Encodable {
   public static final int MAXIMUM_ENTRY_COUNT = 8192;
@@ -31,8 +34,8 @@ public final class Batch implements Encodable {
   public static final int UNKNOWN_ORIGIN = 254;
 
   private static final int CONTENT_OFFSET = 4;
-  private static final int SIGNATURE_OFFSET = CONTENT_OFFSET + EntryContent.LENGTH;
-  private static final byte[] ZERO_SIGNATURE = new byte[Entry.LENGTH - SIGNATURE_OFFSET];
+  private static final int HASH_STEP_ENTRY_COUNT = 64;
+  private static final byte[] ZERO_SIGNATURE = new byte[Entry.LENGTH - Entry.UNSIGNED_LENGTH];
   private static final int OPERATION_OFFSET = CONTENT_OFFSET + 12;
   private static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -42,6 +45,9 @@ public final class Batch implements Encodable {
   private final int epoch;
   private final int origin;
   private final byte[] entries;
+  private final int entryLength;
+  private final int entryCount;
+  private volatile byte @Nullable [] expandedEntries;
   private @Nullable Digest digest;
   private volatile @Nullable SignatureChecks signatureChecks;
 
@@ -56,16 +62,92 @@ public final class Batch implements Encodable {
     }
   }
 
+  /** Collects contents into full batches whose entries have one epoch and a zero signature. */
+  public static final class Builder {
+    private final int epoch;
+    private final int origin;
+    private final List<Batch> batches = new ArrayList<>();
+    private int remainingCount;
+    private byte[] entries = {};
+    private int length;
+
+    /** At most {@code maximumCount} entries may be added. */
+    public Builder(int epoch, int origin, int maximumCount) {
+      this.epoch = epoch;
+      this.origin = origin;
+      remainingCount = maximumCount;
+    }
+
+    public void addContent(byte[] source, int offset) {
+      int target = addEntry();
+      System.arraycopy(source, offset, entries, target, EntryContent.LENGTH);
+    }
+
+    public void addContent(Batch source, int index) {
+      addContent(source.entries, index * source.entryLength + CONTENT_OFFSET);
+    }
+
+    public void addTransfer(
+        int gatewayId,
+        long sequence,
+        long debitAccount,
+        long creditAccount,
+        long amount,
+        long referenceHigh,
+        long referenceLow) {
+      int offset = addEntry() - CONTENT_OFFSET;
+      INT_VIEW.set(entries, offset + CONTENT_OFFSET, gatewayId);
+      LONG_VIEW.set(entries, offset + CONTENT_OFFSET + 4, sequence);
+      entries[offset + OPERATION_OFFSET] = Operation.TRANSFER;
+      LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 1, debitAccount);
+      LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 9, creditAccount);
+      LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 17, amount);
+      LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 25, referenceHigh);
+      LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 33, referenceLow);
+    }
+
+    /** Call this once. */
+    public List<Batch> buildBatches() {
+      closeBatch();
+      return batches;
+    }
+
+    /** Returns the offset of the new entry's content. */
+    private int addEntry() {
+      if (length == entries.length) {
+        closeBatch();
+        entries = new byte[Math.min(remainingCount, MAXIMUM_ENTRY_COUNT) * Entry.UNSIGNED_LENGTH];
+      }
+      INT_VIEW.set(entries, length, epoch);
+      remainingCount--;
+      length += Entry.UNSIGNED_LENGTH;
+      return length - EntryContent.LENGTH;
+    }
+
+    private void closeBatch() {
+      if (length > 0) {
+        byte[] used = length == entries.length ? entries : Arrays.copyOf(entries, length);
+        batches.add(new Batch(epoch, origin, used, Entry.UNSIGNED_LENGTH));
+        length = 0;
+      }
+    }
+  }
+
   /** Takes ownership of {@code entries}. {@code origin} is the bank that formed the batch. */
   public Batch(int epoch, int origin, byte[] entries) {
-    int entryCount = entries.length / Entry.LENGTH;
-    if (entries.length % Entry.LENGTH != 0 || entryCount < 1 || entryCount > MAXIMUM_ENTRY_COUNT) {
+    this(epoch, origin, entries, Entry.LENGTH);
+  }
+
+  private Batch(int epoch, int origin, byte[] entries, int entryLength) {
+    entryCount = entries.length / entryLength;
+    if (entries.length % entryLength != 0 || entryCount < 1 || entryCount > MAXIMUM_ENTRY_COUNT) {
       throw new InvalidDataException(
           "batch of " + entries.length + " bytes is not 1.." + MAXIMUM_ENTRY_COUNT + " entries");
     }
     this.epoch = epoch;
     this.origin = origin;
     this.entries = entries;
+    this.entryLength = entryLength;
   }
 
   public static Batch of(int epoch, int origin, List<Entry> entries) {
@@ -83,7 +165,7 @@ public final class Batch implements Encodable {
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeInt(epoch).writeByte(origin).writeSizedBytes(entries);
+    writer.writeInt(epoch).writeByte(origin).writeSizedBytes(getEntryBytes());
   }
 
   public Digest getDigest() {
@@ -92,7 +174,8 @@ public final class Batch implements Encodable {
     if (result == null) {
       MessageDigest hasher = Digest.getHasher();
       hasher.update(Domain.BATCH.createWriter().writeInt(epoch).writeByte(origin).toBuffer());
-      result = Digest.fromBytes(hasher.digest(entries), 0);
+      hashEntries(hasher);
+      result = Digest.fromBytes(hasher.digest(), 0);
       digest = result;
     }
     return result;
@@ -107,74 +190,94 @@ public final class Batch implements Encodable {
   }
 
   public int getEntryCount() {
-    return entries.length / Entry.LENGTH;
+    return entryCount;
   }
 
-  /** Returns the backing array, with entry {@code i} at {@code i * Entry.LENGTH}. Do not modify. */
+  /** Returns the entries, with entry {@code i} at {@code i * Entry.LENGTH}. Do not modify. */
   public byte[] getEntryBytes() {
-    return entries;
+    if (entryLength == Entry.LENGTH) {
+      return entries;
+    }
+    byte[] expanded = expandedEntries;
+    if (expanded == null) {
+      expanded = expandEntries(0, entryCount, new byte[entryCount * Entry.LENGTH]);
+      expandedEntries = expanded;
+    }
+    return expanded;
   }
 
   public Entry getEntry(int index) {
-    return Entry.read(new ByteReader(ByteBuffer.wrap(entries, index * Entry.LENGTH, Entry.LENGTH)));
+    return ByteReader.decode(expandEntries(index, 1, new byte[Entry.LENGTH]), Entry::read);
+  }
+
+  /** Returns a batch of that one entry. */
+  public Batch copyEntry(int index) {
+    int offset = index * entryLength;
+    return new Batch(
+        epoch, origin, Arrays.copyOfRange(entries, offset, offset + entryLength), entryLength);
+  }
+
+  public boolean hasSameEntries(Batch other) {
+    return entryLength == other.entryLength
+        ? Arrays.equals(entries, other.entries)
+        : Arrays.equals(getEntryBytes(), other.getEntryBytes());
   }
 
   public int getEntryEpoch(int index) {
-    return (int) INT_VIEW.get(entries, index * Entry.LENGTH);
+    return (int) INT_VIEW.get(entries, index * entryLength);
   }
 
   public int getGatewayId(int index) {
-    return (int) INT_VIEW.get(entries, index * Entry.LENGTH + CONTENT_OFFSET);
+    return (int) INT_VIEW.get(entries, index * entryLength + CONTENT_OFFSET);
   }
 
   public long getSequence(int index) {
-    return (long) LONG_VIEW.get(entries, index * Entry.LENGTH + CONTENT_OFFSET + 4);
+    return (long) LONG_VIEW.get(entries, index * entryLength + CONTENT_OFFSET + 4);
   }
 
   /** Returns one of the kind constants of {@link Operation}, or any other byte if malformed. */
   public int getOperationKind(int index) {
-    return entries[index * Entry.LENGTH + OPERATION_OFFSET] & 0xff;
+    return entries[index * entryLength + OPERATION_OFFSET] & 0xff;
   }
 
   public long getDebitAccount(int index) {
-    return (long) LONG_VIEW.get(entries, index * Entry.LENGTH + OPERATION_OFFSET + 1);
+    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + 1);
   }
 
   public long getCreditAccount(int index) {
-    return (long) LONG_VIEW.get(entries, index * Entry.LENGTH + OPERATION_OFFSET + 9);
+    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + 9);
   }
 
   public long getAmount(int index) {
-    return (long) LONG_VIEW.get(entries, index * Entry.LENGTH + OPERATION_OFFSET + 17);
+    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + 17);
   }
 
   public UUID getReference(int index) {
-    int offset = index * Entry.LENGTH + OPERATION_OFFSET + 25;
-    return new UUID(
-        (long) LONG_VIEW.get(entries, offset), (long) LONG_VIEW.get(entries, offset + 8));
+    return new UUID(getReferenceHigh(index), getReferenceLow(index));
+  }
+
+  public long getReferenceHigh(int index) {
+    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + 25);
+  }
+
+  public long getReferenceLow(int index) {
+    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + 33);
   }
 
   public void copyContent(int index, byte[] target, int offset) {
-    int contentOffset = index * Entry.LENGTH + CONTENT_OFFSET;
+    int contentOffset = index * entryLength + CONTENT_OFFSET;
     System.arraycopy(entries, contentOffset, target, offset, EntryContent.LENGTH);
-  }
-
-  /** Writes the entry's content with {@code entryEpoch} and a zero signature. */
-  public void writeUnsigned(int index, int entryEpoch, ByteWriter writer) {
-    writer
-        .writeInt(entryEpoch)
-        .writeBytes(entries, index * Entry.LENGTH + CONTENT_OFFSET, EntryContent.LENGTH)
-        .writeBytes(ZERO_SIGNATURE);
   }
 
   /** Returns whether every entry has this batch's epoch and a zero signature. */
   public boolean isUnsigned() {
-    for (int index = 0; index < getEntryCount(); index++) {
+    // Only a builder omits the signatures.
+    for (int index = 0; entryLength == Entry.LENGTH && index < entryCount; index++) {
       int offset = index * Entry.LENGTH;
       if (getEntryEpoch(index) != epoch
           || !Arrays.equals(
               entries,
-              offset + SIGNATURE_OFFSET,
+              offset + Entry.UNSIGNED_LENGTH,
               offset + Entry.LENGTH,
               ZERO_SIGNATURE,
               0,
@@ -191,5 +294,26 @@ public final class Batch implements Encodable {
 
   public void setSignatureChecks(SignatureChecks checks) {
     signatureChecks = checks;
+  }
+
+  private void hashEntries(MessageDigest hasher) {
+    if (entryLength == Entry.LENGTH) {
+      hasher.update(entries);
+      return;
+    }
+    byte[] buffer = new byte[HASH_STEP_ENTRY_COUNT * Entry.LENGTH];
+    for (int start = 0; start < entryCount; start += HASH_STEP_ENTRY_COUNT) {
+      int count = Math.min(HASH_STEP_ENTRY_COUNT, entryCount - start);
+      hasher.update(expandEntries(start, count, buffer), 0, count * Entry.LENGTH);
+    }
+  }
+
+  /** Copies entries to {@code target}, whose signatures must be zero, and returns it. */
+  private byte[] expandEntries(int start, int count, byte[] target) {
+    for (int index = 0; index < count; index++) {
+      System.arraycopy(
+          entries, (start + index) * entryLength, target, index * Entry.LENGTH, entryLength);
+    }
+    return target;
   }
 }

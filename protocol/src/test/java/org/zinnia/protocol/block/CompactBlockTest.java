@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
@@ -54,10 +54,9 @@ class CompactBlockTest {
   @ParameterizedTest
   @CsvSource({"0, 255, 1", "1, 255, 1", "0, 3, 1", "0, 255, 2"})
   void keepsTheBatchesOfAnyReplayBlock(int batchEpoch, int origin, int batchCount) {
-    ByteWriter entry = new ByteWriter();
-    FIRST.block().batches().getFirst().writeUnsigned(0, batchEpoch, entry);
-    List<Batch> batches =
-        Collections.nCopies(batchCount, new Batch(batchEpoch, origin, entry.toBytes()));
+    var builder = new Batch.Builder(batchEpoch, origin, 1);
+    builder.addContent(FIRST.block().batches().getFirst(), 0);
+    List<Batch> batches = Collections.nCopies(batchCount, builder.buildBatches().getFirst());
     var payload =
         new EntryPayload(batches.stream().map(Batch::getDigest).toList(), new byte[batchCount]);
     BlockHeader plain = ROOT.appendBlock(0, 1, payload, batches, false).getHeader();
@@ -81,6 +80,27 @@ class CompactBlockTest {
             plain.timestampMillis());
 
     transferContent(new FullBlock(new Block(header, payload, null), batches)).verifyStructure();
+  }
+
+  @Test
+  void givesAnUnsignedBatchTheDigestAndEncodingOfZeroSignatures() {
+    Batch signed = createRandomBlock(1, 150).batches().getFirst();
+    var builder = new Batch.Builder(3, 7, 200);
+    List<Entry> expectedEntries = new ArrayList<>();
+    for (int index = 0; index < signed.getEntryCount(); index++) {
+      builder.addContent(signed, index);
+      expectedEntries.add(
+          new Entry(3, signed.getEntry(index).content(), Signature.of(new byte[Signature.LENGTH])));
+    }
+    Batch expected = Batch.of(3, 7, expectedEntries);
+
+    Batch unsigned = builder.buildBatches().getFirst();
+
+    assertThat(unsigned.getDigest()).isEqualTo(expected.getDigest());
+    assertThat(unsigned.encode()).isEqualTo(expected.encode());
+    assertThat(unsigned.getEntry(149)).isEqualTo(expectedEntries.getLast());
+    assertThat(unsigned.hasSameEntries(expected)).isTrue();
+    assertThat(unsigned.hasSameEntries(signed)).isFalse();
   }
 
   @Test

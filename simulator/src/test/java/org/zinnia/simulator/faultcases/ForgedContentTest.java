@@ -12,9 +12,9 @@ import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.simulator.world.Host;
 
@@ -62,12 +62,14 @@ class ForgedContentTest {
     List<Batch> batches =
         block.batches().stream()
             .map(
-                batch -> {
-                  ByteWriter entries = new ByteWriter();
-                  IntStream.range(0, batch.getEntryCount())
-                      .forEach(index -> batch.writeUnsigned(index, entryEpoch, entries));
-                  return new Batch(batch.getEpoch(), 3, entries.toBytes());
-                })
+                batch ->
+                    Batch.of(
+                        batch.getEpoch(),
+                        3,
+                        IntStream.range(0, batch.getEntryCount())
+                            .mapToObj(batch::getEntry)
+                            .map(entry -> new Entry(entryEpoch, entry.content(), entry.signature()))
+                            .toList()))
             .toList();
     return new FullBlock(block.block(), batches);
   }

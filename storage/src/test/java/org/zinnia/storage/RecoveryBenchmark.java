@@ -1,0 +1,263 @@
+package org.zinnia.storage;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.ReplayPreparation;
+import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.signature.GatewayKeys;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.CompactBlock;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleTree;
+
+/**
+ * Measures the processor time of each step of a recovery, on one thread, for a replica of the
+ * losing side of a fork at 60,000 transfers a second. The first round runs cold code. Arguments: an
+ * empty directory, the fork's length in seconds, and the number of rounds.
+ */
+public final class RecoveryBenchmark {
+  private static final int BANK_COUNT = 31;
+  private static final int ACCOUNTS_PER_BANK = 322_581;
+  private static final int GATEWAYS_PER_BANK = 129;
+  private static final int BLOCK_MILLIS = 60;
+  private static final int BATCH_SIZE = 116;
+
+  /** The winner has the banks below this one. */
+  private static final int WINNER_END_BANK = 22;
+
+  /** The displaced branch has the banks from this one on. */
+  private static final int DISPLACED_START_BANK = 15;
+
+  private static final Digest CHAIN_ID = Digest.compute(new byte[0]);
+  private static final CertificateVerifier VERIFIER =
+      new CertificateVerifier(CHAIN_ID, LibraryVerifier.INSTANCE);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final long[] nextSequences = new long[BANK_COUNT * GATEWAYS_PER_BANK];
+  private final LedgerSnapshot genesis =
+      Ledger.fromGenesis(createGenesis(), VERIFIER).takeSnapshot();
+  private final List<BlockId> winnerIds = new ArrayList<>();
+  private final List<BlockId> displacedIds = new ArrayList<>();
+  private final Map<String, Long> nanosByStep = new LinkedHashMap<>();
+  private final FileChainStore holder;
+
+  private RecoveryBenchmark(FileChainStore holder, int forkSeconds) {
+    this.holder = holder;
+    Ledger winner = createLedger();
+    Ledger displaced = createLedger();
+    for (int count = 0; count < forkSeconds * 1000 / BLOCK_MILLIS; count++) {
+      List<Batch> batches = IntStream.range(0, BANK_COUNT).mapToObj(this::generateBatch).toList();
+      appendBlock(winner, batches.subList(0, WINNER_END_BANK), winnerIds);
+      appendBlock(displaced, batches.subList(DISPLACED_START_BANK, BANK_COUNT), displacedIds);
+    }
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Path directory = Path.of(arguments[0]);
+    try (FileChainStore holder = FileChainStore.open(directory.resolve("holder"), CHAIN_ID)) {
+      var benchmark = new RecoveryBenchmark(holder, Integer.parseInt(arguments[1]));
+      for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
+        Path storeDirectory = Files.createTempDirectory(directory, "round");
+        try (FileChainStore store = FileChainStore.open(storeDirectory, CHAIN_ID)) {
+          benchmark.measureRecovery(store);
+        }
+      }
+    }
+  }
+
+  private void measureRecovery(FileChainStore store) {
+    FullBlock root = FullBlock.createGenesis(CHAIN_ID);
+    store.commitBlock(root.getHeader().computeId(), root);
+    displacedIds.forEach(id -> store.putBlock(id, holder.getBlock(id)));
+    store.sync();
+    nanosByStep.clear();
+    long compilerMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+    Ledger ledger = createLedger();
+    for (BlockId id : winnerIds) {
+      CompactBlock encoded =
+          measureStep("serve", () -> CompactBlock.encodeContent(holder.getBlock(id)));
+      FullBlock block = measureStep("decode", encoded::decodeBlock);
+      measureAction("verify", block::verifyContent);
+      measureAction("store", () -> store.putBlock(id, block, encoded));
+    }
+    winnerIds.forEach(id -> measureStep("execute", () -> executeBlock(ledger, store.getBlock(id))));
+    winnerIds.forEach(
+        id -> measureAction("commit", () -> store.commitBlock(id, store.getBlock(id))));
+    var plan =
+        new ReplayPlan(
+            store.getHeader(winnerIds.getLast()),
+            List.of(new DisplacedSegment(displacedIds.getLast(), 0, 0, true)),
+            0,
+            RuleVersion.CURRENT);
+    measureAction("index", () -> ledger.beginEpoch(buildIndex(plan, store)));
+    long replayedCount = 0;
+    while (ledger.isReplaying()) {
+      List<Batch> batches = measureStep("collect", ledger::getReplayBatches);
+      byte[] outcomes = measureStep("replay", () -> ledger.execute(batches));
+      measureAction("hash", () -> hashReplayBlock(batches, outcomes));
+      replayedCount += outcomes.length;
+    }
+    nanosByStep.forEach((step, nanos) -> System.out.printf("%s %d, ", step, nanos / 1_000_000));
+    System.out.printf(
+        "total %d, compiler %d ms; %d replayed, state %s%n",
+        nanosByStep.values().stream().mapToLong(Long::longValue).sum() / 1_000_000,
+        ManagementFactory.getCompilationMXBean().getTotalCompilationTime() - compilerMillis,
+        replayedCount,
+        ledger.takeSnapshot().getStateRoot());
+  }
+
+  private static byte[] executeBlock(Ledger ledger, FullBlock block) {
+    byte[] outcomes = ledger.executeCertified(block);
+    if (!Arrays.equals(outcomes, block.getOutcomes())) {
+      throw new IllegalStateException("outcomes differ at height=" + ledger.getHeight());
+    }
+    return outcomes;
+  }
+
+  private static ReplayPreparation buildIndex(ReplayPlan plan, FileChainStore store) {
+    var index = new ReplayPreparation(plan, store);
+    index.indexBlocks(Long.MAX_VALUE, Long.MAX_VALUE);
+    return index;
+  }
+
+  private static void hashReplayBlock(List<Batch> batches, byte[] outcomes) {
+    batches.forEach(Batch::getDigest);
+    ResultsTree.build(batches, outcomes);
+    var _ = CompactBlock.encodeReplayBatches(batches);
+  }
+
+  private <T> T measureStep(String step, Supplier<T> work) {
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    T result = work.get();
+    long endNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    nanosByStep.merge(step, endNanos - startNanos, Long::sum);
+    return result;
+  }
+
+  private void measureAction(String step, Runnable action) {
+    measureStep(
+        step,
+        () -> {
+          action.run();
+          return step;
+        });
+  }
+
+  private Ledger createLedger() {
+    return Ledger.fromSnapshot(genesis, VERIFIER, new GatewayKeys(VERIFIER));
+  }
+
+  private void appendBlock(Ledger ledger, List<Batch> batches, List<BlockId> ids) {
+    byte[] outcomes = ledger.executeCertified(batches, new byte[batches.size() * BATCH_SIZE]);
+    var payload = new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
+    MerkleTree results = ResultsTree.build(batches, outcomes);
+    var header =
+        new BlockHeader(
+            CHAIN_ID,
+            0,
+            Instance.MAIN,
+            1,
+            ids.size() + 1,
+            ids.isEmpty() ? Digest.ZERO : ids.getLast().hash(),
+            Rank.ZERO,
+            Digest.ZERO,
+            payload.computeDigest(),
+            results.getRoot(),
+            results.getLeafCount(),
+            Digest.ZERO,
+            0,
+            0,
+            BlockHeader.RULES_V2,
+            0);
+    ids.add(header.computeId());
+    holder.putBlock(ids.getLast(), new FullBlock(new Block(header, payload, null), batches));
+  }
+
+  private Batch generateBatch(int bank) {
+    return Batch.of(
+        0, bank, IntStream.range(0, BATCH_SIZE).mapToObj(_ -> generateEntry(bank)).toList());
+  }
+
+  private Entry generateEntry(int bank) {
+    int gatewayIndex = random.nextInt(GATEWAYS_PER_BANK);
+    int creditRank = sampleRank(BANK_COUNT * ACCOUNTS_PER_BANK);
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(bank, sampleRank(ACCOUNTS_PER_BANK)),
+            Ids.createAccountId(creditRank % BANK_COUNT, creditRank / BANK_COUNT),
+            1 + random.nextInt(1000),
+            new UUID(random.nextLong(), random.nextLong()));
+    long sequence = nextSequences[bank * GATEWAYS_PER_BANK + gatewayIndex]++;
+    return new Entry(
+        0,
+        new EntryContent(Ids.createGatewayId(bank, gatewayIndex + 1), sequence, transfer),
+        Signature.of(new byte[Signature.LENGTH]));
+  }
+
+  /** The probability is inversely proportional to the rank. */
+  private int sampleRank(int count) {
+    return (int) Math.pow(count, random.nextDouble()) - 1;
+  }
+
+  private static Genesis createGenesis() {
+    var members = new ArrayList<Member>();
+    var gateways = new ArrayList<Genesis.Gateway>();
+    var accounts = new ArrayList<Genesis.AccountRange>();
+    for (int bank = 0; bank < BANK_COUNT; bank++) {
+      var replica = new ReplicaIdentity(createKey(-bank - 1), createKey(-bank - 100), "a:1", "b:1");
+      members.add(
+          new Member("Bank " + bank, "BANKZZZZ", createKey(Ids.createAdminId(bank)), replica));
+      for (int index = 1; index <= GATEWAYS_PER_BANK; index++) {
+        int gatewayId = Ids.createGatewayId(bank, index);
+        gateways.add(new Genesis.Gateway(gatewayId, createKey(gatewayId)));
+      }
+      accounts.add(
+          new Genesis.AccountRange(
+              Ids.createAccountId(bank, 0),
+              ACCOUNTS_PER_BANK,
+              Currency.parseCode("EUR"),
+              20_000,
+              0));
+    }
+    return new Genesis("benchmark", members, gateways, accounts);
+  }
+
+  private static PublicKey createKey(int seed) {
+    return PublicKey.of(new Digest(seed, 0, 0, 0).encode());
+  }
+}
