@@ -42,6 +42,7 @@ final class GossipRouter {
         status
             .certificates()
             .forEach(certificate -> certificates.routeCertificate(certificate, peer.getBank()));
+        peer.setStatusEpoch(status.epoch());
         parts.rejoin.onAnswer(peer, status);
       }
       case GossipMessage.ProofMessage(Proof proof) -> parts.proofs.addProof(proof);

@@ -2,8 +2,10 @@ package org.zinnia.consensus;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.context.PeerTable;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.Certificate;
@@ -38,11 +40,17 @@ final class LocalFaults {
     if (!parts.rejoin.isSynced()) {
       return "too few peers have answered since the start to know the last checkpoint";
     }
+    BankSet unheard = findUnheardSeats();
+    if (context.getCommittee().getCheckpointRule().isSufficient(unheard)) {
+      return "banks " + unheard + " can certify a checkpoint that this replica does not learn of";
+    }
     Certificate certified = parts.checkpointer.getHighestCertificate();
     CertifiedSnapshot held = parts.checkpointer.getCheckpoint();
-    // A closed epoch's checkpoint is unknown here until it is computed, or a quorum names it.
-    if (held == null
-        && context.getHistory().getStartHeader(context.getEpoch()).checkpointHeight() > 0) {
+    // A closed epoch's checkpoint does not count until it is computed, or a quorum names it.
+    if ((held == null
+            && context.getHistory().getStartHeader(context.getEpoch()).checkpointHeight() > 0)
+        || parts.checkpointer.lacksClosedEpochCheckpoint()
+        || lacksAttestedBlock()) {
       return "this replica lacks the checkpoints of the closed epochs";
     }
     return certified == null
@@ -86,6 +94,32 @@ final class LocalFaults {
             state,
             diagnosis.reason() + " Reads are refused: " + obstacle + ".",
             diagnosis.nextAction());
+  }
+
+  /** The certificates in a status of a later epoch are not verifiable here. */
+  private BankSet findUnheardSeats() {
+    PeerTable peers = context.getPeers();
+    return context
+        .getCommittee()
+        .getBanks()
+        .filter(
+            bank ->
+                bank != peers.getOwnBank()
+                    && peers.getConnectedPeers(bank).stream()
+                        .noneMatch(
+                            peer ->
+                                peers.isReachable(peer)
+                                    && peer.getStatusEpoch() <= context.getEpoch()));
+  }
+
+  /** An epoch record can arrive before the first status that names a checkpoint of that epoch. */
+  private boolean lacksAttestedBlock() {
+    return context.getHistory().getRecords().stream()
+        .skip(parts.executor.getLedger().getEpoch())
+        .map(record -> record.decision().findHighestAttestation())
+        .anyMatch(
+            attested ->
+                attested != null && !Branch.isCommitted(parts.fetcher, attested.getBlockId()));
   }
 
   private @Nullable Diagnosis diagnoseLostData(ReplicaState state, BankSet unreachable) {

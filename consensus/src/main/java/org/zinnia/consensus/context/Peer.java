@@ -31,6 +31,7 @@ public final class Peer {
   private final long[] debtEndMicros = new long[Budget.values().length];
 
   private Heartbeat.@Nullable State state;
+  private int statusEpoch = Integer.MAX_VALUE;
   private int bank = -1;
   private boolean isConnected;
   private boolean hasDatagramPath;
@@ -62,6 +63,15 @@ public final class Peer {
   /** Returns the state in the peer's last heartbeat on this connection, or null. */
   public Heartbeat.@Nullable State getState() {
     return state;
+  }
+
+  /** Returns the epoch of the last status on this connection, or the maximum before the first. */
+  public int getStatusEpoch() {
+    return statusEpoch;
+  }
+
+  public void setStatusEpoch(int epoch) {
+    statusEpoch = epoch;
   }
 
   public void setDatagramPath(boolean isUp) {
@@ -145,6 +155,7 @@ public final class Peer {
   void setConnected(boolean connected, long nowMillis) {
     isConnected = connected;
     state = null;
+    statusEpoch = Integer.MAX_VALUE;
     hasDatagramPath = false;
     connectionCount += connected ? 1 : 0;
     lastMessageMillis = nowMillis;

@@ -23,7 +23,6 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.committee.Committee;
 
 /**
  * Attests the state roots of committed checkpoint blocks, and keeps the highest certified state.
@@ -48,9 +47,7 @@ public final class Checkpointer {
   private final StateHasher hasher;
   private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
   private final Map<Integer, Statement> newestAttestations = new HashMap<>();
-
-  /** The closed epoch's checkpoint that each current seat last gossiped. */
-  private final Map<Integer, Statement> namedCheckpoints = new HashMap<>();
+  private final ClosedEpochCheckpoints closedCheckpoints;
 
   private AttestationRounds rounds;
   private @Nullable Candidate unattestedCandidate;
@@ -73,6 +70,7 @@ public final class Checkpointer {
     this.committer = committer;
     this.committedChain = committedChain;
     this.onCheckpointChanged = onCheckpointChanged;
+    closedCheckpoints = new ClosedEpochCheckpoints(context);
     // While checkpoints are stalled, no later block can stand in for the certified one.
     hasher =
         new StateHasher(context.getEnvironment(), this::isHighestCheckpoint, this::addCandidate);
@@ -122,8 +120,11 @@ public final class Checkpointer {
 
   /** Forgets what the closed epoch certified, except for the state that this replica holds. */
   public void beginEpoch() {
+    if (highestCertificate != null) {
+      closedCheckpoints.addOwnStatement(highestCertificate.statement());
+    }
     highestCertificate = checkpoint == null ? null : checkpoint.checkpoint();
-    namedCheckpoints.clear();
+    closedCheckpoints.beginEpoch();
     newestAttestations.clear();
     unattestedCandidate = null;
     rounds = createRounds();
@@ -154,8 +155,20 @@ public final class Checkpointer {
     onCheckpointChanged.run();
   }
 
+  /** Returns whether the last certified checkpoint may be that of block {@code id}. */
   public boolean isHighestCheckpoint(BlockId id) {
-    return highestCertificate != null && highestCertificate.getBlockId().equals(id);
+    return (highestCertificate != null && highestCertificate.getBlockId().equals(id))
+        || closedCheckpoints.hasStatement(
+            statement -> statement.getBlockId().equals(id) && isAboveHighest(statement));
+  }
+
+  /**
+   * Returns whether a closed epoch has certified a checkpoint above every one that counts here,
+   * which this replica's chain and state do not refute.
+   */
+  public boolean lacksClosedEpochCheckpoint() {
+    return closedCheckpoints.hasStatement(
+        statement -> isAboveHighest(statement) && !isRefuted(statement));
   }
 
   /** Call this periodically. */
@@ -175,8 +188,8 @@ public final class Checkpointer {
     candidates.tailMap(height, false).clear();
     unattestedCandidate = null;
     if (checkpoint != null && checkpoint.snapshot().getHeight() > height) {
-
-      if (isHighestCheckpoint(checkpoint.checkpoint().getBlockId())) {
+      if (highestCertificate != null
+          && highestCertificate.getBlockId().equals(checkpoint.checkpoint().getBlockId())) {
         highestCertificate = null;
       }
       setCheckpoint(null);
@@ -203,9 +216,10 @@ public final class Checkpointer {
       rounds.onCertificate(certificate);
     } else if (statement.kind() == StatementKind.CONFIRM) {
       if (senderBank >= 0) {
-        namedCheckpoints.put(senderBank, statement);
+        closedCheckpoints.addCertificate(senderBank, certificate, isAboveHighest(statement));
       }
-      if (isAboveHighest(statement) && (isComputedHere(statement) || isNamedByQuorum(statement))) {
+      if (isAboveHighest(statement)
+          && (isComputedHere(statement) || closedCheckpoints.isNamedByQuorum(statement))) {
         onConfirmed(context.verifyCertificate(certificate));
       }
     }
@@ -226,20 +240,18 @@ public final class Checkpointer {
         && candidate.attestation.withKind(StatementKind.CONFIRM).equals(confirmation);
   }
 
-  private boolean isNamedByQuorum(Statement confirmation) {
-    Committee committee = context.getCommittee();
-    return committee.isSufficient(
-        committee.getBanks().filter(bank -> confirmation.equals(namedCheckpoints.get(bank))));
+  private boolean isRefuted(Statement confirmation) {
+    long height = confirmation.getHeight();
+    BlockId committedId = context.getStore().getCommittedId(height);
+    return committer.isReconciled()
+        && committedId != null
+        && (!committedId.equals(confirmation.getBlockId())
+            || (candidates.containsKey(height) && !isComputedHere(confirmation)));
   }
 
   private boolean isAboveHighest(Statement statement) {
-    if (highestCertificate == null) {
-      return true;
-    }
-    Statement highest = highestCertificate.statement();
-    return highest.epoch() == statement.epoch()
-        ? highest.getHeight() < statement.getHeight()
-        : highest.epoch() < statement.epoch();
+    return highestCertificate == null
+        || ClosedEpochCheckpoints.isAbove(statement, highestCertificate.statement());
   }
 
   private void raiseCertificate(Certificate certificate) {
@@ -268,6 +280,7 @@ public final class Checkpointer {
     candidates.descendingKeySet().stream()
         .skip(CANDIDATE_COUNT)
         .filter(height -> attested == null || attested.getRank().height() != height)
+        .filter(height -> !closedCheckpoints.hasStatement(named -> named.getHeight() == height))
         .toList()
         .forEach(candidates::remove);
     unattestedCandidate = candidate.attestation.epoch() == context.getEpoch() ? candidate : null;

@@ -1,5 +1,6 @@
 package org.zinnia.protocol.epoch;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,7 +11,6 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Payload;
-import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.BankSet;
@@ -68,12 +68,17 @@ public record Decision(
 
   /** Returns the height of the highest block with a reported ATTEST certificate, or 0. */
   public long findAttestedHeight() {
+    Certificate attested = findHighestAttestation();
+    return attested == null ? 0 : attested.getRank().height();
+  }
+
+  /** Returns the reported ATTEST certificate of the highest rank, or null. */
+  public @Nullable Certificate findHighestAttestation() {
     return reports.stream()
         .map(report -> report.body().attested())
         .filter(Objects::nonNull)
-        .map(Certificate::getRank)
-        .reduce(Rank.ZERO, Rank::max)
-        .height();
+        .max(Comparator.comparing(Certificate::getRank))
+        .orElse(null);
   }
 
   /** Returns the seats that signed a reported certificate of {@code id}, and so hold its branch. */
