@@ -8,6 +8,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -85,7 +86,7 @@ final class FeedVerifier {
     List<ReversalProof> reversals =
         batch.hasDisplaced() ? verifyReversals(batch.getDisplaced(), history) : List.of();
     Wire.EventCursor previous = position;
-    position = computePosition(batch.getCursor(), transfers, history);
+    position = computePosition(batch, transfers, history);
     return new VerifiedBatch(
         transfers,
         reversals,
@@ -166,7 +167,8 @@ final class FeedVerifier {
   }
 
   private Wire.EventCursor computePosition(
-      Wire.EventCursor claimed, List<Receipt> transfers, EpochHistory history) {
+      Wire.EventBatch batch, List<Receipt> transfers, EpochHistory history) {
+    Wire.EventCursor claimed = batch.getCursor();
     Wire.EventCursor.Builder next = position.toBuilder().setEpoch(history.getEpoch());
     copySegments(claimed, next);
     long settledHeight = computeSettledHeight(history);
@@ -181,6 +183,7 @@ final class FeedVerifier {
     if (proof != null
         && proof.header().height() >= (canRewind ? settledHeight : settledHeight + 1)
         && (lastEvent == null || proof.header().height() >= lastEvent.header().height())) {
+      verifyOneBranch(batch, transfers, proof, !canRewind);
       BlockId id = proof.header().computeId();
       next.setHeight(id.height())
           .setBlockHash(WireCodec.encodeValue(id.hash()))
@@ -199,6 +202,43 @@ final class FeedVerifier {
       InvalidDataException.require(lastEvent == null, "the cursor precedes the batch's events");
     }
     return next.build();
+  }
+
+  /**
+   * The cursor's certificate is the only one that the feed keeps, so it must cover every delivered
+   * event. Otherwise a replica could move the feed to another branch of a fork, and no honest one
+   * would learn which events to withdraw.
+   */
+  private void verifyOneBranch(
+      Wire.EventBatch batch, List<Receipt> transfers, BlockProof tip, boolean extendsPosition) {
+    if (extendsPosition
+        && position.getHeight() > position.getStartHeight()
+        && !position.getBlockHash().isEmpty()) {
+      verifyAncestor(
+          batch,
+          tip,
+          new BlockId(
+              position.getHeight(), WireCodec.decodeValue(position.getBlockHash(), Digest::read)),
+          position.getBlockProof().isEmpty()
+              ? null
+              : WireCodec.decodeValue(position.getBlockProof(), BlockProof::read));
+    }
+    for (BlockProof proof : Receipt.listBlockProofs(transfers)) {
+      verifyAncestor(batch, tip, proof.header().computeId(), proof);
+    }
+  }
+
+  private static void verifyAncestor(
+      Wire.EventBatch batch, BlockProof tip, BlockId id, @Nullable BlockProof proof) {
+    if (!tip.impliesAncestor(id, proof)) {
+      InvalidDataException.require(
+          batch.containsAncestorPaths(id.height()),
+          "the block at height %d is not shown to extend the one at height %d",
+          tip.header().height(),
+          id.height());
+      tip.header()
+          .verifyAncestor(id, WireCodec.decodePath(batch.getAncestorPathsOrThrow(id.height())));
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -168,6 +169,38 @@ class EventFeedTest {
     assertThat(last.cursor().getFeedState().getClosedEpochMarksList()).isEmpty();
   }
 
+  /** The other branch starts below the cursor, or within the batch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysOnItsBranchWithinAnEpoch(boolean isWithinBatch) throws Exception {
+    replicas.stoppedBanks.add(2);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    MockChain otherBranch = replicas.chain.copyBranch();
+    creditBankTwo(otherBranch, 8);
+    creditBankTwo(otherBranch, 9);
+    creditBankTwo(7);
+    if (isWithinBatch) {
+      replicas.edits.put(
+          3,
+          batch -> {
+            var proof = otherBranch.findReceipt(1).blockProof();
+            batch.getCursorBuilder().setHeight(2).setBlockProof(WireCodec.encodeValue(proof));
+            return batch;
+          });
+    } else {
+      readUntil(batch -> batch.completeHeight() == 1);
+      replicas.branches.put(3, otherBranch);
+    }
+
+    assertThatThrownBy(() -> readUntil(batch -> batch.completeHeight() == 2))
+        .isInstanceOf(UnavailableException.class);
+
+    assertThat(listAmounts()).isEqualTo(isWithinBatch ? List.of() : List.of(7L));
+    replicas.stoppedBanks.clear();
+    readUntil(batch -> batch.cursor().getHeight() == 1);
+    assertThat(listAmounts()).containsExactly(7L);
+  }
+
   @Test
   void leavesAReplicaWhoseBatchesStayEmptyWhateverCursorItClaims() throws Exception {
     replicas.edits.put(
@@ -275,12 +308,15 @@ class EventFeedTest {
   }
 
   private void creditBankTwo(long amount) {
+    creditBankTwo(replicas.chain, amount);
+  }
+
+  private static void creditBankTwo(MockChain chain, long amount) {
     var transfer =
         new Operation.Transfer(
             Ids.createAccountId(0, 1), Ids.createAccountId(2, 1), amount, new UUID(0, amount));
-    var content =
-        new EntryContent(MockChain.GATEWAY_ID, replicas.chain.listExecutions().size(), transfer);
-    replicas.chain.appendBlock(
+    var content = new EntryContent(MockChain.GATEWAY_ID, chain.listExecutions().size(), transfer);
+    chain.appendBlock(
         new Entry(0, content, Signature.of(new byte[Signature.LENGTH])), Outcome.APPLIED);
   }
 

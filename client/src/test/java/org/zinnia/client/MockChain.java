@@ -243,7 +243,7 @@ final class MockChain {
     return height == 0 ? history.getStartHeader(0) : executions.get(height - 1).header;
   }
 
-  private MerkleTree buildHistory(int size) {
+  synchronized MerkleTree buildHistory(int size) {
     return MerkleTree.fromLeafHashes(
         IntStream.range(0, size)
             .mapToObj(height -> getHeader(height).computeId().hashHistoryLeaf())

@@ -24,6 +24,9 @@ final class MockFeedTransport implements FeedTransport {
   final MockChain chain = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
   final Set<Integer> stoppedBanks = new HashSet<>();
 
+  /** The replicas that serve another branch than {@link #chain}. */
+  final Map<Integer, MockChain> branches = new HashMap<>();
+
   /** How a bank's replica changes each batch. */
   final Map<Integer, UnaryOperator<Wire.EventBatch.Builder>> edits = new HashMap<>();
 
@@ -64,7 +67,8 @@ final class MockFeedTransport implements FeedTransport {
         var batch = Wire.EventBatch.newBuilder();
         batch.getViewBuilder().setEpoch(getHistory().getEpoch());
         // The block at each height has one transfer, whose sequence number is one less.
-        Receipt receipt = chain.findReceipt(cursor.getHeight());
+        MockChain branch = branches.getOrDefault(bank, chain);
+        Receipt receipt = branch.findReceipt(cursor.getHeight());
         if (receipt != null) {
           BlockProof proof = receipt.blockProof();
           batch.addBlocks(
@@ -75,6 +79,12 @@ final class MockFeedTransport implements FeedTransport {
                           receipt.outcome(),
                           0,
                           List.of())));
+          for (int height = 1; height < proof.header().height(); height++) {
+            batch.putAncestorPaths(
+                height,
+                WireCodec.encodePath(
+                    branch.buildHistory((int) proof.header().height()).getPath(height)));
+          }
           cursor =
               cursor.toBuilder()
                   .setHeight(proof.header().height())

@@ -2,6 +2,10 @@ package org.zinnia.history.feed;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.branch.BranchListing;
@@ -18,6 +22,7 @@ import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -92,6 +97,31 @@ public final class FeedReader {
     return batch.state() == FeedBatch.State.REVERSING
         ? batch
         : readTransfers(head, filter.includesSaved(), batch.state());
+  }
+
+  /**
+   * Returns, by height, the history paths that tie {@code previous} and the blocks of {@code
+   * transfers} to the cursor's block, where their proofs do not. A displaced block has none.
+   */
+  public Map<Long, List<Digest>> findAncestorPaths(
+      ChainHead head, FeedCursor.Position previous, List<Receipt> transfers) {
+    Map<Long, List<Digest>> paths = new TreeMap<>();
+    BiConsumer<@Nullable BlockId, @Nullable BlockProof> addPath =
+        (id, proof) -> {
+          BlockProof tip = position.proof();
+          List<Digest> path =
+              id == null || tip == null || tip.impliesAncestor(id, proof)
+                  ? null
+                  : chain.createReader(head).findHistoryPath(id, tip.header());
+          if (id != null && path != null) {
+            paths.put(id.height(), path);
+          }
+        };
+    // The caller's proof of that block can be older than this one.
+    addPath.accept(previous.getBlockId(), null);
+    Receipt.listBlockProofs(transfers)
+        .forEach(proof -> addPath.accept(proof.header().computeId(), proof));
+    return paths;
   }
 
   private void requireComparable(BlockId id) {

@@ -92,6 +92,19 @@ public record BlockProof(
     return certificate.statement().kind() == StatementKind.CONFIRM;
   }
 
+  /**
+   * Returns whether block {@code id} is this block or an ancestor, by the two proofs alone.
+   *
+   * @param proof the verified proof of {@code id}, if there is one
+   */
+  public boolean impliesAncestor(BlockId id, @Nullable BlockProof proof) {
+    return id.equals(header.getParentId())
+        || id.equals(header.computeId())
+        || (proof != null
+            && id.height() < header.height()
+            && proof.certificate.getBlockId().equals(certificate.getBlockId()));
+  }
+
   /** Throws unless the certificate is valid under {@code rule} and commits the block. */
   public void verify(CertificateVerifier verifier, Instance instance, SignerRule rule) {
     Statement statement = certificate.statement();

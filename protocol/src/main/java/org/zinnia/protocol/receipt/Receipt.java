@@ -1,5 +1,6 @@
 package org.zinnia.protocol.receipt;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
@@ -70,5 +71,16 @@ public record Receipt(
         root.equals(header.resultsRoot()),
         "the entry and outcome are not in the block at height %d",
         header.height());
+  }
+
+  /** Returns one proof for each run of {@code receipts} that shares a block. */
+  public static List<BlockProof> listBlockProofs(List<Receipt> receipts) {
+    List<BlockProof> proofs = new ArrayList<>();
+    for (Receipt receipt : receipts) {
+      if (proofs.isEmpty() || !proofs.getLast().header().equals(receipt.blockProof.header())) {
+        proofs.add(receipt.blockProof);
+      }
+    }
+    return proofs;
   }
 }

@@ -5,6 +5,7 @@ import io.grpc.StatusRuntimeException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.feed.FeedBatch;
@@ -35,6 +36,7 @@ public final class FeedSession {
   private final Principal principal;
   private final FeedCodec codec;
   private final FeedReader reader;
+  private FeedCursor.Position sentPosition;
   private int knownEpoch;
   private long lastReadMillis;
   private long lastSendMillis;
@@ -54,6 +56,7 @@ public final class FeedSession {
         new FeedFilter(
             principal.getBank(), request.getIncludeSaved(), request.getIncludeAllKinds());
     reader = new FeedReader(source.chain, source.branches, filter, codec.decodeCursor(request));
+    sentPosition = reader.getCursor().position();
     knownEpoch = request.getKnownEpoch();
     lastReadMillis = nowMillis;
   }
@@ -94,7 +97,12 @@ public final class FeedSession {
       knownEpoch += view.getEpochRecordsCount();
       sentState = batch.state();
       lastSendMillis = nowMillis;
-      sender.accept(codec.encodeBatch(batch, cursor).setView(view).build());
+      Wire.EventBatch.Builder message = codec.encodeBatch(batch, cursor).setView(view);
+      reader
+          .findAncestorPaths(head, sentPosition, batch.transfers())
+          .forEach((height, path) -> message.putAncestorPaths(height, WireCodec.encodePath(path)));
+      sentPosition = cursor.position();
+      sender.accept(message.build());
     }
     return !cursor.equals(previous);
   }
