@@ -93,7 +93,7 @@ test("the example payment files settle", () => {
     `--settlement-accounts=${files}settlement-accounts.csv`,
     "--status-report=report.xml",
   ];
-  for (const file of ["payments.csv", "pacs.008.xml", "pacs.009.xml"]) {
+  for (const file of ["payments.csv", "pacs.008.xml", "pacs.009.xml", "pacs.004.xml"]) {
     const options = file.endsWith(".xml") ? messageOptions : [];
     runAsGateway(
       0,
@@ -105,7 +105,7 @@ test("the example payment files settle", () => {
       ...options,
     );
   }
-  assert.equal(getDebitedAmount(0, 0), 125050 + 7 + 125050 + 1999);
+  assert.equal(getDebitedAmount(0, 0), 125050 + 7 + 125050 + 1999 + 7525);
   assert.equal(getDebitedAmount(0, 1), 300000 + 50000);
 });
 

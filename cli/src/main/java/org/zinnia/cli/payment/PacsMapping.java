@@ -10,6 +10,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -19,8 +20,7 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 
 /** Maps the transactions of one message to transfers, by the rules of docs/payment-files.md. */
-record PacsMapping(
-    BankDirectory banks, int gatewayId, boolean isCustomerTransfer, XmlFields header) {
+record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields header) {
 
   private static final Pattern LEDGER_ACCOUNT = Pattern.compile("[0-9]+\\s*:\\s*[0-9]+");
 
@@ -37,26 +37,17 @@ record PacsMapping(
 
   Payment createPayment(XmlFields transaction) {
     checkSettlementDate(transaction.hasElement("IntrBkSttlmDt") ? transaction : header);
-    BigDecimal amount =
-        Amounts.parseXmlDecimal("IntrBkSttlmAmt", transaction.getText("IntrBkSttlmAmt"));
-    Currency currency = Amounts.parseCurrency(transaction.getText("IntrBkSttlmAmt/@Ccy"));
-    Payment.Identification identification =
-        new Payment.Identification(
-            transaction.findIdentifier("PmtId/InstrId"),
-            transaction.getIdentifier("PmtId/EndToEndId"),
-            transaction.findIdentifier("PmtId/TxId"),
-            transaction.findText("PmtId/UETR"));
-    String key = deriveIdempotencyKey(identification);
-    String uetr = identification.uetr();
+    String amountElement = kind.amountElement();
+    BigDecimal amount = Amounts.parseXmlDecimal(amountElement, transaction.getText(amountElement));
+    Currency currency = Amounts.parseCurrency(transaction.getText(amountElement + "/@Ccy"));
+    Payment.Identification identification = readIdentification(transaction);
+    String key = deriveIdempotencyKey(transaction, identification);
     Operation.Transfer transfer =
         new Operation.Transfer(
-            findAccount(transaction, "Dbtr", List.of("InstgAgt", "DbtrAgt"), currency),
-            findAccount(
-                transaction, "Cdtr", List.of("InstdAgt", "IntrmyAgt1", "CdtrAgt"), currency),
+            findAccount(transaction, kind.debit(), currency),
+            findAccount(transaction, kind.credit(), currency),
             Amounts.convertToMinorUnits(amount, currency),
-            uetr == null
-                ? Payment.deriveReference(gatewayId, key)
-                : Payment.parseReference("UETR", uetr));
+            deriveReference(identification, key));
     String id =
         Objects.requireNonNullElse(
             identification.transactionId(),
@@ -65,9 +56,33 @@ record PacsMapping(
     return new Payment(id, key, transfer, currency, identification);
   }
 
+  private Payment.Identification readIdentification(XmlFields transaction) {
+    if (!kind.isReturn()) {
+      return new Payment.Identification(
+          transaction.findIdentifier("PmtId/InstrId"),
+          transaction.getIdentifier("PmtId/EndToEndId"),
+          transaction.findIdentifier("PmtId/TxId"),
+          transaction.findText("PmtId/UETR"));
+    }
+    return new Payment.Identification(
+        transaction.findIdentifier("OrgnlInstrId"),
+        Objects.requireNonNullElse(transaction.findIdentifier("OrgnlEndToEndId"), "NOTPROVIDED"),
+        transaction.findIdentifier(transaction.hasElement("RtrId") ? "RtrId" : "OrgnlTxId"),
+        transaction.findText("OrgnlUETR"));
+  }
+
+  private UUID deriveReference(Payment.Identification identification, String key) {
+    if (identification.uetr() == null) {
+      return Payment.deriveReference(gatewayId, key);
+    }
+    UUID uetr = Payment.parseReference("UETR", identification.uetr());
+    return kind.isReturn() ? Payment.deriveReturnReference(uetr) : uetr;
+  }
+
   /** The totals reveal a file that lost, gained or changed a transaction. */
   void checkControlTotals(List<Payment> payments) {
-    InvalidDataException.require(!payments.isEmpty(), "the message has no CdtTrfTxInf");
+    InvalidDataException.require(
+        !payments.isEmpty(), "the message has no %s", kind.transactionElement());
     checkTotal("NbOfTxs", BigDecimal.valueOf(payments.size()));
     BigDecimal sum =
         payments.stream()
@@ -78,12 +93,14 @@ record PacsMapping(
     if (header.hasElement("CtrlSum")) {
       checkTotal("CtrlSum", sum);
     }
-    if (header.hasElement("TtlIntrBkSttlmAmt")) {
-      checkTotal("TtlIntrBkSttlmAmt", sum);
-      Currency currency = Amounts.parseCurrency(header.getText("TtlIntrBkSttlmAmt/@Ccy"));
+    String totalElement = "Ttl" + kind.amountElement();
+    if (header.hasElement(totalElement)) {
+      checkTotal(totalElement, sum);
+      Currency currency = Amounts.parseCurrency(header.getText(totalElement + "/@Ccy"));
       InvalidDataException.require(
           payments.stream().allMatch(payment -> payment.currency().equals(currency)),
-          "TtlIntrBkSttlmAmt is in %s, but a transaction is not",
+          "%s is in %s, but a transaction is not",
+          totalElement,
           currency);
     }
   }
@@ -119,26 +136,30 @@ record PacsMapping(
    * or "NOTPROVIDED", so without those two the key includes MsgId. Changing this derivation would
    * pay resubmitted files again.
    */
-  private String deriveIdempotencyKey(Payment.Identification identification) {
+  private String deriveIdempotencyKey(
+      XmlFields transaction, Payment.Identification identification) {
     String uetr = identification.uetr();
-    boolean isUnique = identification.transactionId() != null || uetr != null;
+    String transactionId = Objects.toString(identification.transactionId(), "");
+    boolean isUnique = !transactionId.isEmpty();
+    if (kind.isReturn()) {
+      // RtrId can be a counter too, and two banks can use one OrgnlTxId.
+      isUnique = transaction.hasElement("RtrId") && transaction.hasElement("OrgnlTxId");
+      transactionId += "\0" + Objects.toString(transaction.findIdentifier("OrgnlTxId"), "");
+    }
     String parts =
         String.join(
             "\0",
-            isUnique ? "" : header.getIdentifier("MsgId"),
+            isUnique || uetr != null ? "" : header.getIdentifier("MsgId"),
             Objects.toString(identification.instructionId(), ""),
             identification.endToEndId(),
-            Objects.toString(identification.transactionId(), ""),
+            transactionId,
             uetr == null ? "" : uetr.toLowerCase(Locale.ROOT));
-    return (isCustomerTransfer ? "pacs.008:" : "pacs.009:")
-        + Digest.compute(parts.getBytes(StandardCharsets.UTF_8)).toHex();
+    return kind.name() + ":" + Digest.compute(parts.getBytes(StandardCharsets.UTF_8)).toHex();
   }
 
-  /** {@code party} is "Dbtr" or "Cdtr". The first of {@code agents} that is present settles. */
-  private long findAccount(
-      XmlFields transaction, String party, List<String> agents, Currency currency) {
-    String bic = findSettlingBic(transaction, party, agents);
-    for (String element : List.of(party + "AgtAcct", party + "Acct")) {
+  private long findAccount(XmlFields transaction, PacsKind.Side side, Currency currency) {
+    String bic = findSettlingBic(transaction, side.agents());
+    for (String element : side.accounts()) {
       String text = transaction.findText(element + "/Id/Othr/Id");
       if (text != null
           && (element.endsWith("AgtAcct")
@@ -157,7 +178,7 @@ record PacsMapping(
     return banks.findSettlementAccount(bic, currency);
   }
 
-  private String findSettlingBic(XmlFields transaction, String party, List<String> agents) {
+  private String findSettlingBic(XmlFields transaction, List<String> agents) {
     for (String agent : agents) {
       XmlFields fields = transaction.hasElement(agent) ? transaction : header;
       if (fields.hasElement(agent)
@@ -166,7 +187,7 @@ record PacsMapping(
         return getBic(fields, agent);
       }
     }
-    return getBic(transaction, isCustomerTransfer ? party + "Agt" : party);
+    throw new InvalidDataException("none of " + agents + " names a settling agent");
   }
 
   /** A SEPA bulk is addressed to the clearing house, which is not a member. */

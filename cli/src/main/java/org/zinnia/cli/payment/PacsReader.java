@@ -7,6 +7,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,16 +17,15 @@ import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 
-/** Reads the one pacs.008 or pacs.009 message of a file, which may be inside any envelope. */
+/** Reads the one payment message of a file, which may be inside any envelope. */
 public record PacsReader(BankDirectory banks, int gatewayId) {
   private static final long MAXIMUM_FILE_BYTES = 1L << 30;
   private static final int MINIMUM_VERSION = 7;
-  private static final String CUSTOMER_TRANSFER = "FIToFICstmrCdtTrf";
-  private static final String INSTITUTION_TRANSFER = "FICdtTrf";
   private static final Pattern NAMESPACE =
-      Pattern.compile(".*:xsd:(pacs\\.00([89])\\.001\\.([0-9]{2}))");
+      Pattern.compile(".*:xsd:((pacs\\.00[489])\\.001\\.([0-9]{2}))");
 
   public PacsMessage readMessage(Path file) throws IOException {
     InvalidDataException.require(
@@ -39,11 +39,13 @@ public record PacsReader(BankDirectory banks, int gatewayId) {
     XMLStreamReader reader = null;
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
       reader = factory.createXMLStreamReader(input);
+      PacsKind kind = skipToMessage(reader);
+      if (kind == null) {
+        throw new InvalidDataException("there is no " + PacsKind.NAMES + " message");
+      }
+      PacsMessage message = readTransactions(reader, kind);
       InvalidDataException.require(
-          skipToMessage(reader), "there is no pacs.008 or pacs.009 message");
-      PacsMessage message = readTransactions(reader);
-      InvalidDataException.require(
-          !skipToMessage(reader), "a file can have only one Document, with one message");
+          skipToMessage(reader) == null, "a file can have only one Document, with one message");
       return message;
     } catch (XMLStreamException | JAXBException | InvalidDataException exception) {
       int line = reader == null ? 1 : reader.getLocation().getLineNumber();
@@ -53,21 +55,23 @@ public record PacsReader(BankDirectory banks, int gatewayId) {
   }
 
   /** A bulk file of a clearing house has the message element without a Document around it. */
-  private static boolean skipToMessage(XMLStreamReader reader) throws XMLStreamException {
+  private static @Nullable PacsKind skipToMessage(XMLStreamReader reader)
+      throws XMLStreamException {
     while (reader.hasNext()) {
       InvalidDataException.require(
           reader.next() != XMLStreamConstants.DTD, "a DOCTYPE is not allowed");
-      switch (reader.isStartElement() ? reader.getLocalName() : "") {
-        case CUSTOMER_TRANSFER, INSTITUTION_TRANSFER -> {
-          return true;
-        }
+      String element = reader.isStartElement() ? reader.getLocalName() : "";
+      PacsKind kind = PacsKind.findByMessageElement(element);
+      if (kind != null) {
+        return kind;
+      }
+      switch (element) {
         case "Document", "GrpHdr" -> {
           parseNamespace(reader);
           InvalidDataException.require(
-              reader.getLocalName().equals("Document"),
-              "GrpHdr is outside the element %s or %s",
-              CUSTOMER_TRANSFER,
-              INSTITUTION_TRANSFER);
+              element.equals("Document"),
+              "GrpHdr is outside the message element of %s",
+              PacsKind.NAMES);
         }
         case "CpyDplct" ->
             throw new InvalidDataException(
@@ -75,43 +79,43 @@ public record PacsReader(BankDirectory banks, int gatewayId) {
         default -> {}
       }
     }
-    return false;
+    return null;
   }
 
   private static Matcher parseNamespace(XMLStreamReader reader) {
     Matcher name = NAMESPACE.matcher(String.valueOf(reader.getNamespaceURI()));
     InvalidDataException.require(
         name.matches(),
-        "the namespace of %s is %s; expected that of pacs.008 or pacs.009",
+        "the namespace of %s is %s; expected that of %s",
         reader.getLocalName(),
-        reader.getNamespaceURI());
+        reader.getNamespaceURI(),
+        PacsKind.NAMES);
     return name;
   }
 
-  private PacsMessage readTransactions(XMLStreamReader reader)
+  private PacsMessage readTransactions(XMLStreamReader reader, PacsKind kind)
       throws XMLStreamException, JAXBException {
-    boolean isCustomerTransfer = reader.getLocalName().equals(CUSTOMER_TRANSFER);
     reader.nextTag();
     requireElement(reader, "GrpHdr");
     Matcher name = parseNamespace(reader);
     InvalidDataException.require(
-        isCustomerTransfer == name.group(2).equals("8"),
-        "the message element is not that of %s",
-        name.group(1));
+        kind.name().equals(name.group(2)), "the message element is not that of %s", name.group(1));
     MessageTypes types =
-        MessageTypes.findTypes(name.group(1), isCustomerTransfer, Integer.parseInt(name.group(3)));
+        MessageTypes.findTypes(name.group(1), kind, Integer.parseInt(name.group(3)));
     XmlFieldReader fieldReader = new XmlFieldReader(reader, name.group(), types.message);
-    XmlFields header = fieldReader.readElement(types.header);
-    PacsMapping mapping = new PacsMapping(banks, gatewayId, isCustomerTransfer, header);
+    XmlFields header = fieldReader.readElement(types.findChildType("GrpHdr"));
+    PacsMapping mapping = new PacsMapping(banks, gatewayId, kind, header);
+    Class<?> transactionType = types.findChildType(kind.transactionElement());
     PaymentList payments = new PaymentList();
     while (skipToTag(reader) == XMLStreamConstants.START_ELEMENT) {
-      if (reader.getLocalName().equals("SplmtryData")) {
-        fieldReader.readElement(SupplementaryData1.class);
+      String element = reader.getLocalName();
+      if (element.equals("SplmtryData") || (kind.isReturn() && element.equals("OrgnlGrpInf"))) {
+        fieldReader.readElement(types.findChildType(element));
         continue;
       }
-      requireElement(reader, "CdtTrfTxInf");
+      requireElement(reader, kind.transactionElement());
       try {
-        payments.addPayment(mapping.createPayment(fieldReader.readElement(types.transaction)));
+        payments.addPayment(mapping.createPayment(fieldReader.readElement(transactionType)));
       } catch (InvalidDataException exception) {
         throw new InvalidDataException(
             "transaction " + (payments.getCount() + 1) + ": " + exception.getMessage());
@@ -159,31 +163,31 @@ public record PacsReader(BankDirectory banks, int gatewayId) {
   }
 
   /** The Prowide classes of one message version. */
-  private record MessageTypes(Class<?> message, Class<?> header, Class<?> transaction) {
-    static MessageTypes findTypes(String name, boolean isCustomerTransfer, int version) {
+  private record MessageTypes(Class<?> message) {
+    static MessageTypes findTypes(String name, PacsKind kind, int version) {
       InvalidDataException.require(
           version >= MINIMUM_VERSION,
           "%s is too old; expected version %02d or later",
           name,
           MINIMUM_VERSION);
       try {
-        Class<?> message =
+        return new MessageTypes(
             Class.forName(
                 "%s.%sV%02d"
                     .formatted(
-                        SupplementaryData1.class.getPackageName(),
-                        isCustomerTransfer
-                            ? "FIToFICustomerCreditTransfer"
-                            : "FinancialInstitutionCreditTransfer",
-                        version));
-        ParameterizedType transactions =
-            (ParameterizedType) message.getMethod("getCdtTrfTxInf").getGenericReturnType();
-        return new MessageTypes(
-            message,
-            message.getMethod("getGrpHdr").getReturnType(),
-            (Class<?>) transactions.getActualTypeArguments()[0]);
-      } catch (ClassNotFoundException | NoSuchMethodException exception) {
+                        SupplementaryData1.class.getPackageName(), kind.classPrefix(), version)));
+      } catch (ClassNotFoundException exception) {
         throw new InvalidDataException(name + " is newer than this release supports");
+      }
+    }
+
+    Class<?> findChildType(String element) {
+      try {
+        Type type = message.getMethod("get" + element).getGenericReturnType();
+        return (Class<?>)
+            (type instanceof ParameterizedType list ? list.getActualTypeArguments()[0] : type);
+      } catch (NoSuchMethodException exception) {
+        throw new IllegalStateException(message + " has no element " + element, exception);
       }
     }
   }

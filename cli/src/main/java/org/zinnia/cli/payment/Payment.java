@@ -20,7 +20,10 @@ public record Payment(
     Operation.Transfer transfer,
     Currency currency,
     @Nullable Identification identification) {
-  /** The children of the ISO 20022 element PmtId. */
+  /**
+   * The children of the ISO 20022 element PmtId. A return has those of the returned payment, with
+   * RtrId for TxId.
+   */
   public record Identification(
       @Nullable String instructionId,
       String endToEndId,
@@ -35,6 +38,14 @@ public record Payment(
   public static UUID deriveReference(int gatewayId, String idempotencyKey) {
     return UUID.nameUUIDFromBytes(
         (gatewayId + ":" + idempotencyKey).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Returns the reference of the return of the payment with {@code uetr}. It is not the UETR
+   * itself, because an intermediary sends both the payment and its return.
+   */
+  public static UUID deriveReturnReference(UUID uetr) {
+    return UUID.nameUUIDFromBytes(("pacs.004:" + uetr).getBytes(StandardCharsets.UTF_8));
   }
 
   /** {@link UUID#fromString} alone would accept and pad a truncated value. */

@@ -33,7 +33,8 @@ final class PaymentFileOptions {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "A pacs.008 or pacs.009 message if the name ends in .xml, otherwise CSV.")
+      description =
+          "A pacs.008, pacs.009 or pacs.004 message if the name ends in .xml, otherwise CSV.")
   private Path file;
 
   @Option(

@@ -50,6 +50,11 @@ final class TransferFindCommand extends BaseCommand {
   @Parameters(paramLabel = "REFERENCE", description = "A UUID, such as a UETR.")
   private String reference;
 
+  @Option(
+      names = "--return",
+      description = "Find the pacs.004 return of the payment with this UETR.")
+  private boolean isReturn;
+
   @Mixin private TimeRange range;
 
   @Option(
@@ -62,7 +67,9 @@ final class TransferFindCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    UUID expectedReference = Payment.parseReference("reference", reference);
+    UUID statedReference = Payment.parseReference("reference", reference);
+    UUID expectedReference =
+        isReturn ? Payment.deriveReturnReference(statedReference) : statedReference;
     range.checkOrder();
     Instant start =
         range.from != null
@@ -80,7 +87,7 @@ final class TransferFindCommand extends BaseCommand {
         throw new CommandException(
             ExitCodes.UNAVAILABLE,
             "the range from %s has no final, applied transfer with reference %s; it may be earlier (see --from), pending or rejected"
-                .formatted(start, reference));
+                .formatted(start, expectedReference));
       }
       ObjectNode json = createObject();
       ArrayNode transfers = json.putArray("transfers");

@@ -171,7 +171,8 @@ class PaymentReadersTest {
           f458<                | f45<                   | not a UUID
           pacs.008.001.08      | pacs.008.001.02        | too old
           pacs.008.001.08      | pacs.008.001.99        | newer
-          pacs.008             | pacs.004               | expected that of pacs.008
+          pacs.008             | pacs.003               | expected that of pacs.008
+          pacs.008             | pacs.004               | is not that of pacs.004
           CLRG                 | COVE                   | only announces
           CLRG                 | INGA                   | on their own accounts
           CLRG                 | INDA                   | on their own accounts
@@ -239,6 +240,52 @@ class PaymentReadersTest {
                 readExample("pacs.008.xml").replace("<BICFI>TESTZZZ0001</BICFI>", identifier)))
         .extracting(PaymentReadersTest::describeTransfer)
         .containsExactly("0:0 4:9 125050", "0:0 2:7 1999");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"09", "10", "11", "12", "13", "14"})
+  void returnsMoneyToTheOriginalDebtorAgent(String version) throws IOException {
+    assertThat(readMessage(readExample("pacs.004.xml").replace("004.001.09", "004.001." + version)))
+        .extracting(PaymentReadersTest::describeTransfer)
+        .containsExactly("0:0 1:0 7525");
+  }
+
+  @Test
+  void prefersTheReturnChainToTheOriginalRoles() throws IOException {
+    String chain =
+        """
+        <RtrChain><Dbtr><Agt><FinInstnId><BICFI>TESTZZZ0000</BICFI></FinInstnId></Agt></Dbtr>
+        <Cdtr><Agt><FinInstnId><BICFI>TESTZZZ0003</BICFI></FinInstnId></Agt></Cdtr>
+        <CdtrAcct><Id><Othr><Id>3:2</Id></Othr></Id></CdtrAcct></RtrChain><RtrRsnInf>
+        """;
+    String text = readExample("pacs.004.xml").replace("004.001.09", "004.001.10");
+
+    assertThat(readMessage(text.replace("<RtrRsnInf>", chain)))
+        .extracting(PaymentReadersTest::describeTransfer)
+        .containsExactly("0:0 3:2 7525");
+  }
+
+  @Test
+  void givesEveryReturnOfOnePaymentOneReference() throws IOException {
+    String text = readExample("pacs.004.xml");
+    Payment first = readMessage(text).getFirst();
+    Payment resent = readMessage(text.replace("RETURNS-0001", "RETURNS-0002")).getFirst();
+    Payment second = readMessage(text.replace("RETURN-1", "RETURN-2")).getFirst();
+
+    assertThat(resent.idempotencyKey()).isEqualTo(first.idempotencyKey());
+    assertThat(second.idempotencyKey()).isNotEqualTo(first.idempotencyKey());
+    assertThat(second.hasUetr()).isTrue();
+    assertThat(second.transfer().reference())
+        .isEqualTo(first.transfer().reference())
+        .hasToString("769b7f15-7b2f-3a8e-8805-e8748b3a3b3f");
+  }
+
+  @Test
+  void refusesAReturnWhoseTotalIsOfTheOriginalAmounts() throws IOException {
+    String text = readExample("pacs.004.xml").replaceFirst("75.25", "80.00");
+
+    assertThatThrownBy(() -> readMessage(text))
+        .hasMessageContaining("TtlRtrdIntrBkSttlmAmt is 80.00, but the transactions give 75.25");
   }
 
   @Test
