@@ -91,7 +91,6 @@ public final class Replica {
     return context.isAloneOnFallback();
   }
 
-  /** For a batch, the host should first call {@link GatewayKeys#checkSignatures}, on any thread. */
   public void onMessage(PublicKey key, Message message) {
     Peer peer = context.getPeers().getPeer(key);
     if (peer == null) {
@@ -189,6 +188,11 @@ public final class Replica {
         && batch.getEpoch() == context.getEpoch()
         && batch.getOrigin() == getBank()
         && parts.dissemination.submitBatch(batch);
+  }
+
+  /** Returns how many more entries the host should submit now, to avoid an overload. Any thread. */
+  public int getSubmissionCapacity() {
+    return parts.dissemination.getSubmissionCapacity();
   }
 
   /**

@@ -78,9 +78,9 @@ final class ReplicaParts {
     frozenSeats = new FrozenSeats(context);
     rejoin = new Rejoin(context, signer, frozenSeats, keys);
     batchPool = new BatchPool(context);
-    dissemination = new Dissemination(context, batchPool);
     fetcher = new BlockFetcher(context);
     executor = new Executor(context, batchPool, fetcher);
+    dissemination = new Dissemination(context, batchPool, executor.getLedger().getGatewayKeys());
 
     committer = new Committer(context, executor, fetcher, new CommitListener());
     checkpointer =

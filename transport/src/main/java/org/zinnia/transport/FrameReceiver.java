@@ -18,12 +18,12 @@ import org.zinnia.transport.api.TransportSetup;
  *
  * <p>The order is start-time fair queuing: the lane that has been charged the least goes next, and
  * an idle one accumulates no credit. So a flooding peer delays another peer's message by at most
- * one round. Bytes stand for cost, because batches and certificates both hold about one signature
- * in every hundred bytes.
+ * one round. Bytes stand for cost. A round holds several times the entries of one signature task,
+ * so a single thread reads faster than it checks, and no backlog forms here.
  */
 final class FrameReceiver<MessageT> {
   private static final int COST_PER_FRAME = 256;
-  private static final int COST_PER_ROUND = 128 << 10;
+  private static final int COST_PER_ROUND = 512 << 10;
   private static final ThrottledLog LOG = new ThrottledLog(FrameReceiver.class);
 
   private record Delivery<MessageT>(Inbox inbox, MessageT message, int cost) {}
@@ -87,7 +87,7 @@ final class FrameReceiver<MessageT> {
       return;
     }
     setup.counters().receiveRounds.increment();
-    decoder.finishRound();
+
     if (setup.coreLoop().inEventLoop()) {
       deliverMessages(deliveries);
     } else {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.Priority;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.TrustState;
 
 /**
@@ -57,6 +58,25 @@ public interface Environment {
    * beside that state, so that a loss of the store does not return the replica to a closed epoch.
    */
   void saveTrustState(TrustState trust);
+
+  /**
+   * Applies {@code check} to {@code batches} without delaying messages for long, and then runs
+   * {@code onFinished}.
+   */
+  default void runSignatureTask(
+      List<Batch> batches, Consumer<List<Batch>> check, Runnable onFinished) {
+    runInBackground(
+        () -> {
+          check.accept(batches);
+          return onFinished;
+        },
+        Runnable::run);
+  }
+
+  /** Returns how many calls of {@link #runSignatureTask} may be outstanding. */
+  default int getSignatureTaskLimit() {
+    return 1;
+  }
 
   /** Runs {@code work}, which reads only immutable data and the store, on another thread. */
   <T> void runInBackground(Supplier<T> work, Consumer<T> onResult);

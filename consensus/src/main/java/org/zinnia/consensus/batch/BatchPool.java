@@ -33,6 +33,8 @@ public final class BatchPool {
   private final CommittedBatches committed = new CommittedBatches();
   private final Acknowledgements acknowledgements;
   private final BatchQuotas quotas;
+  private final SignatureQueue signatureQueue;
+  private final SubmissionWindow window;
   private Consumer<Digest> onMissing = _ -> {};
   private long nextSequence;
 
@@ -40,6 +42,8 @@ public final class BatchPool {
     this.context = context;
     acknowledgements = new Acknowledgements(context, this::onHoldersChanged);
     quotas = new BatchQuotas(context.getConfig().maximumPoolBytes());
+    signatureQueue = new SignatureQueue(context, this::markChecked);
+    window = new SubmissionWindow(context);
   }
 
   public @Nullable Batch getBatch(Digest digest) {
@@ -121,6 +125,8 @@ public final class BatchPool {
     committed.clear();
     acknowledgements.clear();
     quotas.clear();
+    signatureQueue.clear();
+    window.clear();
   }
 
   /** Returns whether a block at {@code height} on the executed chain would repeat the batch. */
@@ -160,7 +166,9 @@ public final class BatchPool {
       return true;
     }
     if (!acknowledgements.getHolders(batch.getDigest()).contains(context.getPeers().getOwnBank())) {
-      acknowledgeBatch(createPooledBatch(batch));
+      PooledBatch dropped = createPooledBatch(batch);
+      dropped.isAuthentic = true;
+      announceBatch(dropped);
     }
     return isDue(batch.getDigest())
         && addBatch(batch, new BatchQuotas.Account(BatchQuotas.Reason.DUE, batch.getOrigin()))
@@ -176,6 +184,11 @@ public final class BatchPool {
     updateBatch(pooled, () -> pooled.isOrdered = isOrdered);
     if (pooled.account != null && pooled.account.reason() == BatchQuotas.Reason.PROPOSED) {
       quotas.releaseCharge(pooled);
+    }
+    // The execution has checked it, or a certificate has made that unnecessary.
+    if (isOrdered && !pooled.isInCheck) {
+      signatureQueue.removeBatch(pooled);
+      markChecked(pooled);
     }
   }
 
@@ -206,6 +219,7 @@ public final class BatchPool {
         .toList()
         .forEach(this::removeBatch);
     acknowledgements.removeExpired();
+    window.finishLostBatches();
     acknowledgements.getDigests().stream().filter(this::isNeeded).forEach(onMissing);
   }
 
@@ -233,6 +247,14 @@ public final class BatchPool {
 
   Acknowledgements getAcknowledgements() {
     return acknowledgements;
+  }
+
+  SignatureQueue getSignatureQueue() {
+    return signatureQueue;
+  }
+
+  SubmissionWindow getWindow() {
+    return window;
   }
 
   CommittedBatches getCommitted() {
@@ -265,6 +287,7 @@ public final class BatchPool {
   private PooledBatch insertBatch(Batch batch, BatchQuotas.@Nullable Account account) {
     PooledBatch pooled = createPooledBatch(batch);
     pooled.account = account;
+    pooled.isChecked = batch.getSignatureChecks() != null;
     batches.put(batch.getDigest(), pooled);
     onHoldersChanged(batch.getDigest());
     return pooled;
@@ -274,6 +297,8 @@ public final class BatchPool {
     batches.remove(pooled.getDigest());
     getQueue(pooled).removeBatch(pooled);
     quotas.releaseCharge(pooled);
+    signatureQueue.removeBatch(pooled);
+    window.finishBatch(pooled.getDigest());
   }
 
   private void updateBatch(PooledBatch pooled, Runnable change) {
@@ -295,21 +320,39 @@ public final class BatchPool {
     long dueMillis = acknowledgements.getDueMillis(digest);
     if (dueMillis != pooled.dueMillis) {
       updateBatch(pooled, () -> pooled.dueMillis = dueMillis);
+      window.finishBatch(digest);
     }
     if (isEligible(digest)) {
       acknowledgeBatch(pooled);
     }
   }
 
+  /** The acknowledgement waits for the signature check, which slows the origin to that rate. */
   private void acknowledgeBatch(PooledBatch pooled) {
-    int ownBank = context.getPeers().getOwnBank();
-    if (!pooled.isAuthentic) {
-      pooled.isAuthentic = true;
-      pooled.expiryMillis = computeExpiryMillis();
-      if (ownBank >= 0) {
-        unannouncedBatches.add(pooled);
-        acknowledgements.addHolder(pooled.getDigest(), ownBank, pooled.expiryMillis);
+    boolean isNew = !pooled.isAuthentic;
+    pooled.isAuthentic = true;
+    if (!pooled.isChecked) {
+      signatureQueue.addBatch(pooled, acknowledgements.hasCorrectHolder(pooled.getDigest()));
+    } else if (isNew) {
+      announceBatch(pooled);
+    }
+  }
+
+  private void markChecked(PooledBatch pooled) {
+    if (!pooled.isChecked && pooled.equals(batches.get(pooled.getDigest()))) {
+      updateBatch(pooled, () -> pooled.isChecked = true);
+      if (pooled.isAuthentic) {
+        announceBatch(pooled);
       }
+    }
+  }
+
+  private void announceBatch(PooledBatch pooled) {
+    int ownBank = context.getPeers().getOwnBank();
+    pooled.expiryMillis = computeExpiryMillis();
+    if (ownBank >= 0) {
+      unannouncedBatches.add(pooled);
+      acknowledgements.addHolder(pooled.getDigest(), ownBank, pooled.expiryMillis);
     }
   }
 

@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.consensus.message.DisseminationMessage.BatchRequest;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.Priority;
+import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Batch;
@@ -30,6 +32,7 @@ public final class Dissemination {
 
   private final ReplicaContext context;
   private final BatchPool pool;
+  private final GatewayKeys keys;
   private final HolderFetcher<Digest> fetcher;
   private final BatchServer server;
 
@@ -40,7 +43,8 @@ public final class Dissemination {
   private boolean isCatchingUp;
   private @Nullable Digest lastSubmitted;
 
-  public Dissemination(ReplicaContext context, BatchPool pool) {
+  public Dissemination(ReplicaContext context, BatchPool pool, GatewayKeys keys) {
+    this.keys = keys;
     this.context = context;
     this.pool = pool;
     fetcher = new HolderFetcher<>(context, this::findSources, this::sendRequest);
@@ -59,11 +63,17 @@ public final class Dissemination {
         boolean isLastPending = lastSubmitted != null && pool.getBatch(lastSubmitted) != null;
         pooled.predecessor = isLastPending ? lastSubmitted : null;
         lastSubmitted = batch.getDigest();
+        pool.getWindow().addBatch(pooled);
       }
       pool.markFromOrigin(pooled);
       context.getPeers().broadcast(pooled.createMessage(false));
     }
     return pooled != null;
+  }
+
+  /** Returns how many more entries this replica should submit now. Any thread. */
+  public int getSubmissionCapacity() {
+    return pool.getWindow().getCapacity();
   }
 
   public void onBatch(Peer peer, Batch batch, @Nullable Digest predecessor) {
@@ -133,7 +143,8 @@ public final class Dissemination {
     pool.getBatches().stream()
         .filter(this::isOwn)
         .forEach(pooled -> context.getPeers().send(peer, pooled.createMessage(false)));
-    return createAcknowledgements(pool.getBatches());
+    return createAcknowledgements(
+        pool.getBatches().stream().filter(pooled -> pooled.isChecked).toList());
   }
 
   /** Fetches those batches of a proposal of {@code leader} that do not arrive soon. */
@@ -186,7 +197,12 @@ public final class Dissemination {
     }
     long backlogMillis = isChainReady ? computeBacklogMillis() : 0;
     context.setBacklogged(backlogMillis > 0);
-    return Math.min(fetcher.sendRequests(backlogMillis), server.sendBatches(leader));
+    long dueMillis = Math.min(fetcher.sendRequests(backlogMillis), server.sendBatches(leader));
+    // A replica that catches up executes certified blocks, which need no signature checks.
+    boolean isLeader = leader == context.getPeers().getOwnBank();
+    return isChainReady
+        ? Math.min(dueMillis, pool.getSignatureQueue().startTasks(keys, isLeader))
+        : dueMillis;
   }
 
   private @Nullable PooledBatch addFromOrigin(Batch batch, BatchQuotas.Reason reason) {
@@ -249,7 +265,13 @@ public final class Dissemination {
    * so it is sent again only once, and not on a link where the first copy may still wait.
    */
   private void resendOwnBatches() {
-    long beforeMillis = context.getTimeMillis() - context.getTimeouts().getResendMillis();
+    Timeouts timeouts = context.getTimeouts();
+    long beforeMillis =
+        context.getTimeMillis()
+            - Math.clamp(
+                2 * pool.getWindow().getDelayMillis(),
+                timeouts.getResendMillis(),
+                timeouts.getDeadlineMillis(0));
     List<Peer> idlePeers =
         context.getPeers().getReachablePeers().stream()
             .filter(
@@ -263,7 +285,9 @@ public final class Dissemination {
           && !pool.getAcknowledgements().hasCorrectHolder(pooled.getDigest())) {
         pooled.isResent = true;
         BatchMessage message = pooled.createMessage(false);
-        idlePeers.forEach(peer -> context.getPeers().send(peer, message));
+        idlePeers.stream()
+            .filter(peer -> !pooled.holders.contains(peer.getBank()))
+            .forEach(peer -> context.getPeers().send(peer, message));
       }
     }
   }

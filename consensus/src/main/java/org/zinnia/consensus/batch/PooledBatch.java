@@ -28,6 +28,12 @@ final class PooledBatch {
   /** Whether an executed block contains it. */
   boolean isOrdered;
 
+  /** Whether its signatures need no check any more before it is acknowledged and proposed. */
+  boolean isChecked;
+
+  /** Whether a task is checking its signatures. */
+  boolean isInCheck;
+
   boolean isResent;
 
   /** The batch that its origin formed before it, or null if that is committed or was not named. */

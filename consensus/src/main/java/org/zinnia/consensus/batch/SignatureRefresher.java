@@ -16,7 +16,9 @@ import org.zinnia.protocol.hash.Digest;
  * checked on arrival, so the core thread must not do it.
  */
 public final class SignatureRefresher {
-  /** A host without worker threads leaves up to this many arrived entries to the execution. */
+  /**
+   * Up to this many entries of stored blocks, which have no verdicts, are left to the execution.
+   */
   private static final int MAXIMUM_UNCHECKED_COUNT = 1_024;
 
   /** More than one block has. */
@@ -24,12 +26,14 @@ public final class SignatureRefresher {
 
   private final Environment environment;
   private final GatewayKeys keys;
+  private final BatchPool pool;
   private final Set<Digest> activeDigests = new HashSet<>();
 
   /** By digest, because each read of a stored block can give new instances of its batches. */
   private final Map<Digest, Batch.SignatureChecks> results = new BoundedMap<>(RESULT_CAPACITY);
 
-  public SignatureRefresher(Environment environment, GatewayKeys keys) {
+  public SignatureRefresher(Environment environment, GatewayKeys keys, BatchPool pool) {
+    this.pool = pool;
     this.environment = environment;
     this.keys = keys;
   }
@@ -41,7 +45,7 @@ public final class SignatureRefresher {
     /** Returns false while the batch is being verified. */
     public boolean pollVerdicts(Batch batch) {
       Digest digest = batch.getDigest();
-      if (activeDigests.contains(digest)) {
+      if (expediteCheck(batch) || activeDigests.contains(digest)) {
         return false;
       }
       if (batch.getSignatureChecks() == null && results.containsKey(digest)) {
@@ -73,6 +77,14 @@ public final class SignatureRefresher {
 
   /** Returns false while any of a block's batches is being verified. */
   public boolean pollVerdicts(List<Batch> batches) {
+    // This is polled after every event, and the search for stale verdicts reads every entry.
+    boolean isWaiting = false;
+    for (Batch batch : batches) {
+      isWaiting |= expediteCheck(batch);
+    }
+    if (isWaiting) {
+      return false;
+    }
     BlockCheck check = startCheck();
     boolean isComplete = true;
     for (Batch batch : batches) {
@@ -82,5 +94,19 @@ public final class SignatureRefresher {
       results.clear();
     }
     return isComplete;
+  }
+
+  /**
+   * Returns whether the batch is in the pool's queue, where it now has precedence. A check there
+   * would not reach another instance of it.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean expediteCheck(Batch batch) {
+    PooledBatch pooled = pool.findUncommittedBatch(batch.getDigest());
+    boolean isUnchecked = pooled != null && !pooled.isChecked && pooled.batch == batch;
+    if (pooled != null && isUnchecked) {
+      pool.getSignatureQueue().addProposedBatch(pooled);
+    }
+    return isUnchecked;
   }
 }

@@ -91,7 +91,8 @@ public final class MainChain implements InstanceChain {
     startId = context.getHistory().getStartHeader(context.getEpoch()).computeId();
     checkpointFilter = new CheckpointFilter(context.getConfig().checkpointIntervalMillis());
     refresher =
-        new SignatureRefresher(context.getEnvironment(), executor.getLedger().getGatewayKeys());
+        new SignatureRefresher(
+            context.getEnvironment(), executor.getLedger().getGatewayKeys(), pool);
     selector = new BatchSelector(context, pool, refresher);
     replayWait = new ReplayWait(context);
     lastCheckpointMillis = context.getTimeMillis();

@@ -116,6 +116,19 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
     return Math.ceilDiv(unitMillis, 15);
   }
 
+  /** How long an arrived batch may wait, so that one task checks the signatures of several. */
+  public long getSignatureDelayMillis() {
+    return minimumUnitMillis / 30;
+  }
+
+  /**
+   * How long a batch may wait in queues before its origin slows down. Faulty seats can withhold
+   * their acknowledgements, so it covers the most distant correct seat and its next heartbeat.
+   */
+  public long getTargetQueueMillis() {
+    return unitMillis + 2 * getHeartbeatMillis();
+  }
+
   /** The time after which further holders are asked: the round trip within a region. */
   public long getFetchStepMillis() {
     return 2 * getFetchDelayMillis();

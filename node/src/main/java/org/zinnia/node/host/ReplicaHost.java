@@ -61,6 +61,9 @@ public interface ReplicaHost {
 
   GatewayKeys getGatewayKeys();
 
+  /** See {@link Replica#getSubmissionCapacity}. */
+  int getSubmissionCapacity();
+
   /** Returns whether free space is below {@code minimum_free_bytes}; writes are then refused. */
   boolean isDiskLow();
 

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -15,7 +16,9 @@ import org.zinnia.io.NettyTransport;
  * The threads of one node; journal/threading.md gives the reasons.
  *
  * @param coreLoop runs the replica
- * @param ioGroup runs sockets, TLS, decoding and the signature checks of batches
+ * @param ioGroup runs sockets, encryption and decoding
+ * @param signatureExecutor checks the signatures of batches
+ * @param signatureTaskLimit the tasks that keep {@code signatureExecutor} busy
  * @param syncExecutor runs fsync, and closes the storage after the last one
  * @param backgroundExecutor runs state hashing and disk reads
  * @param maintenanceExecutor builds verifier tables, watches the free disk space and archives
@@ -23,11 +26,19 @@ import org.zinnia.io.NettyTransport;
 public record NodeThreads(
     EventLoop coreLoop,
     EventLoopGroup ioGroup,
+    Executor signatureExecutor,
+    int signatureTaskLimit,
     ExecutorService syncExecutor,
     ExecutorService backgroundExecutor,
     ScheduledExecutorService maintenanceExecutor) {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
   private static final Duration MAXIMUM_POLL_DEFERRAL = Duration.ofMillis(3);
+
+  /** The queued tasks outlast the execution of a full block, during which the core adds none. */
+  private static final int SIGNATURE_TASKS_PER_WORKER = 4;
+
+  /** Sockets take a fraction of the time that signatures take, and each loop adds wake-ups. */
+  private static final int WORKERS_PER_SOCKET_LOOP = 3;
 
   public static NodeThreads create(int workerCount) {
     EventLoopGroup coreGroup =
@@ -38,7 +49,14 @@ public record NodeThreads(
         coreGroup.next(),
         workerCount == 0
             ? coreGroup
-            : NettyTransport.createEventLoops("zinnia-worker", workerCount),
+            : NettyTransport.createEventLoops(
+                "zinnia-peer", Math.ceilDiv(workerCount, WORKERS_PER_SOCKET_LOOP)),
+        // A scheduled task waits for the next poll, where an executed one would starve the sockets.
+        workerCount == 0
+            ? task -> coreGroup.schedule(task, 0, TimeUnit.NANOSECONDS)
+            : Executors.newFixedThreadPool(
+                workerCount, new DefaultThreadFactory("zinnia-worker", true)),
+        Math.max(1, SIGNATURE_TASKS_PER_WORKER * workerCount),
         Executors.newSingleThreadExecutor(
             new DefaultThreadFactory("zinnia-sync", true, Thread.MAX_PRIORITY)),
         Executors.newFixedThreadPool(
@@ -68,6 +86,9 @@ public record NodeThreads(
         .parent()
         .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .awaitUninterruptibly();
+    if (signatureExecutor instanceof ExecutorService workers) {
+      workers.close();
+    }
     maintenanceExecutor.close();
     backgroundExecutor.close();
     syncExecutor.close();

@@ -1,14 +1,11 @@
 package org.zinnia.node.runner;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.context.BoundedMap;
@@ -24,11 +21,9 @@ import org.zinnia.node.hook.PeerAccess;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.transport.PeerTransport;
 import org.zinnia.transport.api.FrameDecoder;
 import org.zinnia.transport.api.Lane;
@@ -39,7 +34,7 @@ import org.zinnia.transport.api.TransportSetup;
 
 /** Joins the peer transport to the replica, with the hooks in between. Core thread only. */
 public final class PeerLink implements TransportListener<Message>, PeerAccess, ReplicaListener {
-  private static final int CHECKED_DIGEST_COUNT = 16_384;
+
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
   private static final ThrottledLog SEND_LOG = new ThrottledLog(PeerLink.class);
 
@@ -50,10 +45,6 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
 
   private final ReplicaRunner runner;
   private final NodeHooks hooks;
-  private final SignatureCheckBudget signatureBudget = new SignatureCheckBudget();
-  private final Set<Digest> checkedDigests =
-      Collections.synchronizedSet(BoundedMap.createSet(CHECKED_DIGEST_COUNT));
-  private final DeferredSignatureChecks deferredChecks;
   private final ByteWriter writer = new ByteWriter(64 << 10);
   private final Map<PublicKey, IntervalTimer> disconnectTimers =
       new BoundedMap<>(Ids.MAXIMUM_BANK_COUNT);
@@ -66,9 +57,6 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
     this.runner = runner;
     this.hooks = hooks;
     history = genesisHistory;
-    deferredChecks =
-        new DeferredSignatureChecks(
-            runner.getCoreLoop(), batches -> runner.getGatewayKeys().checkSignatures(batches));
     NodeConfig config = runner.getConfig();
     transport =
         new PeerTransport(
@@ -132,7 +120,14 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
 
   @Override
   public FrameDecoder<Message> createDecoder() {
-    return new MessageDecoder(signatureBudget, checkedDigests, this::checkSignatures);
+    return (_, frame) -> {
+      Message message = MessageCodec.decodeMessage(frame);
+      if (message instanceof DisseminationMessage.BatchMessage batchMessage) {
+        // The batch keeps its digest, so the core thread does not hash it.
+        batchMessage.batch().getDigest();
+      }
+      return message;
+    };
   }
 
   @Override
@@ -174,9 +169,7 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
     runner.handleEvent(
         replica -> {
           Message intercepted = hooks.interceptor().interceptInbound(peer, message);
-          if (intercepted instanceof DisseminationMessage.BatchMessage batchMessage) {
-            deliverBatch(replica, peer, batchMessage);
-          } else if (intercepted != null) {
+          if (intercepted != null) {
             replica.onMessage(peer, intercepted);
           }
         });
@@ -197,29 +190,10 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
     }
   }
 
-  private void deliverBatch(
-      Replica replica, PublicKey peer, DisseminationMessage.BatchMessage message) {
-    Batch batch = message.batch();
-
-    replica.onMessage(peer, message);
-    // A copy is not checked again, and faulty origins can make correct peers send many.
-    if (!replica.isBatchKnown(batch.getDigest())) {
-      signatureBudget.chargeDiscardedEntries(peer, batch.getEntryCount(), System.nanoTime());
-    }
-  }
-
   @Override
   public boolean isReadingPaused(PublicKey peer) {
     return runner.isThrottled(peer)
         || (!hooks.readsQuarantinedPeers() && runner.isQuarantined(peer));
-  }
-
-  private void checkSignatures(List<Batch> batches) {
-    if (runner.getCoreLoop().inEventLoop()) {
-      deferredChecks.addBatches(batches);
-    } else {
-      runner.getGatewayKeys().checkSignatures(batches);
-    }
   }
 
   @Override

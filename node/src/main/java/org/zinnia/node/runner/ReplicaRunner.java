@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +49,8 @@ public final class ReplicaRunner implements ReplicaHost {
       FileChainStore store,
       GatewayKeys gatewayKeys,
       Predicate<PublicKey> quarantine,
-      Predicate<PublicKey> throttling) {}
+      Predicate<PublicKey> throttling,
+      IntSupplier submissionCapacity) {}
 
   public final PeerLink link;
   public final DiskMonitor diskMonitor;
@@ -149,6 +151,11 @@ public final class ReplicaRunner implements ReplicaHost {
   }
 
   @Override
+  public int getSubmissionCapacity() {
+    return Objects.requireNonNull(loaded).submissionCapacity.getAsInt();
+  }
+
+  @Override
   public GatewayKeys getGatewayKeys() {
     return Objects.requireNonNull(loaded).gatewayKeys;
   }
@@ -213,7 +220,8 @@ public final class ReplicaRunner implements ReplicaHost {
             storage.chainStore(),
             replica.getGatewayKeys(),
             replica::isQuarantined,
-            replica::isThrottled);
+            replica::isThrottled,
+            replica::getSubmissionCapacity);
     loadMillis = MonotonicClock.getMillis();
     events.refreshStatus(replica.getStatus());
     events.onHeadChanged(replica.getHead());

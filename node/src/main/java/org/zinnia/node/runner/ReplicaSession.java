@@ -18,6 +18,7 @@ import org.zinnia.consensus.message.Priority;
 import org.zinnia.io.DeadlineTimer;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
 
@@ -137,6 +138,22 @@ final class ReplicaSession implements Environment {
           T result = work.get();
           return () -> onResult.accept(result);
         });
+  }
+
+  @Override
+  public void runSignatureTask(
+      List<Batch> batches, Consumer<List<Batch>> check, Runnable onFinished) {
+    runElsewhere(
+        threads.signatureExecutor(),
+        () -> {
+          check.accept(batches);
+          return onFinished;
+        });
+  }
+
+  @Override
+  public int getSignatureTaskLimit() {
+    return threads.signatureTaskLimit();
   }
 
   /** {@code work} returns its continuation, which runs on the core thread. */

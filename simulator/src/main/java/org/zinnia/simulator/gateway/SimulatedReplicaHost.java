@@ -50,6 +50,11 @@ record SimulatedReplicaHost(Host host) implements ReplicaHost {
   }
 
   @Override
+  public int getSubmissionCapacity() {
+    return host.getReplica().getSubmissionCapacity();
+  }
+
+  @Override
   public GatewayKeys getGatewayKeys() {
     return host.getReplica().getGatewayKeys();
   }

@@ -34,6 +34,8 @@ public final class Host {
   private @Nullable ReplicaProcess process;
   private @Nullable Long wallClockOffsetMillis;
   private long queuedBytes;
+  private int signaturesPerSecond = Integer.MAX_VALUE;
+  private long signatureCheckCount;
 
   Host(
       Cluster cluster,
@@ -227,6 +229,21 @@ public final class Host {
   /** Makes every lane of this host's links report a backlog, without delaying any message. */
   public void setQueuedBytes(long byteCount) {
     queuedBytes = byteCount;
+  }
+
+  /** Limits the rate at which this host checks the entries of arrived batches. */
+  public void setSignaturesPerSecond(int rate) {
+    signaturesPerSecond = rate;
+  }
+
+  public long getSignatureCheckCount() {
+    return signatureCheckCount;
+  }
+
+  /** Returns the duration of the checks in milliseconds. */
+  long chargeSignatureChecks(int entryCount) {
+    signatureCheckCount += entryCount;
+    return Math.round(1_000.0 * entryCount / signaturesPerSecond);
   }
 
   long getQueuedBytes() {

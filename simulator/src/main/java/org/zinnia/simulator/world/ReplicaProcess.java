@@ -16,7 +16,6 @@ import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
-import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.Priority;
 import org.zinnia.history.branch.BranchRegistry;
@@ -146,9 +145,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
         () -> {
           if ((adversary == null || adversary.acceptInbound(peer, message))
               && !replica.isQuarantined(peer)) {
-            if (message instanceof DisseminationMessage.BatchMessage(Batch batch, _, _)) {
-              replica.getGatewayKeys().checkSignatures(batch);
-            }
+
             replica.onMessage(peer, message);
           }
         });
@@ -212,6 +209,17 @@ final class ReplicaProcess implements Environment, ReplicaListener {
         () -> {
           host.getDisk().completeSync();
           onDurable.run();
+        });
+  }
+
+  @Override
+  public void runSignatureTask(
+      List<Batch> batches, Consumer<List<Batch>> check, Runnable onFinished) {
+    scheduleEvent(
+        host.chargeSignatureChecks(batches.stream().mapToInt(Batch::getEntryCount).sum()),
+        () -> {
+          check.accept(batches);
+          onFinished.run();
         });
   }
 

@@ -246,7 +246,9 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   private void startInterval(int epoch, long nowMillis) {
-    pending.startInterval(holdsEntries ? 0 : backlog.takeBatchLimit(), backlog.isActive());
+    pending.startInterval(
+        holdsEntries ? 0 : Math.min(backlog.takeBatchLimit(), batcher.getCapacity()),
+        backlog.isActive());
     batcher.addQueuedEntries(epoch, nowMillis);
   }
 

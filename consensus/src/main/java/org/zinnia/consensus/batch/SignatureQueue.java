@@ -1,0 +1,161 @@
+package org.zinnia.consensus.batch;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.ledger.signature.GatewayKeys;
+import org.zinnia.protocol.entry.Batch;
+
+/**
+ * The held batches whose signatures are not checked yet. A replica that is short of CPU has its
+ * backlog here, where it delays no message, no batch seems to be missing, and a batch that commits
+ * meanwhile is never checked. Origins get equal shares of the checks.
+ */
+final class SignatureQueue {
+  /** A task takes a few milliseconds, for which a host with one thread reads no message. */
+  private static final int TASK_ENTRY_COUNT = 1_024;
+
+  /** Fewer entries wait for more, because each task wakes threads and evicts their caches. */
+  private static final int MINIMUM_TASK_ENTRY_COUNT = 512;
+
+  private static final class Origin {
+    /**
+     * A correct replica has acknowledged these, so a faulty origin's others must not delay them.
+     */
+    final SequencedSet<PooledBatch> acknowledged = new LinkedHashSet<>();
+
+    final SequencedSet<PooledBatch> others = new LinkedHashSet<>();
+    long virtualTime;
+
+    boolean isEmpty() {
+      return acknowledged.isEmpty() && others.isEmpty();
+    }
+  }
+
+  private final ReplicaContext context;
+  private final Consumer<PooledBatch> onChecked;
+  private final SequencedSet<PooledBatch> proposed = new LinkedHashSet<>();
+  private final Map<Integer, Origin> origins = new TreeMap<>();
+  private long virtualTime;
+  private int entryCount;
+  private int taskCount;
+  private long deadlineMillis = Long.MAX_VALUE;
+
+  /** {@code onChecked} also sees a batch that has left the pool during its check. */
+  SignatureQueue(ReplicaContext context, Consumer<PooledBatch> onChecked) {
+    this.context = context;
+    this.onChecked = onChecked;
+  }
+
+  /** Queues a batch, or raises its priority if it now {@code hasCorrectHolder}. */
+  void addBatch(PooledBatch pooled, boolean hasCorrectHolder) {
+    Origin origin = getOrigin(pooled);
+    if (pooled.isInCheck || proposed.contains(pooled) || origin.acknowledged.contains(pooled)) {
+      return;
+    }
+    if (origin.isEmpty()) {
+      origin.virtualTime = Math.max(origin.virtualTime, virtualTime);
+    }
+    if (!origin.others.contains(pooled)) {
+      entryCount += pooled.batch.getEntryCount();
+    }
+    if (hasCorrectHolder) {
+      origin.others.remove(pooled);
+    }
+    (hasCorrectHolder ? origin.acknowledged : origin.others).add(pooled);
+    long delayMillis = hasCorrectHolder ? 0 : context.getTimeouts().getSignatureDelayMillis();
+    deadlineMillis = Math.min(deadlineMillis, context.getTimeMillis() + delayMillis);
+  }
+
+  /** Gives precedence to a batch for which a block waits. */
+  void addProposedBatch(PooledBatch pooled) {
+    if (!pooled.isInCheck && !proposed.contains(pooled)) {
+      removeBatch(pooled);
+      proposed.add(pooled);
+      entryCount += pooled.batch.getEntryCount();
+      deadlineMillis = Long.MIN_VALUE;
+    }
+  }
+
+  void removeBatch(PooledBatch pooled) {
+    Origin origin = getOrigin(pooled);
+    boolean wasQueued =
+        proposed.remove(pooled)
+            || origin.acknowledged.remove(pooled)
+            || origin.others.remove(pooled);
+    entryCount -= wasQueued ? pooled.batch.getEntryCount() : 0;
+    deadlineMillis = entryCount == 0 ? Long.MAX_VALUE : deadlineMillis;
+  }
+
+  /**
+   * Starts the tasks that are due, and returns when the next is.
+   *
+   * @param isLeader a leader proposes only checked batches, so it does not wait for more
+   */
+  long startTasks(GatewayKeys keys, boolean isLeader) {
+    while (entryCount > 0 && taskCount < context.getEnvironment().getSignatureTaskLimit()) {
+      if (!isLeader
+          && entryCount < MINIMUM_TASK_ENTRY_COUNT
+          && context.getTimeMillis() < deadlineMillis) {
+        return deadlineMillis;
+      }
+      startTask(keys);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  void clear() {
+    proposed.clear();
+    origins.clear();
+    entryCount = 0;
+    deadlineMillis = Long.MAX_VALUE;
+  }
+
+  private void startTask(GatewayKeys keys) {
+    List<PooledBatch> selected = new ArrayList<>();
+    for (int count = 0; count < TASK_ENTRY_COUNT && entryCount > 0; ) {
+      PooledBatch pooled = proposed.isEmpty() ? selectFairBatch() : proposed.getFirst();
+      removeBatch(pooled);
+      pooled.isInCheck = true;
+      selected.add(pooled);
+      count += pooled.batch.getEntryCount();
+    }
+    List<Batch> batches = selected.stream().map(pooled -> pooled.batch).toList();
+    taskCount++;
+    context
+        .getEnvironment()
+        .runSignatureTask(
+            batches,
+            keys::checkSignatures,
+            () -> {
+              taskCount--;
+              for (PooledBatch pooled : selected) {
+                pooled.isInCheck = false;
+                onChecked.accept(pooled);
+              }
+            });
+  }
+
+  private PooledBatch selectFairBatch() {
+    Origin origin =
+        origins.values().stream()
+            .filter(candidate -> !candidate.isEmpty())
+            .min(Comparator.comparingLong(candidate -> candidate.virtualTime))
+            .orElseThrow();
+    PooledBatch pooled =
+        (origin.acknowledged.isEmpty() ? origin.others : origin.acknowledged).getFirst();
+    virtualTime = origin.virtualTime;
+    origin.virtualTime += BatchWeight.of(pooled.batch);
+    return pooled;
+  }
+
+  private Origin getOrigin(PooledBatch pooled) {
+    return origins.computeIfAbsent(pooled.batch.getOrigin(), _ -> new Origin());
+  }
+}

@@ -1,0 +1,91 @@
+package org.zinnia.consensus.batch;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * Congestion control for this replica's own batches: limits the entries that a quorum has not yet
+ * acknowledged, so that the queues on links and before signature checks stay about one unit long.
+ * Neither a leader nor the faulty seats can delay a quorum's acknowledgements, so they cannot
+ * shrink the window. journal/overload.md has the reasons.
+ */
+final class SubmissionWindow {
+  /** Added in each round trip. It is the least window, and evens out the origins' shares. */
+  private static final int INCREMENT_ENTRY_COUNT = 32;
+
+  /** {@code totalEntryCount} were in flight once this batch was. */
+  private record Flight(long startMillis, int entryCount, int totalEntryCount) {}
+
+  private final ReplicaContext context;
+  private final SequencedMap<Digest, Flight> flights = new LinkedHashMap<>();
+  private int limit = BatchWeight.ORIGIN_SHARE;
+  private int inFlightCount;
+  private long delayMillis;
+  private volatile int capacity = limit;
+
+  SubmissionWindow(ReplicaContext context) {
+    this.context = context;
+  }
+
+  /** Returns how many more entries fit. Any thread. */
+  int getCapacity() {
+    return capacity;
+  }
+
+  /** Returns the time from the submission of the last finished batch to its acknowledgement. */
+  long getDelayMillis() {
+    return delayMillis;
+  }
+
+  void addBatch(PooledBatch pooled) {
+    if (!flights.containsKey(pooled.getDigest())) {
+      int entryCount = pooled.batch.getEntryCount();
+      setInFlightCount(inFlightCount + entryCount);
+      flights.put(
+          pooled.getDigest(), new Flight(context.getTimeMillis(), entryCount, inFlightCount));
+    }
+  }
+
+  /** Call this when any batch becomes due, commits or expires. */
+  void finishBatch(Digest digest) {
+    Flight flight = flights.remove(digest);
+    if (flight != null) {
+      delayMillis = context.getTimeMillis() - flight.startMillis;
+      updateLimit(flight.totalEntryCount);
+      setInFlightCount(inFlightCount - flight.entryCount);
+    }
+  }
+
+  /** A batch that too few replicas received must not hold the window until it expires. */
+  void finishLostBatches() {
+    long beforeMillis = context.getTimeMillis() - 2 * context.getTimeouts().getDeadlineMillis(0);
+    while (!flights.isEmpty() && flights.firstEntry().getValue().startMillis < beforeMillis) {
+      finishBatch(flights.firstEntry().getKey());
+    }
+  }
+
+  /** Keeps the limit, which the backlog of an epoch change needs at once. */
+  void clear() {
+    flights.clear();
+    setInFlightCount(0);
+  }
+
+  /**
+   * By Little's law, the entries in flight at the target delay. One sample at most halves or
+   * doubles them, and a timely one never lowers a limit that is not in use.
+   */
+  private void updateLimit(int totalEntryCount) {
+    long targetMillis =
+        context.getRoundTrips().getQuorumMillis() + context.getTimeouts().getTargetQueueMillis();
+    double factor = Math.clamp((double) targetMillis / Math.max(1, delayMillis), 0.5, 2);
+    int estimate = (int) (factor * totalEntryCount) + INCREMENT_ENTRY_COUNT;
+    limit = delayMillis > targetMillis ? estimate : Math.max(limit, estimate);
+  }
+
+  private void setInFlightCount(int count) {
+    inFlightCount = count;
+    capacity = Math.max(0, limit - count);
+  }
+}

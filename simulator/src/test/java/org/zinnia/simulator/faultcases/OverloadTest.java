@@ -1,0 +1,129 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.simulator.adversary.Forgery;
+import org.zinnia.simulator.world.Host;
+
+/** Origins have more entries than the replicas can check, and submit what their window allows. */
+class OverloadTest {
+  private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
+  private static final int SIGNATURES_PER_SECOND = 6_000;
+  private static final int INTERVAL_MILLIS = 40;
+
+  private final ScriptedCluster script =
+      new ScriptedCluster(
+          ScriptedCluster.createOptions(7, BankSet.EMPTY).withConfig(ReplicaConfig.DEFAULT));
+  private final Map<Integer, Integer> submittedCounts = new HashMap<>();
+  private final List<String> wastedMessages = new ArrayList<>();
+  private int nonce;
+
+  @Test
+  void commitsAtTheRateOfTheChecksWithoutCopiesOrTimeouts() {
+    startCluster();
+    runLoad(5_000, 3 * SIGNATURES_PER_SECOND, LEADERS);
+    recordWastedMessages();
+    submittedCounts.clear();
+
+    runLoad(10_000, 3 * SIGNATURES_PER_SECOND, LEADERS);
+
+    // A replica does not queue its own seventh of the entries.
+    int capacity = 10 * SIGNATURES_PER_SECOND * 7 / 6;
+    assertThat(submittedCounts.values().stream().mapToInt(Integer::intValue).sum())
+        .isBetween(capacity * 9 / 10, capacity * 11 / 10);
+    assertThat(submittedCounts.values()).allMatch(count -> count > capacity / 7 / 2);
+    assertThat(wastedMessages).isEmpty();
+    assertBacklogClearsWithin(1_500);
+  }
+
+  @Test
+  void slowReplicaSkipsTheChecksOfCommittedBatches() {
+    startCluster();
+    Host slow = script.getHost(LEADERS[6]);
+    slow.setSignaturesPerSecond(SIGNATURES_PER_SECOND / 10);
+    recordWastedMessages();
+
+    runLoad(10_000, SIGNATURES_PER_SECOND / 2, LEADERS[1], LEADERS[2]);
+
+    assertThat(submittedCounts.values()).containsOnly(10 * SIGNATURES_PER_SECOND / 4);
+    assertThat(slow.getSignatureCheckCount()).isLessThan(2 * SIGNATURES_PER_SECOND);
+    assertThat(wastedMessages).isEmpty();
+    assertThat(script.getHeight(LEADERS[6])).isGreaterThan(script.getHeight(LEADERS[0]) - 32);
+  }
+
+  @Test
+  void originThatIgnoresItsWindowDoesNotSlowAnother() {
+    startCluster();
+    for (int index = 0; index < 32; index++) {
+      script.injectMessage(
+          LEADERS[6],
+          script.getBanks().subtract(BankSet.of(LEADERS[6])),
+          new BatchMessage(Forgery.createJunkBatch(0, LEADERS[6], 256, nonce++)));
+    }
+
+    runLoad(3_000, 500, LEADERS[1]);
+
+    assertThat(submittedCounts).containsEntry(LEADERS[1], 1_500);
+    assertThat(script.getHost(LEADERS[1]).getReplica().getSubmissionCapacity())
+        .isGreaterThan(4_096);
+    assertThat(script.getHost(LEADERS[0]).getSignatureCheckCount()).isGreaterThan(32 * 256);
+  }
+
+  private void startCluster() {
+    script.simulation.runUntilCommitted(3);
+    script
+        .cluster
+        .getHonestHosts()
+        .forEach(host -> host.setSignaturesPerSecond(SIGNATURES_PER_SECOND));
+  }
+
+  private void recordWastedMessages() {
+    script.dropMessages(
+        (_, _, message) -> {
+          if (message instanceof BatchMessage(_, boolean isRequested, _) && isRequested
+              || message instanceof SyncMessage.BlockRequest
+              || message instanceof OrderingMessage.Timeout) {
+            wastedMessages.add(message.getClass().getSimpleName());
+          }
+          return false;
+        });
+  }
+
+  private void runLoad(int durationMillis, int entriesPerSecond, int... origins) {
+    int offeredCount = entriesPerSecond * INTERVAL_MILLIS / 1_000 / origins.length;
+    for (int step = 0; step < durationMillis / INTERVAL_MILLIS; step++) {
+      for (int origin : origins) {
+        Host host = script.getHost(origin);
+        int count = Math.min(offeredCount, host.getReplica().getSubmissionCapacity());
+        if (count > 0) {
+          Batch batch = Forgery.createJunkBatch(0, origin, count, nonce++);
+          host.getReplica().getGatewayKeys().checkSignatures(batch);
+          host.callReplica(replica -> assertThat(replica.submitBatch(batch)).isTrue());
+          submittedCounts.merge(origin, count, Integer::sum);
+        }
+      }
+      script.simulation.runFor(INTERVAL_MILLIS);
+    }
+  }
+
+  private void assertBacklogClearsWithin(long durationMillis) {
+    EntryContent content = new EntryContent(Ids.createAdminId(0), 0, new Operation.Cancel());
+    long startMillis = script.simulation.getTimeMillis();
+    Entries.saveEntry(script, LEADERS[1], content);
+    assertThat(script.simulation.getTimeMillis() - startMillis).isLessThan(durationMillis);
+  }
+}
