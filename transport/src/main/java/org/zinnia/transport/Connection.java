@@ -56,6 +56,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private final List<Inbox> inboxes;
   private volatile LinkStatistics statistics = LinkStatistics.INITIAL;
   private volatile LinkLoad load = LinkLoad.NORMAL;
+  private volatile long bufferedBytes;
+  private volatile double requestedDataRate = Double.POSITIVE_INFINITY;
 
   /** Null until the core thread has admitted the peer. */
   private @Nullable ScheduledFuture<?> ticker;
@@ -115,6 +117,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     return load;
   }
 
+  /** Any thread. */
+  long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
+  /** Any thread. */
+  void setRequestedDataRate(double bytesPerSecond) {
+    requestedDataRate = bytesPerSecond;
+  }
+
   void addMessage(Lane lane, byte[] message) {
     backlog.recordAddedBytes(lane, message.length);
     if (link.addMessage(lane, message)) {
@@ -143,7 +155,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     long nowMicros = MonotonicClock.getMicros();
+    link.setRequestedDataRate(requestedDataRate);
     long deadlineMicros = link.sendPackets(nowMicros);
+    bufferedBytes = link.computeBufferedBytes();
     backlog.publishProgress(link);
     LinkLoad newLoad = link.getLoad(nowMicros);
     if (newLoad != load) {

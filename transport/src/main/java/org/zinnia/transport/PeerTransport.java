@@ -25,6 +25,7 @@ import org.zinnia.transport.api.TransportCounters;
 import org.zinnia.transport.api.TransportListener;
 import org.zinnia.transport.api.TransportSetup;
 import org.zinnia.transport.api.TransportStatus;
+import org.zinnia.transport.datagram.UplinkLimit;
 import org.zinnia.transport.tcp.HandshakeListener;
 import org.zinnia.transport.tcp.PeerSockets;
 
@@ -48,6 +49,7 @@ public final class PeerTransport implements TransportStatus {
   private final TransportListener<?> listener;
   private final PublicKey localKey;
   private final PeerSockets sockets;
+  private final SharedLimits limits;
   private final Map<EventExecutor, FrameSender> senders = new HashMap<>();
   private final Map<EventExecutor, FrameReceiver<?>> receivers = new HashMap<>();
   private final Map<PublicKey, Connection> connections = new ConcurrentHashMap<>();
@@ -68,6 +70,7 @@ public final class PeerTransport implements TransportStatus {
       receivers.put(loop, new FrameReceiver<>((EventLoop) loop, setup, listener, this::isCurrent));
     }
     sockets = new PeerSockets(setup, new Admission());
+    limits = new SharedLimits(setup.maximumBufferedBytes());
   }
 
   /** Blocks until the port is bound, so it must not run on an event loop. */
@@ -76,6 +79,13 @@ public final class PeerTransport implements TransportStatus {
     setup
         .coreLoop()
         .scheduleWithFixedDelay(this::dialPeers, 0, DIAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    setup
+        .coreLoop()
+        .scheduleWithFixedDelay(
+            () -> limits.enforceLimits(connections.values(), directory, this::removeConnection),
+            0,
+            UplinkLimit.UPDATE_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** A disabled transport has no connections, so its peers treat this node as down at once. */

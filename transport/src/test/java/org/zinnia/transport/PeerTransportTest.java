@@ -143,6 +143,27 @@ class PeerTransportTest {
   }
 
   @Test
+  void closesOnlyThePeerThatHoldsMostWhenTheBuffersAreFull() throws IOException {
+    var receiver = startMember(0, 0);
+    var small = startMember(1, 0);
+    var large = startMember(2, 0);
+    for (TestEndpoint sender : List.of(small, large)) {
+      receiver.waitForDatagramPath(sender);
+      receiver.pausedPeers.add(sender.key);
+    }
+    List<ByteBuffer> messages = Collections.nCopies(15, createRandomMessage(1 << 20));
+
+    small.sendMessages(receiver, Lane.BULK, messages);
+    large.sendMessages(receiver, Lane.BULK, messages);
+    large.sendMessages(receiver, Lane.REQUIRED, messages);
+
+    waitUntil("disconnection", () -> large.counters.disconnections.sum() > 0);
+    receiver.pausedPeers.remove(small.key);
+    assertThat(receiver.takeMessages(15)).isEqualTo(messages);
+    assertThat(small.counters.disconnections.sum()).isZero();
+  }
+
+  @Test
   void servesAQuietPeerBeforeTheBacklogOfAFloodingPeer() throws IOException {
     var receiver = startMember(0, 0);
     var flooder = startMember(1, 0);

@@ -40,6 +40,8 @@ import org.zinnia.transport.api.TransportSetup;
 final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
+  private static final int MAXIMUM_BUFFERED_BYTES = 40 << 20;
+
   record Received(PublicKey peer, ByteBuffer message) {}
 
   final PublicKey key;
@@ -76,6 +78,7 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
                 statement,
                 "",
                 5_000,
+                MAXIMUM_BUFFERED_BYTES,
                 this,
                 coreGroup.next(),
                 ioGroup,

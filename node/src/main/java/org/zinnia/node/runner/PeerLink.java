@@ -41,6 +41,9 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
   /** Limits the handshakes that a continuing flood causes. */
   private static final long DISCONNECT_INTERVAL_MILLIS = 2_000;
 
+  /** Ten faulty banks and a correct one get 46 MiB each, which is more than a catch-up holds. */
+  private static final long MAXIMUM_BUFFERED_BYTES = 512 << 20;
+
   public final PeerTransport transport;
 
   private final ReplicaRunner runner;
@@ -66,6 +69,7 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
                 keys.memberStatement(),
                 config.congestionControl(),
                 config.peerTimeoutMillis(),
+                Math.min(MAXIMUM_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4),
                 hooks.socketHook(),
                 runner.getCoreLoop(),
                 runner.getIoGroup(),

@@ -27,4 +27,9 @@ public enum Lane {
     this.limitBytes = limitBytes;
     this.deliveryLimit = deliveryLimit;
   }
+
+  /** Returns whether the receiver decides how much the lane carries. */
+  public boolean isRequested() {
+    return this == REQUIRED || this == BULK;
+  }
 }

@@ -13,6 +13,7 @@ import org.zinnia.protocol.hash.Digest;
  * @param memberStatement shown to peers that do not know {@code transportKey}, or null
  * @param congestionControl the name of a Linux TCP algorithm, or empty for the host's default
  * @param timeoutMillis how long a connection may be silent before it is closed
+ * @param maximumBufferedBytes the limit on the messages that all connections hold
  */
 public record TransportSetup(
     Digest chainId,
@@ -20,6 +21,7 @@ public record TransportSetup(
     @Nullable MemberDocument memberStatement,
     String congestionControl,
     long timeoutMillis,
+    long maximumBufferedBytes,
     SocketHook socketHook,
     EventLoop coreLoop,
     EventLoopGroup ioGroup,

@@ -38,6 +38,9 @@ public final class LinkProtocol {
   /** Over TCP, bulk data has the first claim to one frame in this many. */
   private static final int STREAM_BULK_PERIOD = 10;
 
+  /** A burst of requested data covers the granularity of timers. */
+  private static final long REQUESTED_BURST_MICROS = 4_000;
+
   private final List<SendStream> sendStreams = LANES.stream().map(SendStream::new).toList();
   private final List<ReceiveStream> receiveStreams =
       LANES.stream().map(ReceiveStream::new).toList();
@@ -47,6 +50,8 @@ public final class LinkProtocol {
   private final DatagramPath path;
   private final PacketWriter writer;
   private final LinkOutput output;
+  private double microsPerRequestedFrame;
+  private double requestedReleaseMicros = Double.NEGATIVE_INFINITY;
   private long streamFrameCount;
   private long invalidCount;
   private long replayedCount;
@@ -77,6 +82,21 @@ public final class LinkProtocol {
 
   public long getQueuedBytes(Lane lane) {
     return getSendStream(lane).getQueuedBytes();
+  }
+
+  /** Returns a bound on the memory of the messages in both directions. */
+  public long computeBufferedBytes() {
+    long byteCount = 0;
+    for (int index = 0; index < LANES.size(); index++) {
+      byteCount +=
+          sendStreams.get(index).getBufferedBytes() + receiveStreams.get(index).getBufferedBytes();
+    }
+    return byteCount;
+  }
+
+  /** Limits the lanes that the peer can fill by its requests, whatever it acknowledges. */
+  public void setRequestedDataRate(double bytesPerSecond) {
+    microsPerRequestedFrame = 1e6 * Frames.MAXIMUM_PACKET_LENGTH / bytesPerSecond;
   }
 
   public boolean hasMessage(Lane lane) {
@@ -298,11 +318,12 @@ public final class LinkProtocol {
       }
     }
     while (output.isStreamWritable()) {
-      Lane lane = selectLane(streamFrameCount % STREAM_BULK_PERIOD == 0, false);
+      Lane lane = selectLane(streamFrameCount % STREAM_BULK_PERIOD == 0, false, nowMicros);
       if (lane == null) {
         break;
       }
       streamFrameCount++;
+      chargeFrame(lane, nowMicros);
       getSendStream(lane).writeFrame(writer.selectLane(lane, 0), 0, nowMicros);
     }
     writer.finishPacket();
@@ -312,10 +333,11 @@ public final class LinkProtocol {
     CongestionController controller = path.getController();
     controller.refillTokens(nowMicros);
     while (output.isDatagramWritable()) {
-      Lane lane = selectLane(controller.isBulkStarved(), true);
+      Lane lane = selectLane(controller.isBulkStarved(), true, nowMicros);
       if (lane == null) {
         break;
       }
+      chargeFrame(lane, nowMicros);
       SendStream stream = getSendStream(lane);
       double lossRate = controller.getProtectedLossRate(lane, stream.getQueuedBytes(), nowMicros);
       stream.writeFrame(writer.selectLane(lane, lossRate), lossRate, nowMicros);
@@ -344,9 +366,10 @@ public final class LinkProtocol {
   }
 
   /** Returns the first lane by priority that has a frame and may send it, or null. */
-  private @Nullable Lane selectLane(boolean prefersBulk, boolean isWindowed) {
+  private @Nullable Lane selectLane(boolean prefersBulk, boolean isWindowed, long nowMicros) {
     for (Lane lane : prefersBulk ? LANES_WITH_BULK_FIRST : LANES) {
       if (getSendStream(lane).hasFrame()
+          && getLimitReleaseMicros(lane) <= nowMicros
           && (!isWindowed || path.getController().getAvailableBytes(lane) > 0)) {
         return lane;
       }
@@ -357,10 +380,26 @@ public final class LinkProtocol {
   private long computePacingDeadline() {
     long deadlineMicros = Long.MAX_VALUE;
     for (Lane lane : LANES) {
-      if (path.isUsable() && output.isDatagramWritable() && getSendStream(lane).hasFrame()) {
-        deadlineMicros = Math.min(deadlineMicros, path.getController().getReleaseMicros(lane));
+      if (getSendStream(lane).hasFrame()
+          && (path.isUsable() ? output.isDatagramWritable() : output.isStreamWritable())) {
+        long windowMicros =
+            path.isUsable() ? path.getController().getReleaseMicros(lane) : Long.MIN_VALUE;
+        deadlineMicros =
+            Math.min(deadlineMicros, Math.max(windowMicros, getLimitReleaseMicros(lane)));
       }
     }
     return deadlineMicros;
+  }
+
+  private long getLimitReleaseMicros(Lane lane) {
+    return lane.isRequested() ? (long) Math.ceil(requestedReleaseMicros) : Long.MIN_VALUE;
+  }
+
+  private void chargeFrame(Lane lane, long nowMicros) {
+    if (lane.isRequested()) {
+      requestedReleaseMicros =
+          Math.max(requestedReleaseMicros, (double) (nowMicros - REQUESTED_BURST_MICROS))
+              + microsPerRequestedFrame;
+    }
   }
 }

@@ -138,6 +138,12 @@ public final class ReceiveStream {
     advertisedLimit = limitSequence;
   }
 
+  /** Returns a bound on the bytes that have been received and not taken. */
+  public long getBufferedBytes() {
+    return (endSequence - recordStart + completeSegmentCount) * Symbols.MAXIMUM_LENGTH
+        + currentRecord.capacity();
+  }
+
   public long getRecoveredCount() {
     return recoveredCount;
   }

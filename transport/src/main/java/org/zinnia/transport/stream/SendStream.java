@@ -241,6 +241,11 @@ public final class SendStream {
     return queue.getQueuedBytes();
   }
 
+  /** Returns a bound on the bytes that wait to be sent or acknowledged. */
+  public long getBufferedBytes() {
+    return queue.getQueuedBytes() + (nextSequence - firstUnacknowledged) * Symbols.MAXIMUM_LENGTH;
+  }
+
   public long getRedundantFrameCount() {
     return redundantFrameCount;
   }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.transport.api.Lane;
 import org.zinnia.transport.api.LinkLoad;
 
@@ -67,6 +68,44 @@ class CongestionTest {
     assertThat(competitor.deliveredBytes * 8 / 30e6).isGreaterThan(minimumTcpMegabits);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sharesTheUplinkWithPeersThatHideCongestionOnlyUnderItsLimit(boolean hasLimit) {
+    var bottleneck = network.new Bottleneck(50, 100);
+    var links = Stream.generate(() -> createLink(40, bottleneck)).limit(6).toList();
+    links.forEach(link -> link.first.sendPeakLoad(12_000));
+    for (SimulatedLink faulty : links.subList(0, 2)) {
+      faulty.first.path.hidesCongestion = true;
+      network.repeat(20, 12_000, () -> faulty.first.sendMessage(Lane.REQUIRED, 100_000));
+    }
+    links.getLast().first.saturateLane(Lane.BULK, 12_000);
+    if (hasLimit) {
+      limitUplink(links, 12_000);
+    }
+    network.runFor(12_000);
+
+    // An equal share of what the batches leave is 12 Mbit/s.
+    double megabits = links.getLast().second.measureMegabits(Lane.BULK, 6_000);
+    assertThat(megabits).isBetween(hasLimit ? 6.0 : 0, hasLimit ? 20.0 : 2);
+  }
+
+  @Test
+  void fillsAnIdleUplinkWithACatchUpAndLeavesMostOfItToTcp() {
+    var bottleneck = network.new Bottleneck(100, 100);
+    var links = Stream.generate(() -> createLink(20, bottleneck)).limit(3).toList();
+    links.getLast().first.saturateLane(Lane.BULK, 25_000);
+    limitUplink(links, 25_000);
+    network.runFor(8_000);
+    assertThat(links.getLast().second.measureMegabits(Lane.BULK, 2_000)).isGreaterThan(85);
+    var competitor = new RenoFlow(network, bottleneck, 20);
+    network.runFor(7_000);
+    long startBytes = competitor.deliveredBytes;
+    network.runFor(10_000);
+
+    assertThat((competitor.deliveredBytes - startBytes) * 8 / 10e6).isGreaterThan(92);
+    assertThat(links.getLast().second.measureMegabits(Lane.BULK, 15_000)).isPositive();
+  }
+
   @Test
   void backsOffAtABottleneckWithoutAQueue() {
     var bottleneck = network.new Bottleneck(50, 3);
@@ -106,6 +145,22 @@ class CongestionTest {
     var link = new SimulatedLink(network, roundTripMillis);
     link.first.path.bottleneck = bottleneck;
     return link;
+  }
+
+  private void limitUplink(List<SimulatedLink> links, long durationMillis) {
+    var limit = new UplinkLimit();
+    var protocols = links.stream().map(link -> link.first.protocol).toList();
+    network.repeat(
+        UplinkLimit.UPDATE_INTERVAL_MILLIS,
+        durationMillis,
+        () -> {
+          long queuedCount =
+              protocols.stream()
+                  .filter(protocol -> protocol.getLoad(network.nowMicros) != LinkLoad.NORMAL)
+                  .count();
+          double bytesPerSecond = limit.updateRate(queuedCount, links.size() + 1);
+          protocols.forEach(protocol -> protocol.setRequestedDataRate(bytesPerSecond));
+        });
   }
 
   /** Ten links offer 21.3 Mbit/s. */

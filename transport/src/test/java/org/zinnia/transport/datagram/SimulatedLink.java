@@ -26,6 +26,12 @@ final class SimulatedLink {
     double duplicationRate;
     int maximumDatagramLength = Integer.MAX_VALUE;
     SimulatedNetwork.Bottleneck bottleneck;
+
+    /**
+     * The receiver acknowledges each datagram as if the bottleneck had not dropped or delayed it.
+     */
+    boolean hidesCongestion;
+
     Consumer<byte[]> observer = _ -> {};
     private long burstStartMicros;
     private long burstEndMicros;
@@ -178,6 +184,7 @@ final class SimulatedLink {
       byte[] copy = Arrays.copyOf(datagram, length);
       path.observer.accept(copy);
       long queueMicros = path.bottleneck == null ? 0 : path.bottleneck.enqueuePacket(length);
+      queueMicros = path.hidesCongestion ? 0 : queueMicros;
       if (queueMicros < 0 || length > path.maximumDatagramLength || sampleLoss()) {
         return;
       }

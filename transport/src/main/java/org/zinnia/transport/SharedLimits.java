@@ -1,0 +1,58 @@
+package org.zinnia.transport;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.zinnia.io.ThrottledLog;
+import org.zinnia.transport.api.LinkLoad;
+import org.zinnia.transport.api.PeerDirectory;
+import org.zinnia.transport.datagram.UplinkLimit;
+
+/** Divides the uplink and the memory among the banks' connections. Core thread only. */
+final class SharedLimits {
+  private static final ThrottledLog LOG = new ThrottledLog(SharedLimits.class);
+
+  private final UplinkLimit uplink = new UplinkLimit();
+  private final long maximumBufferedBytes;
+
+  SharedLimits(long maximumBufferedBytes) {
+    this.maximumBufferedBytes = maximumBufferedBytes;
+  }
+
+  /** Call this every {@link UplinkLimit#UPDATE_INTERVAL_MILLIS}. */
+  void enforceLimits(
+      Collection<Connection> connections, PeerDirectory directory, Consumer<Connection> close) {
+    long queuedLinkCount =
+        connections.stream()
+            .filter(connection -> directory.findBank(connection.peer) != null)
+            .filter(connection -> connection.getLoad() != LinkLoad.NORMAL)
+            .count();
+    double bytesPerSecond = uplink.updateRate(queuedLinkCount, directory.getAddresses().size());
+    Map<Integer, List<Connection>> byBank =
+        connections.stream().collect(Collectors.groupingBy(connection -> connection.bank));
+    for (List<Connection> ofBank : byBank.values()) {
+      ofBank.forEach(connection -> connection.setRequestedDataRate(bytesPerSecond / ofBank.size()));
+    }
+    // A bank that holds less than an equal share is never closed, whatever the others do.
+    while (byBank.values().stream().mapToLong(SharedLimits::sumBytes).sum()
+        > maximumBufferedBytes) {
+      List<Connection> largest =
+          byBank.values().stream()
+              .max(Comparator.comparingLong(SharedLimits::sumBytes))
+              .orElseThrow();
+      LOG.atWarn()
+          .addKeyValue("bank", largest.getFirst().bank)
+          .addKeyValue("buffered_bytes", sumBytes(largest))
+          .log("the peer buffers are full; closing the connections of the bank that holds most");
+      byBank.remove(largest.getFirst().bank);
+      largest.forEach(close);
+    }
+  }
+
+  private static long sumBytes(List<Connection> connections) {
+    return connections.stream().mapToLong(Connection::getBufferedBytes).sum();
+  }
+}
