@@ -305,7 +305,9 @@ public final class BatchPool {
     OriginQueue queue = getQueue(pooled);
     queue.removeBatch(pooled);
     change.run();
-    queue.addBatch(pooled);
+    if (pooled.isChecked || pooled.isDue()) {
+      queue.addBatch(pooled);
+    }
   }
 
   private void onHoldersChanged(Digest digest) {

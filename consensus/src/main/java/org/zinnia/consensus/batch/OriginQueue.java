@@ -43,7 +43,7 @@ final class OriginQueue {
       due.add(pooled);
     }
     // Few replicas may hold a relayed batch, and its origin cannot be penalized for that.
-    if (!pooled.isOrdered && ((pooled.isFromOrigin && pooled.isChecked) || pooled.isDue())) {
+    if (!pooled.isOrdered && (pooled.isFromOrigin || pooled.isDue())) {
       unordered.add(pooled);
       if (pooled.isDue()) {
         unorderedDue.add(pooled);
