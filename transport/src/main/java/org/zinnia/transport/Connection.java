@@ -200,6 +200,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void onReadComplete() {
     isReading = false;
+    link.setReadingPaused(receiver.isReadingPaused(this));
     inboxes.forEach(receiver::updateInbox);
     sendPackets();
   }

@@ -58,7 +58,7 @@ final class FrameReceiver<MessageT> {
     if (inbox.isQueued
         || !inbox.connection.hasMessage(inbox.lane)
         || inbox.undeliveredCost.get() >= inbox.lane.deliveryLimit
-        || listener.isReadingPaused(inbox.connection.peer)) {
+        || isReadingPaused(inbox.connection)) {
       return;
     }
     inbox.isQueued = true;
@@ -69,6 +69,10 @@ final class FrameReceiver<MessageT> {
       // A scheduled task waits for the next poll, where an executed one could starve the sockets.
       loop.schedule(this::runRound, 0, TimeUnit.NANOSECONDS);
     }
+  }
+
+  boolean isReadingPaused(Connection connection) {
+    return listener.isReadingPaused(connection.peer);
   }
 
   private void runRound() {

@@ -103,6 +103,13 @@ public final class LinkProtocol {
     return receiveStreams.get(lane.ordinal()).hasMessage();
   }
 
+  /** Asks the peer to send no new segment, because its messages are not being taken. */
+  public void setReadingPaused(boolean isPaused) {
+    for (ReceiveStream stream : receiveStreams) {
+      stream.setPaused(isPaused);
+    }
+  }
+
   /** Returns whether {@link #takeMessage} has opened a window for which the peer may be waiting. */
   public boolean hasWindowUpdate(Lane lane) {
     return receiveStreams.get(lane.ordinal()).hasWindowUpdate();
@@ -300,6 +307,8 @@ public final class LinkProtocol {
   }
 
   private void sendStreamPackets(long nowMicros) {
+    // A pause can come from a reordered acknowledgement, and only UDP has pings that correct it.
+    sendStreams.forEach(SendStream::endPause);
     boolean isAcknowledgementDue = acknowledger.getDeadlineMicros() <= nowMicros;
     if (getPingMicros() <= nowMicros) {
       writePing();

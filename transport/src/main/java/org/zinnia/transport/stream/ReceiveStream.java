@@ -35,6 +35,7 @@ public final class ReceiveStream {
   private long endSequence;
   private long limitSequence;
   private long advertisedLimit;
+  private boolean isPaused;
 
   /** Each byte of new data pays for one of parity, which bounds the decoding that a peer causes. */
   private int parityCredit = MAXIMUM_PARITY_CREDIT;
@@ -108,7 +109,8 @@ public final class ReceiveStream {
 
   /** Returns whether the sender may be waiting to learn that the window has moved. */
   public boolean hasWindowUpdate() {
-    return limitSequence > advertisedLimit
+    return !isPaused
+        && limitSequence > advertisedLimit
         && advertisedLimit - endSequence < Symbols.getWindowLength(lane) / 2;
   }
 
@@ -117,7 +119,7 @@ public final class ReceiveStream {
    * received segments, in at most {@code maximumLength} bytes.
    */
   public void writeAcknowledgement(ByteBuffer output, int maximumLength) {
-    output.putInt((int) firstMissing).putShort((short) (limitSequence - firstMissing));
+    output.putInt((int) firstMissing).putShort((short) (getOfferedLimit() - firstMissing));
     int countPosition = output.position();
     output.putShort((short) 0);
     int maximumPairCount = (maximumLength - Frames.LANE_ACKNOWLEDGEMENT_LENGTH) / 2;
@@ -135,7 +137,12 @@ public final class ReceiveStream {
 
   /** Records that the last written acknowledgement was sent. */
   public void confirmAcknowledgement() {
-    advertisedLimit = limitSequence;
+    advertisedLimit = getOfferedLimit();
+  }
+
+  /** While paused, the acknowledgements offer no window. Segments in flight are still taken. */
+  public void setPaused(boolean value) {
+    isPaused = value;
   }
 
   /** Returns a bound on the bytes that have been received and not taken. */
@@ -146,6 +153,10 @@ public final class ReceiveStream {
 
   public long getRecoveredCount() {
     return recoveredCount;
+  }
+
+  private long getOfferedLimit() {
+    return isPaused ? firstMissing : limitSequence;
   }
 
   private void requireInWindow(long end, int symbolLength) {

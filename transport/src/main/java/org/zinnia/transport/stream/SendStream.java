@@ -64,6 +64,9 @@ public final class SendStream {
   private long firstUnacknowledged;
   private long nextSequence;
   private long limitSequence;
+
+  /** Whether the last acknowledgement offered no window. */
+  private boolean isPaused;
   private long newSegmentMicros;
 
   /** Since when segments have been ready to follow each one that was sent. */
@@ -179,6 +182,7 @@ public final class SendStream {
       segments[getSlot(firstUnacknowledged)] = null;
     }
     limitSequence = Math.max(limitSequence, firstMissing + windowLength);
+    isPaused = windowLength == 0;
     int runsLength = 2 * (countField & ~Frames.TRUNCATED);
     if (runsLength > input.remaining()) {
       throw new InvalidDataException("runs of length=" + runsLength + " exceed the packet");
@@ -228,6 +232,11 @@ public final class SendStream {
         && nowMicros - newSegmentMicros < STALL_MICROS;
   }
 
+  /** Uses the whole window again that the receiver has offered before. */
+  public void endPause() {
+    isPaused = false;
+  }
+
   public boolean hasUnacknowledgedSegments() {
     return firstUnacknowledged < nextSequence;
   }
@@ -267,7 +276,7 @@ public final class SendStream {
   }
 
   private boolean hasNewSegment() {
-    return !queue.isEmpty() && nextSequence < limitSequence;
+    return !isPaused && !queue.isEmpty() && nextSequence < limitSequence;
   }
 
   private ArrayDeque<Repeat> getRepeats(int index) {

@@ -41,6 +41,7 @@ class LinkProtocolTest {
     seededNetwork.runFor(12_000);
     for (var end : List.of(link.first, link.second)) {
       end.isReading = true;
+      end.protocol.setReadingPaused(false);
       end.readMessages();
     }
     // The last conditions stay, and 40% loss leaves only the minimum window.
@@ -166,6 +167,26 @@ class LinkProtocolTest {
   }
 
   @Test
+  void sendsNothingToAPeerThatHasPausedReading() {
+    var link = new SimulatedLink(network, 20);
+    network.runFor(1_000);
+    link.second.protocol.setReadingPaused(true);
+    link.first.sendMessage(Lane.CONTROL, 100);
+    network.runFor(100);
+    long sentBytes = link.first.getStatistics().sentPacketBytes();
+
+    link.first.sendMessage(Lane.CONTROL, 1_000_000);
+    network.runFor(2_000);
+
+    assertThat(link.first.getStatistics().sentPacketBytes() - sentBytes).isLessThan(10_000);
+
+    link.second.protocol.setReadingPaused(false);
+    network.runFor(3_000);
+
+    link.second.assertCompleteDelivery();
+  }
+
+  @Test
   void continuesAcrossAKeyRotation() {
     long rotationNumber = 1L << PacketCipher.KEY_PHASE_SHIFT;
     var link = new SimulatedLink(network, 80, rotationNumber - 300);
@@ -224,6 +245,7 @@ class LinkProtocolTest {
     path.duplicationRate = random.nextBoolean() ? 0.2 : 0;
     path.maximumDatagramLength = new int[] {0, 900, 1_500, 1_500, 1_500, 1_500}[random.nextInt(6)];
     end.isReading = random.nextInt(5) > 0;
+    end.protocol.setReadingPaused(!end.isReading);
     end.readMessages();
   }
 }
