@@ -1,5 +1,8 @@
 package org.zinnia.protocol.hash;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Random;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -8,6 +11,13 @@ import java.util.Objects;
 
 /** An immutable RFC 9162 tree with all nodes in flat arrays, for many paths into one tree. */
 public final class MerkleTree {
+  private static final int MINIMUM_VECTOR_LEAF_COUNT = 64;
+  private static final int WARM_UP_LEAF_COUNT = 1_001;
+  private static final long MAXIMUM_WARM_UP_NANOS = 20_000_000_000L;
+  private static final long WARM_UP_PAUSE_NANOS = 2_000_000;
+
+  private static volatile @Nullable Boolean isVectorKernelFaster;
+
   private final int leafCount;
 
   /** Level 0 holds the leaf hashes. A node without a sibling is copied to the next level. */
@@ -17,27 +27,57 @@ public final class MerkleTree {
   public static final class Builder {
     private final MessageDigest hasher = Digest.getHasher();
     private final byte[] leafHashes;
+    private final @Nullable VectorSha256 kernel;
     private int leafCount;
 
+    /** How many of the last leaves wait in the kernel's lanes. */
+    private int loadedCount;
+
     public Builder(int maximumLeafCount) {
+      this(
+          maximumLeafCount,
+          maximumLeafCount >= MINIMUM_VECTOR_LEAF_COUNT
+              && Boolean.TRUE.equals(isVectorKernelFaster));
+    }
+
+    Builder(int maximumLeafCount, boolean usesVectors) {
       leafHashes = new byte[maximumLeafCount * Digest.LENGTH];
+      kernel = usesVectors ? new VectorSha256() : null;
     }
 
     /** Adds a leaf. {@code prefixedData} is the leaf prefix, a zero byte, and then the data. */
     public void addPrefixedLeaf(byte[] prefixedData) {
-      hashInto(hasher, prefixedData, leafHashes, leafCount++);
+      if (kernel == null || prefixedData.length != VectorSha256.LEAF_LENGTH) {
+        hashLoadedLeaves();
+        hashInto(hasher, prefixedData, leafHashes, leafCount++);
+        return;
+      }
+      kernel.loadLeaf(loadedCount++, prefixedData);
+      leafCount++;
+      if (loadedCount == VectorSha256.LANES) {
+        hashLoadedLeaves();
+      }
     }
 
     public void addLeafHash(Digest leafHash) {
+      hashLoadedLeaves();
       leafHash.copyTo(leafHashes, leafCount++ * Digest.LENGTH);
     }
 
+    private void hashLoadedLeaves() {
+      if (kernel != null && loadedCount > 0) {
+        kernel.hashLeaves(loadedCount, leafHashes, leafCount - loadedCount);
+        loadedCount = 0;
+      }
+    }
+
     public MerkleTree build() {
-      return new MerkleTree(leafHashes, leafCount);
+      hashLoadedLeaves();
+      return new MerkleTree(leafHashes, leafCount, kernel);
     }
   }
 
-  private MerkleTree(byte[] leafHashes, int leafCount) {
+  private MerkleTree(byte[] leafHashes, int leafCount, @Nullable VectorSha256 kernel) {
     this.leafCount = leafCount;
     levels = new byte[33 - Integer.numberOfLeadingZeros(Math.max(leafCount, 1) - 1)][];
     levels[0] = leafHashes;
@@ -48,7 +88,11 @@ public final class MerkleTree {
     for (int level = 1; level < levels.length; level++) {
       byte[] children = levels[level - 1];
       byte[] nodes = new byte[(childCount + 1) / 2 * Digest.LENGTH];
-      for (int index = 0; index < childCount / 2; index++) {
+      int index = 0;
+      for (; kernel != null && index + VectorSha256.LANES <= childCount / 2; index += VectorSha256.LANES) {
+        kernel.hashNodes(children, nodes, index);
+      }
+      for (; index < childCount / 2; index++) {
         System.arraycopy(children, 2 * index * Digest.LENGTH, input, 1, 2 * Digest.LENGTH);
         hashInto(hasher, input, nodes, index);
       }
@@ -59,6 +103,44 @@ public final class MerkleTree {
       levels[level] = nodes;
       childCount = (childCount + 1) / 2;
     }
+  }
+
+  /**
+   * Runs the vector kernel until it is faster than the library, which shows that C2 has compiled
+   * it, and then switches to it. Returns whether it is used. Only the first call takes time. It
+   * requires the module {@code jdk.incubator.vector}.
+   */
+  public static synchronized boolean warmUpVectorKernel() {
+    long startNanos = System.nanoTime();
+    // Only minimum times are compared, because descheduling can only lengthen a run.
+    long libraryNanos = Long.MAX_VALUE;
+    for (int round = 0; isVectorKernelFaster == null; round++) {
+      long firstNanos = System.nanoTime();
+      Digest expectedRoot = buildSampleTree(WARM_UP_LEAF_COUNT, false).getRoot();
+      long secondNanos = System.nanoTime();
+      boolean isEqual = buildSampleTree(WARM_UP_LEAF_COUNT, true).getRoot().equals(expectedRoot);
+      long endNanos = System.nanoTime();
+      libraryNanos = Math.min(libraryNanos, secondNanos - firstNanos);
+      if (!isEqual || endNanos - startNanos > MAXIMUM_WARM_UP_NANOS) {
+        isVectorKernelFaster = false;
+      } else if (round > 0 && endNanos - secondNanos < libraryNanos) {
+        isVectorKernelFaster = true;
+      }
+      LockSupport.parkNanos(WARM_UP_PAUSE_NANOS);
+    }
+    return isVectorKernelFaster;
+  }
+
+  static MerkleTree buildSampleTree(int leafCount, boolean usesVectors) {
+    Builder builder = new Builder(leafCount, usesVectors);
+    Random random = new Random(leafCount);
+    byte[] leaf = new byte[VectorSha256.LEAF_LENGTH];
+    random.nextBytes(leaf);
+    for (int index = 0; index < leafCount; index++) {
+      leaf[index % leaf.length] += (byte) index;
+      builder.addPrefixedLeaf(leaf);
+    }
+    return builder.build();
   }
 
   public static MerkleTree fromLeafHashes(List<Digest> leafHashes) {

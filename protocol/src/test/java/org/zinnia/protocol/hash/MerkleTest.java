@@ -48,6 +48,17 @@ class MerkleTest {
         .isEqualTo(expectedRoot);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "15", "16", "33", "64", "131"})
+  void computesTheSameNodesWithTheVectorKernel(int leafCount) {
+    MerkleTree expected = MerkleTree.buildSampleTree(leafCount, false);
+
+    MerkleTree tree = MerkleTree.buildSampleTree(leafCount, true);
+
+    assertThat(tree.getRoot()).isEqualTo(expected.getRoot());
+    assertThat(tree.getPath(leafCount - 1)).isEqualTo(expected.getPath(leafCount - 1));
+  }
+
   @Test
   void computesThePathsOfTheRfc9162Example() {
     // Section 2.1.5 names the nodes of a tree of seven leaves.
