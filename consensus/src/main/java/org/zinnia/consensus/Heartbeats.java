@@ -58,7 +58,8 @@ final class Heartbeats {
     if (peer.getBank() >= 0) {
       context.getClock().recordClock(peer.getBank(), heartbeat.wallClockMillis());
     }
-    if (heartbeat.state().epoch() == context.getEpoch()) {
+    // The epoch change discards every uncommitted batch.
+    if (heartbeat.state().epoch() == context.getEpoch() && !epochs.isFrozen()) {
       dissemination.onAcknowledgements(peer, heartbeat.acknowledgements());
       List<Heartbeat.Acknowledgement> repeated = dissemination.repeatToNewPeer(peer);
       if (!repeated.isEmpty()) {

@@ -145,7 +145,8 @@ public final class Replica {
     parts.backfill.runTasks();
     epochs.applyPendingChanges();
     ConsensusInstance main = epochs.getMain();
-    long batchMillis = parts.dissemination.runTasks(main.getLeader(), main.isChainReady());
+    long batchMillis =
+        parts.dissemination.runTasks(main.getLeader(), !epochs.isFrozen() && main.isChainReady());
     long dueMillis = Math.min(Math.min(proposalMillis, batchMillis), heartbeats.runTasks());
     parts.signer.flush();
     timeline.reportSteps();

@@ -106,9 +106,10 @@ class LedgerPropertyTest {
       if (random.nextBoolean()) {
         follower.beginEpoch(plan, chain);
       } else {
-        var index = new ReplayPreparation(plan, chain);
-        index.indexBlocks(Long.MAX_VALUE, plan.winner().height());
-        assertThat(index.isComplete()).isTrue();
+        var index = new ReplayPreparation(plan, chain::getHeader, chain);
+        while (!index.isComplete()) {
+          index.indexBlocks(Long.MAX_VALUE, _ -> random.nextBoolean());
+        }
         follower.beginEpoch(index);
       }
     }

@@ -24,6 +24,7 @@ import org.zinnia.node.operator.Route;
 import org.zinnia.node.operator.TimeSeries;
 import org.zinnia.node.runner.NodeKeys;
 import org.zinnia.node.runner.NodeThreads;
+import org.zinnia.node.runner.RecoveryWarmUp;
 import org.zinnia.node.runner.ReplicaRunner;
 import org.zinnia.node.runner.VerifierTables;
 import org.zinnia.protocol.document.Documents;
@@ -167,6 +168,13 @@ public final class Node implements AutoCloseable {
             () -> tables.registerKeys(runner),
             KEY_REGISTRATION_INTERVAL_SECONDS,
             KEY_REGISTRATION_INTERVAL_SECONDS,
+            TimeUnit.SECONDS);
+    threads
+        .maintenanceExecutor()
+        .scheduleWithFixedDelay(
+            new RecoveryWarmUp(runner, tables::hasVectorSupport),
+            0,
+            RecoveryWarmUp.CHECK_INTERVAL_SECONDS,
             TimeUnit.SECONDS);
     if (runner.getConfig().archiveDirectory() != null) {
       threads

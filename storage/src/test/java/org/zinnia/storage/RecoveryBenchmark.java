@@ -89,6 +89,7 @@ public final class RecoveryBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[0]);
+    System.out.println("vectorized: " + MerkleTree.warmUpVectorKernel());
     try (FileChainStore holder = FileChainStore.open(directory.resolve("holder"), CHAIN_ID)) {
       var benchmark = new RecoveryBenchmark(holder, Integer.parseInt(arguments[1]));
       for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
@@ -150,8 +151,8 @@ public final class RecoveryBenchmark {
   }
 
   private static ReplayPreparation buildIndex(ReplayPlan plan, FileChainStore store) {
-    var index = new ReplayPreparation(plan, store);
-    index.indexBlocks(Long.MAX_VALUE, Long.MAX_VALUE);
+    var index = new ReplayPreparation(plan, store::getHeader, store);
+    index.indexBlocks(Long.MAX_VALUE, _ -> true);
     return index;
   }
 

@@ -80,4 +80,12 @@ public interface Environment {
 
   /** Runs {@code work}, which reads only immutable data and the store, on another thread. */
   <T> void runInBackground(Supplier<T> work, Consumer<T> onResult);
+
+  /**
+   * The same for one step of a sequence on which writes wait. It does not queue behind other
+   * background work. The core has only a few such steps outstanding.
+   */
+  default <T> void runWithPriority(Supplier<T> work, Consumer<T> onResult) {
+    runInBackground(work, onResult);
+  }
 }

@@ -1,29 +1,29 @@
 package org.zinnia.consensus.chain;
 
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.Environment;
 import org.zinnia.ledger.ReplayPreparation;
-import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
 
-/** Builds the index of one expected replay in background steps, beside the winner's execution. */
+/** Builds the index of one expected replay in background steps, while both branches arrive. */
 final class IndexBuilder {
   private static final int STEP_ENTRY_COUNT = 1 << 20;
 
   private final Environment environment;
+  private final ChainStore store;
   private final ReplayPlan plan;
-  private final BlockSource source;
-  private @Nullable ReplayPreparation index;
+  private final ReplayPreparation index;
   private boolean isBusy;
   private boolean hasFailed;
 
-  /** {@code source} has the displaced blocks, and any thread may read it. */
-  IndexBuilder(Environment environment, ReplayPlan plan, BlockSource source) {
+  /** Any thread may read the source of {@code index}. */
+  IndexBuilder(Environment environment, ChainStore store, ReplayPreparation index) {
     this.environment = environment;
-    this.plan = plan;
-    this.source = source;
+    this.store = store;
+    this.index = index;
+    plan = index.getPlan();
   }
 
   ReplayPlan getPlan() {
@@ -35,32 +35,33 @@ final class IndexBuilder {
   }
 
   @Nullable ReplayPreparation findCompleteIndex() {
-    return !isBusy && index != null && index.isComplete() ? index : null;
+    return !isBusy && !hasFailed && index.isComplete() ? index : null;
   }
 
-  /** The winner's blocks are stored up to {@code height}. */
-  void runTasks(long height) {
-    ReplayPreparation current = index;
-    if (!isBusy && !hasFailed && (current == null || current.hasWorkUpTo(height))) {
+  /** Ends the work if it waits for a block that was stored and has been lost. */
+  void failIfBlocked() {
+    hasFailed |= !isBusy && !index.isComplete() && !index.hasWork(store::hasBlock);
+  }
+
+  void runTasks() {
+    if (!isBusy && !hasFailed && index.hasWork(store::hasBlock)) {
       isBusy = true;
-      environment.runInBackground(
-          () -> tryAdvance(current, height),
-          advanced -> {
+      environment.runWithPriority(
+          this::tryAdvance,
+          hasSucceeded -> {
             isBusy = false;
-            hasFailed = advanced.isEmpty();
-            index = advanced.orElse(null);
+            hasFailed = !hasSucceeded;
           });
     }
   }
 
-  /** The result is empty if a stored block is unreadable. */
-  private Optional<ReplayPreparation> tryAdvance(@Nullable ReplayPreparation current, long height) {
+  /** Returns false if a stored block is unreadable. */
+  private boolean tryAdvance() {
     try {
-      ReplayPreparation next = current == null ? new ReplayPreparation(plan, source) : current;
-      next.indexBlocks(STEP_ENTRY_COUNT, height);
-      return Optional.of(next);
+      index.indexBlocks(STEP_ENTRY_COUNT, store::hasBlock);
+      return true;
     } catch (MissingBlockException _) {
-      return Optional.empty();
+      return false;
     }
   }
 }

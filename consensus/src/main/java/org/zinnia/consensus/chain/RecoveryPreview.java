@@ -15,12 +15,14 @@ import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
 
 /**
@@ -31,7 +33,7 @@ import org.zinnia.protocol.epoch.EpochRecord;
  * <p>One step runs at a time, and owns the copies until its result arrives.
  */
 final class RecoveryPreview {
-  /** About 0.2 s. Each step first waits behind the verification of all blocks that have arrived. */
+  /** About 0.1 s. */
   private static final int STEP_ENTRY_COUNT = 400_000;
 
   private static final int STEP_BLOCK_COUNT = 256;
@@ -62,6 +64,9 @@ final class RecoveryPreview {
   private @Nullable ReplayCopy replayCopy;
   private @Nullable IndexBuilder indexBuilder;
   private boolean isBusy;
+
+  /** Whether {@link #replayCopy} has had a step, after which it takes no index. */
+  private boolean hasReplayStarted;
 
   RecoveryPreview(
       ReplicaContext context,
@@ -163,28 +168,44 @@ final class RecoveryPreview {
     if (indexBuilder != null && !indexBuilder.getPlan().equals(current)) {
       indexBuilder = null;
     }
-    WinnerCopy copy = winnerCopy;
-    if (replayCopy != null && replayCopy.getPlan().equals(current)) {
-      if (indexBuilder != null) {
-        indexBuilder.runTasks(current.winner().height());
-      }
-      return;
-    }
-    Branch winner = copy == null ? null : pollWinner(current);
-    if (copy == null || winner == null || !winner.contains(copy.tip)) {
-      return;
-    }
-    // Such an index reads the winner from the lowest fork, and an abandoned block's can be old.
+    boolean isTooLate =
+        hasReplayStarted && replayCopy != null && replayCopy.getPlan().equals(current);
     // Each arriving report can change the plan, which would restart the index.
     if (indexBuilder == null
-        && context.getTimeMillis() - planMillis >= context.getTimeouts().unitMillis()
-        && current.displaced().stream()
-            .allMatch(segment -> segment.forkHeight() >= copy.baseId.height())
-        && pollDisplacedBlocks(current)) {
-      indexBuilder = new IndexBuilder(context.getEnvironment(), current, createSource(winner));
+        && !isTooLate
+        && context.getTimeMillis() - planMillis >= context.getTimeouts().unitMillis()) {
+      indexBuilder = createIndexBuilder(current);
     }
     if (indexBuilder != null) {
-      indexBuilder.runTasks(copy.tip.height());
+      indexBuilder.runTasks();
+    }
+  }
+
+  private @Nullable IndexBuilder createIndexBuilder(ReplayPlan current) {
+    WinnerCopy copy = winnerCopy;
+    if (copy == null) {
+      return null;
+    }
+    // Such an index reads the winner from the lowest fork, and an abandoned block's can be old.
+    long lowestHeight =
+        current.displaced().stream()
+            .filter(DisplacedSegment::isCommitted)
+            .mapToLong(DisplacedSegment::forkHeight)
+            .reduce(copy.baseId.height(), Math::min);
+    if (current.displaced().stream().anyMatch(segment -> segment.forkHeight() < lowestHeight)) {
+      return null;
+    }
+    Branch winner = pollWinner(current);
+    try {
+      return winner == null
+          ? null
+          : new IndexBuilder(
+              context.getEnvironment(),
+              store,
+              new ReplayPreparation(current, fetcher::getHeader, createSource(winner)));
+    } catch (MissingBlockException _) {
+      planMillis = context.getTimeMillis();
+      return null;
     }
   }
 
@@ -215,6 +236,7 @@ final class RecoveryPreview {
     } else if (copy.tip.height() < winner.getHeight()) {
       executeBlocks(copy, winner);
     } else {
+      hasReplayStarted = false;
       replayCopy =
           new ReplayCopy(current, copyLedger(copy.ledger.takeSnapshot()), createSource(winner));
     }
@@ -320,14 +342,14 @@ final class RecoveryPreview {
 
   private void advanceReplay(ReplayCopy copy) {
     copy.pollNewBlocks().forEach(executor::hashInBackground);
-    boolean isReady =
-        copy.hasBegun()
-            || (indexBuilder == null
-                ? pollDisplacedBlocks(copy.getPlan())
-                : indexBuilder.isFinished());
-    if (isReady && copy.hasMoreWork()) {
+    boolean hasBranches = hasReplayStarted || pollDisplacedBlocks(copy.getPlan());
+    if (hasBranches && indexBuilder != null) {
+      indexBuilder.failIfBlocked();
+    }
+    if (hasBranches && (indexBuilder == null || indexBuilder.isFinished()) && copy.hasMoreWork()) {
       ReplayPreparation index = indexBuilder == null ? null : indexBuilder.findCompleteIndex();
       indexBuilder = null;
+      hasReplayStarted = true;
       runStep(() -> copy.tryAdvance(index));
     }
   }
@@ -337,7 +359,7 @@ final class RecoveryPreview {
     isBusy = true;
     context
         .getEnvironment()
-        .runInBackground(
+        .runWithPriority(
             step::getAsBoolean,
             hasSucceeded -> {
               isBusy = false;

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
@@ -39,7 +40,9 @@ final class DisplacedBlocks {
   private @Nullable BlockId lastTip;
   private boolean isSingleChain = true;
 
-  DisplacedBlocks(ReplayPlan plan, BlockSource source) {
+  /** Only this constructor calls {@code headers}. */
+  DisplacedBlocks(
+      ReplayPlan plan, Function<BlockId, @Nullable BlockHeader> headers, BlockSource source) {
     rules = plan.rules();
     this.source = source;
     winnerHeight = plan.winner().height();
@@ -47,7 +50,7 @@ final class DisplacedBlocks {
     attestedHeight = Math.min(plan.attestedHeight(), winnerHeight);
     Map<BlockId, Integer> nearestBlockIndexes = new HashMap<>();
     for (int index = 0; index < plan.displaced().size(); index++) {
-      addSegment(index, plan.displaced().get(index), nearestBlockIndexes);
+      addSegment(index, plan.displaced().get(index), headers, nearestBlockIndexes);
     }
   }
 
@@ -79,6 +82,14 @@ final class DisplacedBlocks {
 
   Segment getSegment(int blockIndex) {
     return references.get(blockIndex).segment;
+  }
+
+  BlockId getId(int blockIndex) {
+    return references.get(blockIndex).id;
+  }
+
+  @Nullable BlockId findCommittedId(long height) {
+    return source.getCommittedId(height);
   }
 
   long getLowestForkHeight() {
@@ -129,12 +140,15 @@ final class DisplacedBlocks {
    * result.
    */
   private void addSegment(
-      int index, DisplacedSegment displaced, Map<BlockId, Integer> nearestBlockIndexes) {
+      int index,
+      DisplacedSegment displaced,
+      Function<BlockId, @Nullable BlockHeader> headers,
+      Map<BlockId, Integer> nearestBlockIndexes) {
     List<BlockId> descendingIds = new ArrayList<>();
     Set<BlockId> emptyIds = new HashSet<>();
     BlockId id = displaced.tip();
     while (id.height() > displaced.parentHeight()) {
-      BlockHeader header = requireStored(source.getHeader(id), "displaced header", id.height(), id);
+      BlockHeader header = requireStored(headers.apply(id), "displaced header", id.height(), id);
       descendingIds.add(id);
       if (header.resultCount() == 0) {
         emptyIds.add(id);

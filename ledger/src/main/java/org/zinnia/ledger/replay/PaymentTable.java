@@ -2,6 +2,7 @@ package org.zinnia.ledger.replay;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.UUID;
 import org.zinnia.protocol.entry.Batch;
@@ -19,6 +20,9 @@ final class PaymentTable {
   private final LongArrayList referenceLows = new LongArrayList();
   private final long seed;
 
+  /** The seeded ids of the gateways with a row. It stays in the cache, unlike the slots. */
+  private final IntOpenHashSet gatewayKeys = new IntOpenHashSet();
+
   /** Open addressing with linear probing. A slot holds a row plus one, or 0 if it is empty. */
   private int[] sequenceSlots = new int[1];
 
@@ -33,6 +37,7 @@ final class PaymentTable {
   void addTransfer(Batch batch, int index) {
     UUID reference = batch.getReference(index);
     gatewayIds.add(batch.getGatewayId(index));
+    gatewayKeys.add(createGatewayKey(batch.getGatewayId(index)));
     sequences.add(batch.getSequence(index));
     referenceHighs.add(reference.getMostSignificantBits());
     referenceLows.add(reference.getLeastSignificantBits());
@@ -60,6 +65,9 @@ final class PaymentTable {
 
   /** Returns the payment, or {@link #ABSENT}. */
   int findPayment(int gatewayId, UUID reference) {
+    if (!gatewayKeys.contains(createGatewayKey(gatewayId))) {
+      return ABSENT;
+    }
     long high = reference.getMostSignificantBits();
     return paymentSlots[findPaymentSlot(gatewayId, high, reference.getLeastSignificantBits())] - 1;
   }
@@ -93,6 +101,10 @@ final class PaymentTable {
       slot = (slot + 1) & mask;
     }
     return slot;
+  }
+
+  private int createGatewayKey(int gatewayId) {
+    return HashCommon.murmurHash3(gatewayId + (int) seed);
   }
 
   private int computeHash(int gatewayId, long first, long second) {

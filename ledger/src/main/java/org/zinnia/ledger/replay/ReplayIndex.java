@@ -4,12 +4,16 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -40,14 +44,19 @@ public final class ReplayIndex {
    * Creates an index that reads every block of the winner above the lowest fork, if a displaced
    * entry was rejected. Throws {@link MissingBlockException} if a displaced header is missing.
    */
-  public ReplayIndex(ReplayPlan plan, BlockSource source) {
-    this(plan, source, null);
+  public ReplayIndex(
+      ReplayPlan plan, Function<BlockId, @Nullable BlockHeader> headers, BlockSource source) {
+    this(plan, headers, source, null);
   }
 
   /** With {@code winnerState}, only the winner's blocks that used a rejected number are read. */
-  ReplayIndex(ReplayPlan plan, BlockSource source, @Nullable LedgerState winnerState) {
+  ReplayIndex(
+      ReplayPlan plan,
+      Function<BlockId, @Nullable BlockHeader> headers,
+      BlockSource source,
+      @Nullable LedgerState winnerState) {
     this.plan = plan;
-    blocks = new DisplacedBlocks(plan, source);
+    blocks = new DisplacedBlocks(plan, headers, source);
     repayments = new RepaymentIndex(blocks, winnerState);
     lowestForkHeights.defaultReturnValue(Long.MAX_VALUE);
   }
@@ -56,19 +65,19 @@ public final class ReplayIndex {
     return repayments.isComplete();
   }
 
-  /**
-   * Returns whether {@link #indexBlocks} has work without a winner's block above {@code height}.
-   */
-  public boolean hasWorkUpTo(long height) {
-    return !hasIndexedDisplacedBlocks()
-        || (!isComplete() && repayments.getNextWinnerHeight() <= height);
+  /** Returns whether {@link #indexBlocks} has work for which the next block is stored. */
+  public boolean hasWork(Predicate<BlockId> isStored) {
+    if (!hasIndexedDisplacedBlocks()) {
+      return isStored.test(blocks.getId(indexedBlockCount));
+    }
+    long height = repayments.getNextWinnerHeight();
+    BlockId id = height == 0 ? null : blocks.findCommittedId(height);
+    return !isComplete() && (id == null || isStored.test(id));
   }
 
-  /**
-   * Reads blocks for about {@code entryCount} entries, and none of the winner above {@code height}.
-   */
-  public void indexBlocks(long entryCount, long height) {
-    for (long remainingCount = entryCount; remainingCount > 0 && hasWorkUpTo(height); ) {
+  /** Reads blocks for about {@code entryCount} entries, or until one is not stored yet. */
+  public void indexBlocks(long entryCount, Predicate<BlockId> isStored) {
+    for (long remainingCount = entryCount; remainingCount > 0 && hasWork(isStored); ) {
       FullBlock block = indexNextBlock();
       remainingCount -= BLOCK_COST + (block == null ? 0 : block.getOutcomes().length);
     }

@@ -46,7 +46,7 @@ public final class ReplayQueue {
    * Throws {@link MissingBlockException}, and changes nothing, if a displaced header is missing.
    */
   public void beginEpoch(ReplayPlan plan, BlockSource source) {
-    beginEpoch(new ReplayIndex(plan, source, state));
+    beginEpoch(new ReplayIndex(plan, source::getHeader, source, state));
   }
 
   public void beginEpoch(ReplayIndex index) {

@@ -21,6 +21,7 @@ import org.zinnia.io.NettyTransport;
  * @param signatureTaskLimit the tasks that keep {@code signatureExecutor} busy
  * @param syncExecutor runs fsync, and closes the storage after the last one
  * @param backgroundExecutor runs state hashing and disk reads
+ * @param recoveryExecutor executes and indexes the branches of a fork
  * @param maintenanceExecutor builds verifier tables, watches the free disk space and archives
  */
 public record NodeThreads(
@@ -30,6 +31,7 @@ public record NodeThreads(
     int signatureTaskLimit,
     ExecutorService syncExecutor,
     ExecutorService backgroundExecutor,
+    ExecutorService recoveryExecutor,
     ScheduledExecutorService maintenanceExecutor) {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
   private static final Duration MAXIMUM_POLL_DEFERRAL = Duration.ofMillis(3);
@@ -62,7 +64,8 @@ public record NodeThreads(
         Executors.newFixedThreadPool(
             2 + workerCount / 2,
             new DefaultThreadFactory("zinnia-background", true, Thread.MIN_PRIORITY)),
-        Executors.newScheduledThreadPool(3, new DefaultThreadFactory("zinnia-maintenance", true)));
+        Executors.newFixedThreadPool(2, new DefaultThreadFactory("zinnia-recovery", true)),
+        Executors.newScheduledThreadPool(4, new DefaultThreadFactory("zinnia-maintenance", true)));
   }
 
   /** Returns false if the node has stopped. */
@@ -91,6 +94,7 @@ public record NodeThreads(
     }
     maintenanceExecutor.close();
     backgroundExecutor.close();
+    recoveryExecutor.close();
     syncExecutor.close();
   }
 }

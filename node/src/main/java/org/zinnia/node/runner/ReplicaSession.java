@@ -132,8 +132,17 @@ final class ReplicaSession implements Environment {
 
   @Override
   public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
+    runWork(threads.backgroundExecutor(), work, onResult);
+  }
+
+  @Override
+  public <T> void runWithPriority(Supplier<T> work, Consumer<T> onResult) {
+    runWork(threads.recoveryExecutor(), work, onResult);
+  }
+
+  private <T> void runWork(Executor executor, Supplier<T> work, Consumer<T> onResult) {
     runElsewhere(
-        threads.backgroundExecutor(),
+        executor,
         () -> {
           T result = work.get();
           return () -> onResult.accept(result);

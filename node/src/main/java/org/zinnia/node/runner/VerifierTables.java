@@ -37,6 +37,11 @@ public final class VerifierTables {
         .log("signature verifier ready");
   }
 
+  /** Returns whether this JVM has compiled vector code. */
+  public boolean hasVectorSupport() {
+    return verifier.isVectorKernelActive();
+  }
+
   /** Builds the tables of the committee and gateway keys that have none yet. */
   public void registerKeys(ReplicaRunner runner) {
     runner

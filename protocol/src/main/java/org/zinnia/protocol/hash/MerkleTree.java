@@ -1,13 +1,13 @@
 package org.zinnia.protocol.hash;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Random;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable RFC 9162 tree with all nodes in flat arrays, for many paths into one tree. */
 public final class MerkleTree {
@@ -89,7 +89,9 @@ public final class MerkleTree {
       byte[] children = levels[level - 1];
       byte[] nodes = new byte[(childCount + 1) / 2 * Digest.LENGTH];
       int index = 0;
-      for (; kernel != null && index + VectorSha256.LANES <= childCount / 2; index += VectorSha256.LANES) {
+      for (;
+          kernel != null && index + VectorSha256.LANES <= childCount / 2;
+          index += VectorSha256.LANES) {
         kernel.hashNodes(children, nodes, index);
       }
       for (; index < childCount / 2; index++) {

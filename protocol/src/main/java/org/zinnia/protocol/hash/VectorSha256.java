@@ -108,7 +108,9 @@ final class VectorSha256 {
       IntVector sigma0 =
           x.lanewise(ROR, 7).lanewise(XOR, x.lanewise(ROR, 18)).lanewise(XOR, x.lanewise(LSHR, 3));
       IntVector sigma1 =
-          y.lanewise(ROR, 17).lanewise(XOR, y.lanewise(ROR, 19)).lanewise(XOR, y.lanewise(LSHR, 10));
+          y.lanewise(ROR, 17)
+              .lanewise(XOR, y.lanewise(ROR, 19))
+              .lanewise(XOR, y.lanewise(LSHR, 10));
       IntVector.fromArray(SPECIES, w, i - 16 * LANES)
           .add(IntVector.fromArray(SPECIES, w, i - 7 * LANES))
           .add(sigma0)

@@ -196,6 +196,25 @@ class ContentTransferTest {
     assertBothTransfersAreApplied();
   }
 
+  @Test
+  void indexesTheFirstDisplacedBlockBeforeTheLastOneArrives() {
+    Receipt last =
+        Entries.saveEntry(
+            script, TwinFork.DISPLACED, Entries.createTransfer(Ids.createGatewayId(0, 1), 1, 1, 5));
+    long lastHeight = last.blockProof().header().height();
+    fork.healFork();
+    script.rewriteMessages(
+        fork.secondSide(), message -> removeBlocksAbove(lastHeight - 1, message));
+
+    // No peer asks for a block that the winning side has, and no replay can begin.
+    script.runUntil(() -> getDisk(TwinFork.WINNER).wasRead(displacedId));
+
+    assertThat(getDisk(TwinFork.WINNER).hasBlock(last.blockProof().header().computeId())).isFalse();
+    script.removeFilters();
+    script.runUntilWritable(HONEST, 1);
+    assertBothTransfersAreApplied();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 5, 8, 13, 21, 34, 55})
   void losesNothingIfTheLosingSideCrashesDuringTheRecovery(int stepCount) {

@@ -67,6 +67,7 @@ public final class SendStream {
 
   /** Whether the last acknowledgement offered no window. */
   private boolean isPaused;
+
   private long newSegmentMicros;
 
   /** Since when segments have been ready to follow each one that was sent. */

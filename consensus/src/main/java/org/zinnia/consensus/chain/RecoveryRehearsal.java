@@ -1,0 +1,88 @@
+package org.zinnia.consensus.chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.ReplayPreparation;
+import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.signature.GatewayKeys;
+import org.zinnia.protocol.block.CompactBlock;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+
+/**
+ * Runs the steps of a recovery that cost time for each entry, so that they are compiled before a
+ * fork needs them. It treats the committed blocks above the checkpoint as a displaced branch, whose
+ * winner has some of the same entries. It uses a copy of the ledger and writes nothing.
+ */
+public final class RecoveryRehearsal {
+  private static final int MAXIMUM_ENTRY_COUNT = 400_000;
+
+  /** The winner shares one block in this many, so the replay omits, defers and rejects entries. */
+  private static final int SHARED_BLOCK_PERIOD = 3;
+
+  private RecoveryRehearsal() {}
+
+  /**
+   * Returns the number of replayed entries. Any thread. Throws if a block is unreadable, or is
+   * rolled back meanwhile.
+   */
+  public static long rehearseRecovery(ChainHead head, BlockSource store, GatewayKeys keys) {
+    CertifiedSnapshot checkpoint = head.checkpoint();
+    if (checkpoint == null
+        || head.isStale()
+        || checkpoint.snapshot().getEpoch() != head.history().getEpoch()) {
+      return 0;
+    }
+    Ledger ledger =
+        Ledger.fromSnapshot(
+            checkpoint.snapshot(), head.history().getVerifier(), keys.createPrivateKeys());
+    long forkHeight = ledger.getHeight();
+    List<BlockId> ids = new ArrayList<>();
+    BlockId id;
+    for (int entryCount = 0;
+        entryCount < MAXIMUM_ENTRY_COUNT
+            && (id = store.getCommittedId(ledger.getHeight() + 1)) != null; ) {
+      FullBlock content = transferContent(store.requireBlock(id));
+      if (ids.size() % SHARED_BLOCK_PERIOD == 1) {
+        ledger.executeCertified(content);
+      } else {
+        ledger.execute(List.of());
+      }
+      ids.add(id);
+      entryCount += content.getOutcomes().length;
+    }
+    return ids.isEmpty() ? 0 : replayBranch(ledger, store, ids.getLast(), forkHeight);
+  }
+
+  private static FullBlock transferContent(FullBlock block) {
+    byte[] bytes = CompactBlock.encodeContent(block).encode();
+    FullBlock content = ByteReader.decode(bytes, CompactBlock::read).decodeBlock();
+    content.verifyContent();
+    return content;
+  }
+
+  private static long replayBranch(Ledger ledger, BlockSource store, BlockId tip, long forkHeight) {
+    ReplayPlan plan =
+        new ReplayPlan(
+            Objects.requireNonNull(store.getHeader(tip)),
+            List.of(new DisplacedSegment(tip, forkHeight, forkHeight, true)),
+            forkHeight,
+            RuleVersion.CURRENT);
+    ReplayPreparation index = new ReplayPreparation(plan, store::getHeader, store);
+    index.indexBlocks(Long.MAX_VALUE, _ -> true);
+    ledger.beginEpoch(index);
+    long entryCount = 0;
+    while (ledger.isReplaying()) {
+      entryCount += DerivedBlock.execute(ledger).getSummary().resultCount();
+    }
+    return entryCount;
+  }
+}

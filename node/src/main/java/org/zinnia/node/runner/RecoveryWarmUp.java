@@ -1,0 +1,71 @@
+package org.zinnia.node.runner;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.consensus.chain.RecoveryRehearsal;
+import org.zinnia.io.MonotonicClock;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.hash.MerkleTree;
+
+/**
+ * Prepares the process of a busy node for a recovery, whose code and memory are otherwise first
+ * used during the outage. A node with little traffic has short forks, and is spared the cost.
+ * journal/recovery-cpu.md has the gains.
+ */
+public final class RecoveryWarmUp implements Runnable {
+  public static final long CHECK_INTERVAL_SECONDS = 2;
+
+  /** Between two checks. A fork of a minute then has about a million entries. */
+  private static final long BUSY_ENTRY_COUNT = 30_000;
+
+  /** Enough for the optimizing compiler. */
+  private static final long REHEARSED_ENTRY_COUNT = 300_000;
+
+  /** The JVM discards compiled code that is not used. */
+  private static final long REPEAT_MILLIS = Duration.ofHours(1).toMillis();
+
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryWarmUp.class);
+
+  private final ReplicaHost host;
+  private final BooleanSupplier hasVectorSupport;
+  private long lastEntryCount = Long.MAX_VALUE;
+  private long rehearsedCount;
+  private long nextMillis = Long.MIN_VALUE;
+
+  public RecoveryWarmUp(ReplicaHost host, BooleanSupplier hasVectorSupport) {
+    this.host = host;
+    this.hasVectorSupport = hasVectorSupport;
+  }
+
+  @Override
+  public void run() {
+    long entryCount = host.getStatus().entryCount();
+    boolean isBusy = entryCount - lastEntryCount >= BUSY_ENTRY_COUNT;
+    if (isBusy && host.getStatus().isWritable() && MonotonicClock.getMillis() >= nextMillis) {
+      warmUpProcess();
+    }
+    lastEntryCount = host.getStatus().entryCount();
+  }
+
+  private void warmUpProcess() {
+    boolean isVectorized = hasVectorSupport.getAsBoolean() && MerkleTree.warmUpVectorKernel();
+    try {
+      rehearsedCount +=
+          RecoveryRehearsal.rehearseRecovery(
+              host.getHead(), host.getStore(), host.getGatewayKeys());
+    } catch (RuntimeException exception) {
+      LOG.atInfo().addKeyValue("reason", exception).log("recovery warm-up interrupted");
+    }
+    if (rehearsedCount >= REHEARSED_ENTRY_COUNT) {
+      LOG.atInfo()
+          .addKeyValue("entry_count", rehearsedCount)
+          .addKeyValue("vectorized", isVectorized)
+          .addKeyValue("heap_bytes", HeapPages.populateHeap())
+          .log("recovery warm-up complete");
+      rehearsedCount = 0;
+      nextMillis = MonotonicClock.getMillis() + REPEAT_MILLIS;
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.chain.RecoveryRehearsal;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.world.Host;
+
+/** The rehearsal shares account pages and keys with the running replica. */
+class RecoveryRehearsalTest {
+  private final ScriptedCluster script = new ScriptedCluster(4, BankSet.EMPTY);
+
+  @Test
+  void leavesTheReplicaInAgreementWithTheOthers() {
+    Host host = script.getHost(0);
+    long replayedCount = 0;
+
+    for (int round = 0; round < 20; round++) {
+      script.runUnderLoad(5);
+      replayedCount +=
+          RecoveryRehearsal.rehearseRecovery(
+              script.getHead(0), host.getDisk(), host.getReplica().getGatewayKeys());
+    }
+
+    assertThat(replayedCount).isPositive();
+    long height = script.getHeight(0);
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > height);
+    script.runUntilWritable(script.getBanks(), 0);
+  }
+}
