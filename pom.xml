@@ -34,6 +34,7 @@
     <module>node</module>
     <module>cli</module>
     <module>testbed</module>
+    <module>bank-example</module>
   </modules>
 
   <properties>
@@ -105,6 +106,11 @@
         <version>3.3.0</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.h2database</groupId>
+        <artifactId>h2</artifactId>
+        <version>2.4.240</version>
       </dependency>
       <dependency>
         <groupId>org.zinnia</groupId>

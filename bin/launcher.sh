@@ -78,8 +78,8 @@ build_libraries() {
   # Created first, so that a source file edited during the build triggers another build.
   touch "$staging_directory/.timestamp"
   MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseParallelGC ${MAVEN_OPTS:-}" \
-    run_maven --quiet --threads 2 -Dquick -Dlib.directory="$staging_directory" package \
-    </dev/null >&2 || exit_unavailable "the build failed; see the Maven output above"
+    run_maven --quiet --threads 2 -Dquick -Dlib.directory="$staging_directory" -pl testbed -am \
+    package </dev/null >&2 || exit_unavailable "the build failed; see the Maven output above"
   cp "$ZINNIA_HOME"/testbed/target/zinnia-testbed-*.jar "$staging_directory"
   for platform_directory in "$staging_directory"/native/*; do
     find "$platform_directory" -mindepth 2 -name '*.so' -exec mv -f {} "$platform_directory" \;

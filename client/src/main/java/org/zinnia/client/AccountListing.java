@@ -11,6 +11,7 @@ import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.AccountProof;
@@ -34,6 +35,11 @@ public final class AccountListing {
 
   public Certificate getCheckpoint() {
     return Objects.requireNonNull(checkpoint);
+  }
+
+  /** The balances include exactly the feed's events up to this height. */
+  public long getHeight() {
+    return getCheckpoint().statement().getHeight();
   }
 
   public boolean isStale() {
@@ -89,10 +95,27 @@ public final class AccountListing {
       added.add(page);
       previous = page;
     }
+    requireGenesisAccounts(added, response.getHasMore(), history.getGenesis());
     pages.addAll(added);
     checkpoint = certificate;
     isStale |= response.getView().getStale();
     hasMore = response.getHasMore();
     return this;
+  }
+
+  /** Pages are consecutive, so only the two ends of the listing can lack one. */
+  private void requireGenesisAccounts(List<AccountProof> added, boolean hasMore, Genesis genesis) {
+    for (Genesis.AccountRange range : genesis.accounts()) {
+      long firstId = range.firstAccountId();
+      InvalidDataException.require(
+          Ids.getAccountBank(firstId) != bank
+              || (!added.isEmpty()
+                  && (!pages.isEmpty() || added.getFirst().page().firstAccountId() <= firstId)
+                  && (hasMore
+                      || firstId + range.count() - added.getLast().page().firstAccountId()
+                          <= AccountProof.Page.SIZE)),
+          "the listing omits a page of the genesis accounts from %s on",
+          Ids.formatAccountId(firstId));
+    }
   }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ public final class GatewayClient implements AutoCloseable {
 
     /**
      * Keeps a journal in {@code directory}, which is created if needed. Idempotency keys need one.
+     * It serves one host at a time; hosts that may overlap need an {@link OrderTable}.
      */
     public Builder setJournalDirectory(Path directory) {
       journalDirectory = directory;
@@ -225,11 +227,16 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /**
-   * Returns the journal's newest transfer with {@code reference} within the retention, or null. If
-   * it was final before this call, it has no idempotency key.
+   * Completes with the newest transfer with {@code reference} within the retention, or null, once
+   * the journal has been completed from the log. If the transfer was final before this call, it has
+   * no idempotency key. Fails with {@link UnavailableException} if the client stops first.
    */
-  public @Nullable Submission findSubmissionByReference(UUID reference) {
-    return registry.findByReference(reference);
+  public CompletableFuture<@Nullable Submission> findSubmissionByReference(UUID reference) {
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    CompletableFuture<@Nullable Submission> submission =
+        completion.<@Nullable Submission>thenApply(unused -> registry.findByReference(reference));
+    loop.execute(() -> tracker.completeJournal(completion));
+    return submission;
   }
 
   /**
@@ -295,6 +302,13 @@ public final class GatewayClient implements AutoCloseable {
       runtime.getEpochs().removeFile(epochsFile);
       journal.close();
     }
+  }
+
+  /**
+   * For a client without a journal directory, whose numbers all come from an {@link OrderTable}.
+   */
+  Submission submitOrder(Order order) {
+    return registry.registerOrder(order);
   }
 
   private void start() {

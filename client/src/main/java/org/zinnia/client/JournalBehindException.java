@@ -3,7 +3,8 @@ package org.zinnia.client;
 /**
  * The log has entries of the gateway that its journal lacks, and they do not show which orders they
  * were for. Nothing was sent. Once no order from before can be repeated, open the client with
- * {@link GatewayClient.Builder#setFirstSequence} of {@link #getNextSequence}.
+ * {@link GatewayClient.Builder#setFirstSequence} of {@link #getNextSequence}, or pass that to
+ * {@link OrderTable#skipSequences}.
  */
 public final class JournalBehindException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -216,7 +216,7 @@ final class JournalCheck {
   private void startSurvey() {
     isSurveying = true;
     needsSurvey = false;
-    surveyQuorum()
+    SequenceSurvey.surveyQuorum(caller, options.gatewayId)
         .whenCompleteAsync(
             (result, failure) -> {
               isSurveying = false;
@@ -242,23 +242,9 @@ final class JournalCheck {
     // A cancel takes an entry out of the outbox, and is itself held back until the check ends.
     unanswered.forEach(handler::lookUpReceipt);
     if (unanswered.stream().anyMatch(submission -> submission.isKnownUsed)) {
-      surveyQuorum().thenAcceptAsync(this::withdrawClaims, caller.getLoop());
+      SequenceSurvey.surveyQuorum(caller, options.gatewayId)
+          .thenAcceptAsync(this::withdrawClaims, caller.getLoop());
     }
-  }
-
-  /** Among fewer answers, the faulty replicas could hide a used number from the check. */
-  private CompletableFuture<SequenceSurvey.Result> surveyQuorum() {
-    return SequenceSurvey.surveyReplicas(caller, options.gatewayId)
-        .thenApply(
-            result -> {
-              int quorum = caller.getRuntime().getHistory().getCommittee().getQuorum();
-              if (result.answers().size() < quorum) {
-                throw new UnavailableException(
-                    "%d replicas say which numbers the gateway has used, and %d are required"
-                        .formatted(result.answers().size(), quorum));
-              }
-              return result;
-            });
   }
 
   /** A replica's denial is believed again for each number that is not used after all. */

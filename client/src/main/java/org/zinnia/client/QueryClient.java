@@ -281,7 +281,7 @@ public final class QueryClient {
 
   /**
    * Returns the accounts of the caller's bank at the last checkpoint. A faulty replica can omit the
-   * first or the last pages of 512 accounts.
+   * first or the last pages of 512 accounts, unless they hold an account of the genesis.
    */
   public AccountListing listProvenAccounts() {
     if (credentials == null) {

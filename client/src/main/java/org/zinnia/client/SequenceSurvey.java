@@ -89,6 +89,21 @@ final class SequenceSurvey {
     return survey.result;
   }
 
+  /** Also fails without a quorum of answers, where faulty replicas could hide a used number. */
+  static CompletableFuture<Result> surveyQuorum(Caller caller, int gatewayId) {
+    return surveyReplicas(caller, gatewayId)
+        .thenApply(
+            result -> {
+              int quorum = caller.getRuntime().getHistory().getCommittee().getQuorum();
+              if (result.answers().size() < quorum) {
+                throw new UnavailableException(
+                    "%d replicas say which numbers the gateway has used, and %d are required"
+                        .formatted(result.answers().size(), quorum));
+              }
+              return result;
+            });
+  }
+
   private void addAnswer(int bank, Wire.GetGatewayResponse response) {
     caller.acceptView(bank, response.getView());
     // A replica without a quorum has its newest committed state, not an older checkpoint.

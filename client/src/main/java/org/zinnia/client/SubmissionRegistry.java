@@ -71,6 +71,15 @@ final class SubmissionRegistry {
     return submission == null ? addOperation(key, operation) : submission;
   }
 
+  synchronized Submission registerOrder(Order order) {
+    Submission submission =
+        new Submission(
+            null, new EntryContent(gatewayId, order.sequence(), order.operation()), false);
+    submission.isCancelRequested = order.isCancelRequested();
+    skipSequences(order.sequence() + 1);
+    return addSubmission(submission);
+  }
+
   /**
    * Returns the submission under {@code key}, or binds the key to an imported entry with {@code
    * operation}, or returns null.

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,9 @@ final class SubmissionTracker
 
   /** Those whose final receipt may be of another journal's entry. They end with the check. */
   private final List<Submission> superseded = new ArrayList<>();
+
+  /** The calls of {@link #completeJournal} that wait for the check. */
+  private final List<CompletableFuture<Boolean>> journalCompletions = new ArrayList<>();
 
   private volatile ClientStatus status;
 
@@ -145,6 +149,22 @@ final class SubmissionTracker
     UnavailableException exception = new UnavailableException(cause + "; the outcome is unknown");
     registry.close(cause).forEach(submission -> submission.fail(exception));
     superseded.forEach(submission -> submission.fail(exception));
+    journalCompletions.forEach(completion -> completion.completeExceptionally(exception));
+  }
+
+  /** Completes {@code completion} once the journal accounts for what other journals have sent. */
+  void completeJournal(CompletableFuture<Boolean> completion) {
+    if (isClosed) {
+      completion.completeExceptionally(new UnavailableException(status.lastError()));
+    } else if (check == null
+        || (check.isComplete() && !Objects.requireNonNull(idleCheck).isIdle())) {
+      completion.complete(true);
+    } else {
+      journalCompletions.add(completion);
+      if (check.isComplete()) {
+        check.restartCheck();
+      }
+    }
   }
 
   /** Sends a submission that was only looked up so far. */
@@ -321,6 +341,9 @@ final class SubmissionTracker
       queueIfPermitted(submission);
     }
     auditor.listSubmissions().forEach(this::publishSaved);
+    List<CompletableFuture<Boolean>> completions = List.copyOf(journalCompletions);
+    journalCompletions.clear();
+    completions.forEach(completion -> completion.complete(true));
   }
 
   @Override

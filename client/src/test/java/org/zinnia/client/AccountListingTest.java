@@ -12,6 +12,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
@@ -29,7 +30,7 @@ class AccountListingTest {
       MerkleTree.fromLeafHashes(
           PAGES.stream().map(page -> Merkle.hashLeaf(page.encode())).toList());
 
-  private final MockChain chain = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
+  private MockChain chain = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
   private final AccountListing listing = new AccountListing(0);
 
   @Test
@@ -62,6 +63,26 @@ class AccountListingTest {
     var response = createResponse(7, 0);
     chain.recoverFromFork(0);
     assertRefused(response, "closed epoch 0");
+  }
+
+  @Test
+  void refusesAListingWithoutTheFirstOrLastGenesisAccounts() {
+    var ranges =
+        LongStream.of(0, 2048)
+            .mapToObj(id -> new Genesis.AccountRange(id, 2, Currency.parseCode("EUR"), 0, 0))
+            .toList();
+    chain =
+        new MockChain(
+            new Genesis("mock", chain.getHistory().getGenesis().members(), List.of(), ranges));
+
+    assertRefused(createResponse(7), "omits a page");
+    assertRefused(createResponse(7, 1, 2), "genesis accounts from 0:0 on");
+    assertRefused(createResponse(7, 0, 1), "genesis accounts from 0:2048 on");
+
+    listing.addResponse(createResponse(7, 0).setHasMore(true).build(), chain.getHistory());
+    listing.addResponse(createResponse(7, 1, 2).build(), chain.getHistory());
+    assertThat(listing.getAccounts()).hasSize(6);
+    assertThat(listing.getHeight()).isEqualTo(7);
   }
 
   private void assertRefused(Wire.ListAccountsResponse.Builder response, String expectedMessage) {

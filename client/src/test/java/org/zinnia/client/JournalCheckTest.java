@@ -273,10 +273,7 @@ class JournalCheckTest {
       // Number 0 has the standby's entry in place of order 1, and number 1 a cancel of order 2.
       assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("sequence=0");
       assertThatThrownBy(() -> client.cancel(1)).hasMessageContaining("sequence=1");
-      assertThat(
-              process
-                  .awaitFinal(client.findSubmissionByReference(createTransfer(2).reference()))
-                  .getOutcome())
+      assertThat(process.awaitFinal(findByReference(process, client, 2)).getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);
     }
   }
@@ -480,12 +477,9 @@ class JournalCheckTest {
       assertThat(client.submit("first attempt", createTransfer(excessive)).getSequence())
           .isEqualTo(1);
       assertThat(client.submit("repayment", createTransfer(excessive)).getSequence()).isEqualTo(2);
-      assertThat(
-              client.findSubmissionByReference(createTransfer(excessive).reference()).getSequence())
-          .isEqualTo(2);
-      assertThat(client.findSubmissionByReference(createTransfer(1).reference()).getSequence())
-          .isZero();
-      assertThat(client.findSubmissionByReference(createTransfer(9).reference())).isNull();
+      assertThat(findByReference(process, client, excessive).getSequence()).isEqualTo(2);
+      assertThat(findByReference(process, client, 1).getSequence()).isZero();
+      assertThat(findByReference(process, client, 9)).isNull();
     }
   }
 
@@ -515,6 +509,32 @@ class JournalCheckTest {
     assertThatThrownBy(() -> cluster.openClient().submit("order-1", createTransfer(1)))
         .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("needs a journal");
+  }
+
+  @Test
+  void completesAnIdleJournalBeforeItFindsAReference() {
+    appendAttempt(Outcome.REJECTED_INSUFFICIENT_FUNDS);
+    cluster.chain.certifyCheckpoint();
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      assertThat(findByReference(process, client, 1).getSequence()).isZero();
+      appendAttempt(Outcome.APPLIED);
+      executeTransfer(2, 2);
+      cluster.chain.certifyCheckpoint();
+      process.runFor(10_000);
+
+      assertThat(process.awaitFinal(findByReference(process, client, 1)).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+      assertThat(findByReference(process, client, 2).getSequence()).isEqualTo(2);
+    }
+  }
+
+  private static Submission findByReference(
+      SimulatedProcess process, GatewayClient client, long amount) {
+    var submission = client.findSubmissionByReference(createTransfer(amount).reference());
+    process.runUntil(submission::isDone);
+    return submission.join();
   }
 
   private List<SubmissionResult> pay(Path journal, long... amounts) {

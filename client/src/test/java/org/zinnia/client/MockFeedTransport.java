@@ -43,6 +43,13 @@ final class MockFeedTransport implements FeedTransport {
 
   private long timeMillis;
 
+  static Wire.BlockReceipts.Builder encodeReceipt(Receipt receipt) {
+    return WireCodec.encodeBlockProof(receipt.blockProof()).toBuilder()
+        .addResults(
+            WireCodec.encodeResult(
+                WireCodec.encodeValue(receipt.content()), receipt.outcome(), 0, List.of()));
+  }
+
   /** A batch has the block after the cursor, if there is one. */
   @Override
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
@@ -71,14 +78,7 @@ final class MockFeedTransport implements FeedTransport {
         Receipt receipt = branch.findReceipt(cursor.getHeight());
         if (receipt != null) {
           BlockProof proof = receipt.blockProof();
-          batch.addBlocks(
-              WireCodec.encodeBlockProof(proof).toBuilder()
-                  .addResults(
-                      WireCodec.encodeResult(
-                          WireCodec.encodeValue(receipt.content()),
-                          receipt.outcome(),
-                          0,
-                          List.of())));
+          batch.addBlocks(encodeReceipt(receipt));
           for (int height = 1; height < proof.header().height(); height++) {
             batch.putAncestorPaths(
                 height,

@@ -1,17 +1,12 @@
 package org.zinnia.cli.payment;
 
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.SubmissionResult;
 
-/** {@code isRepeated} is true if the journal had the payment before this run. */
-public record PaymentResult(
-    Payment payment, long sequence, boolean isRepeated, SubmissionResult result) {
-  /**
-   * The {@code sequence} of a transaction that repeats a UETR. It is rejected without a receipt.
-   */
-  static final long NOT_SENT = -1;
-
+/** What a run did with one payment of a file. */
+public sealed interface PaymentResult {
   /** The ISO 20022 transaction status codes in use. */
-  public enum Status {
+  enum Status {
     /** Applied and final. */
     ACSC,
     /** Applied and saved. */
@@ -22,25 +17,70 @@ public record PaymentResult(
     RJCT
   }
 
-  public boolean isDuplicate() {
-    return sequence == NOT_SENT;
-  }
-
-  public SubmissionResult.Kind getOutcome() {
-    return isDuplicate() ? SubmissionResult.Kind.REJECTED : result.getOutcome();
-  }
-
-  public Status getStatus() {
-    boolean isFinal = hasFinality(SubmissionResult.Finality.FINAL);
-    if (result.getOutcome() == SubmissionResult.Kind.APPLIED) {
-      return isFinal ? Status.ACSC : Status.ACSP;
+  /** {@code isRepeated} is true if the journal had the payment before this run. */
+  record Submitted(Payment payment, long sequence, boolean isRepeated, SubmissionResult result)
+      implements PaymentResult {
+    @Override
+    public SubmissionResult.Kind getOutcome() {
+      return result.getOutcome();
     }
-    return isFinal ? Status.RJCT : Status.PDNG;
+
+    @Override
+    public @Nullable String getReason() {
+      return result.getReason();
+    }
+
+    @Override
+    public boolean isFinal() {
+      return result.getFinality() == SubmissionResult.Finality.FINAL;
+    }
   }
 
-  public boolean hasFinality(SubmissionResult.Finality minimum) {
-    SubmissionResult.Finality finality =
-        isDuplicate() ? SubmissionResult.Finality.FINAL : result.getFinality();
-    return finality != null && finality.compareTo(minimum) >= 0;
+  /** A payment that was not sent, and so has no sequence number and no receipt. */
+  record Unsent(Payment payment, Cause cause) implements PaymentResult {
+    @Override
+    public boolean isRepeated() {
+      return false;
+    }
+
+    @Override
+    public SubmissionResult.Kind getOutcome() {
+      return isFinal() ? SubmissionResult.Kind.REJECTED : SubmissionResult.Kind.UNKNOWN;
+    }
+
+    @Override
+    public @Nullable String getReason() {
+      return isFinal() ? cause.name() : null;
+    }
+
+    @Override
+    public boolean isFinal() {
+      return cause == Cause.DUPLICATE_UETR;
+    }
+  }
+
+  enum Cause {
+    /** Another transaction has the UETR. */
+    DUPLICATE_UETR,
+    /** Too few replicas answer to tell whether another host has sent the UETR. */
+    UNCHECKED_UETR
+  }
+
+  Payment payment();
+
+  boolean isRepeated();
+
+  SubmissionResult.Kind getOutcome();
+
+  /** Returns null unless the payment is rejected. */
+  @Nullable String getReason();
+
+  boolean isFinal();
+
+  default Status getStatus() {
+    if (getOutcome() == SubmissionResult.Kind.APPLIED) {
+      return isFinal() ? Status.ACSC : Status.ACSP;
+    }
+    return isFinal() ? Status.RJCT : Status.PDNG;
   }
 }

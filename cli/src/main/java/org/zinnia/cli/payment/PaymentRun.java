@@ -1,13 +1,19 @@
 package org.zinnia.cli.payment;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.SequenceConflictException;
@@ -19,79 +25,116 @@ import org.zinnia.protocol.receipt.Receipt;
 /** Submits the payments of one file and collects their results. */
 public final class PaymentRun {
 
-  /** {@code submission} is null if another transaction has the UETR of {@code payment}. */
-  private record Item(Payment payment, @Nullable Submission submission, boolean isRepeated) {}
-
-  private final List<Item> items = new ArrayList<>();
+  private final List<Submission> submissions = new ArrayList<>();
+  private final List<Supplier<PaymentResult>> results = new ArrayList<>();
   private final Consumer<String> progress;
 
-  /** Submits nothing new if the journal has one of the idempotency keys for another transfer. */
-  public PaymentRun(GatewayClient client, List<Payment> payments, Consumer<String> progress) {
+  /**
+   * Submits nothing new if the journal has one of the idempotency keys for another transfer.
+   *
+   * @param timeout for the comparison of new UETRs with the log
+   */
+  public PaymentRun(
+      GatewayClient client, List<Payment> payments, Duration timeout, Consumer<String> progress)
+      throws InterruptedException {
     this.progress = progress;
-    List<@Nullable Submission> previousSubmissions = new ArrayList<>();
+    List<@Nullable Submission> previousSubmissions = findPreviousSubmissions(client, payments);
+    Map<UUID, PaymentResult.Cause> refusedUetrs =
+        findRefusedUetrs(client, payments, previousSubmissions, timeout);
+    if (refusedUetrs.containsValue(PaymentResult.Cause.DUPLICATE_UETR)) {
+      // The lookups may have completed the journal.
+      previousSubmissions = findPreviousSubmissions(client, payments);
+    }
+    Set<Long> previousSequences = new HashSet<>();
+    for (int index = 0; index < payments.size(); index++) {
+      Payment payment = payments.get(index);
+      Submission previous = previousSubmissions.get(index);
+      // Also after a rejection: otherwise a second run of a file could pay what the first refused.
+      PaymentResult.Cause refusal =
+          payment.hasUetr()
+              ? refusedUetrs.put(payment.transfer().reference(), PaymentResult.Cause.DUPLICATE_UETR)
+              : null;
+      if (previous == null && refusal != null) {
+        results.add(() -> new PaymentResult.Unsent(payment, refusal));
+      } else if (previous != null && !previousSequences.add(previous.getSequence())) {
+        // A journal that was completed from the log gives one payment to every id with its values.
+        results.add(() -> new PaymentResult.Unsent(payment, PaymentResult.Cause.DUPLICATE_UETR));
+      } else {
+        // Submitting an unfinished key again makes the client send it.
+        Submission submission =
+            previous != null && previous.getFinal().isDone()
+                ? previous
+                : client.submit(payment.idempotencyKey(), payment.transfer());
+        submissions.add(submission);
+        results.add(() -> createResult(payment, submission, previous != null));
+      }
+    }
+  }
+
+  public List<Submission> listSubmissions() {
+    return submissions;
+  }
+
+  /** Returns the outcomes as of now. One that a recovery has put in doubt is unknown. */
+  public List<PaymentResult> listResults() {
+    return results.stream().map(Supplier::get).toList();
+  }
+
+  private static List<@Nullable Submission> findPreviousSubmissions(
+      GatewayClient client, List<Payment> payments) {
+    List<@Nullable Submission> submissions = new ArrayList<>();
     for (Payment payment : payments) {
       try {
-        previousSubmissions.add(
-            client.findSubmission(payment.idempotencyKey(), payment.transfer()));
+        submissions.add(client.findSubmission(payment.idempotencyKey(), payment.transfer()));
       } catch (IllegalArgumentException exception) {
         throw new InvalidDataException(
             "the id \"%s\" was used for a different transfer, so no transfer was sent: %s"
                 .formatted(payment.id(), exception.getMessage()));
       }
     }
-    Set<UUID> uetrs = new HashSet<>();
-    Set<Long> previousSequences = new HashSet<>();
+    return submissions;
+  }
+
+  /** Returns those UETRs of the new payments that the gateway has, or may have, sent before. */
+  private static Map<UUID, PaymentResult.Cause> findRefusedUetrs(
+      GatewayClient client,
+      List<Payment> payments,
+      List<@Nullable Submission> previousSubmissions,
+      Duration timeout)
+      throws InterruptedException {
+    Map<UUID, Future<@Nullable Submission>> lookups = new HashMap<>();
     for (int index = 0; index < payments.size(); index++) {
       Payment payment = payments.get(index);
-      Submission previous = previousSubmissions.get(index);
-      // A journal that was completed from the log gives one payment to every id with its values.
-      if (previous != null && !previousSequences.add(previous.getSequence())) {
-        items.add(new Item(payment, null, false));
-        continue;
+      if (previousSubmissions.get(index) == null && payment.hasUetr()) {
+        lookups.computeIfAbsent(payment.transfer().reference(), client::findSubmissionByReference);
       }
-      UUID reference = payment.transfer().reference();
-      boolean isFirstInFile = !payment.hasUetr() || uetrs.add(reference);
-      // Also after a rejection: otherwise a second run of a file could pay what the first refused.
-      if (previous == null
-          && payment.hasUetr()
-          && (!isFirstInFile || client.findSubmissionByReference(reference) != null)) {
-        items.add(new Item(payment, null, false));
-        continue;
+    }
+    Map<UUID, PaymentResult.Cause> causes = new HashMap<>();
+    long timeoutNanos = timeout.toNanos();
+    for (Map.Entry<UUID, Future<@Nullable Submission>> lookup : lookups.entrySet()) {
+      try {
+        if (lookup.getValue().get(timeoutNanos, TimeUnit.NANOSECONDS) != null) {
+          causes.put(lookup.getKey(), PaymentResult.Cause.DUPLICATE_UETR);
+        }
+      } catch (ExecutionException | TimeoutException exception) {
+        causes.put(lookup.getKey(), PaymentResult.Cause.UNCHECKED_UETR);
+        timeoutNanos = 0;
       }
-      // Submitting an unfinished key again makes the client send it.
-      Submission submission =
-          previous != null && previous.getFinal().isDone()
-              ? previous
-              : client.submit(payment.idempotencyKey(), payment.transfer());
-      items.add(new Item(payment, submission, previous != null));
     }
+    return causes;
   }
 
-  public List<Submission> listSubmissions() {
-    return items.stream().map(Item::submission).filter(Objects::nonNull).toList();
-  }
-
-  /** Returns the outcomes as of now. One that a recovery has put in doubt is unknown. */
-  public List<PaymentResult> listResults() {
-    return items.stream().map(this::createResult).toList();
-  }
-
-  private PaymentResult createResult(Item item) {
-    Submission submission = item.submission;
-    if (submission == null) {
-      return new PaymentResult(
-          item.payment, PaymentResult.NOT_SENT, false, SubmissionResult.UNKNOWN);
-    }
+  private PaymentResult createResult(Payment payment, Submission submission, boolean isRepeated) {
     if (submission.getFinal().state() == Future.State.FAILED
         && submission.getFinal().exceptionNow() instanceof SequenceConflictException conflict) {
-      progress.accept("transfer \"" + item.payment.id() + "\": " + conflict.getMessage());
+      progress.accept("transfer \"" + payment.id() + "\": " + conflict.getMessage());
     }
     SubmissionResult result = submission.getCurrentResult();
     Receipt receipt = result.receipt();
-    return new PaymentResult(
-        item.payment,
+    return new PaymentResult.Submitted(
+        payment,
         receipt == null ? submission.getSequence() : receipt.content().sequence(),
-        item.isRepeated,
+        isRepeated,
         result);
   }
 }

@@ -30,11 +30,7 @@ public final class PaymentSummary {
           kind.name().toLowerCase(Locale.ROOT) + "_count",
           results.stream().filter(row -> row.getOutcome() == kind).count());
     }
-    json.put(
-            "final_count",
-            results.stream()
-                .filter(row -> row.hasFinality(SubmissionResult.Finality.FINAL))
-                .count())
+    json.put("final_count", results.stream().filter(PaymentResult::isFinal).count())
         .put("repeated_count", results.stream().filter(PaymentResult::isRepeated).count());
   }
 }

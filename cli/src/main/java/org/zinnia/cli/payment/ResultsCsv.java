@@ -36,19 +36,20 @@ public final class ResultsCsv {
 
   private static List<String> formatRow(PaymentResult row) {
     Payment payment = row.payment();
-    SubmissionResult result = row.result();
+    PaymentResult.Submitted submitted = row instanceof PaymentResult.Submitted sent ? sent : null;
+    SubmissionResult result = submitted == null ? SubmissionResult.UNKNOWN : submitted.result();
     Receipt receipt = result.receipt();
     return List.of(
         CsvWriter.escapeFormula(payment.id()),
         row.getStatus().name(),
         row.getOutcome().name(),
-        row.isDuplicate() ? "DUPLICATE_UETR" : Objects.toString(result.getReason(), ""),
+        Objects.toString(row.getReason(), ""),
         Objects.toString(result.getFinality(), ""),
         Objects.toString(result.disposition(), ""),
         Amounts.convertToDecimal(payment.transfer().amount(), payment.currency()).toPlainString(),
         payment.currency().getCurrencyCode(),
         payment.transfer().reference().toString(),
-        row.isDuplicate() ? "" : Long.toString(row.sequence()),
+        submitted == null ? "" : Long.toString(submitted.sequence()),
         receipt == null ? "" : Long.toString(receipt.blockProof().header().height()),
         Boolean.toString(row.isRepeated()));
   }

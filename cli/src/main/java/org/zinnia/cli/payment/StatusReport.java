@@ -71,18 +71,27 @@ public final class StatusReport {
     writeField("OrgnlTxId", identification.transactionId());
     writeField("OrgnlUETR", hasValidUetr ? reference.toString() : null);
     writeField("TxSts", result.getStatus().name());
-    Receipt receipt = result.result().receipt();
-    if (result.isDuplicate()) {
-      writeReason("AM05", "DUPLICATE_UETR");
-    } else if (receipt != null) {
-      if (result.getStatus() == PaymentResult.Status.RJCT) {
-        writeReason(getReasonCode(receipt.outcome()), receipt.outcome().name());
+    switch (result) {
+      case PaymentResult.Unsent unsent -> {
+        if (unsent.cause() == PaymentResult.Cause.DUPLICATE_UETR) {
+          writeReason("AM05", unsent.cause().name());
+        }
       }
-      writeField(
-          "ClrSysRef",
-          Ids.formatGatewayId(receipt.content().gatewayId()) + "/" + result.sequence());
+      case PaymentResult.Submitted submitted -> writeReceipt(submitted);
     }
     writer.writeEndElement();
+  }
+
+  private void writeReceipt(PaymentResult.Submitted result) throws XMLStreamException {
+    Receipt receipt = result.result().receipt();
+    if (receipt == null) {
+      return;
+    }
+    if (result.getStatus() == PaymentResult.Status.RJCT) {
+      writeReason(getReasonCode(receipt.outcome()), receipt.outcome().name());
+    }
+    writeField(
+        "ClrSysRef", Ids.formatGatewayId(receipt.content().gatewayId()) + "/" + result.sequence());
   }
 
   private void writeReason(String code, String description) throws XMLStreamException {

@@ -1,6 +1,8 @@
 package org.zinnia.cli.transfer;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ import tools.jackson.databind.node.ObjectNode;
       "  zinnia transfer submit payments.csv --genesis genesis.json --gateway 0:1 --key gateway.key"
     })
 final class TransferSubmitCommand extends SubmissionCommand {
+  /** A short --timeout limits the wait for receipts, and must not prevent the submission. */
+  private static final Duration MINIMUM_LOOKUP_TIMEOUT = Duration.ofSeconds(1);
+
   @ArgGroup(exclusive = false, heading = "One transfer:%n")
   private @Nullable TransferOptions transferOptions;
 
@@ -151,7 +156,12 @@ final class TransferSubmitCommand extends SubmissionCommand {
       throws IOException, InterruptedException {
     try (GatewayClient client = openClient(runtime, ExitCodes.UNAVAILABLE)) {
       checkPayments(runtime, content.payments());
-      PaymentRun run = new PaymentRun(client, content.payments(), this::printProgress);
+      PaymentRun run =
+          new PaymentRun(
+              client,
+              content.payments(),
+              Comparators.max(wait.getTimeout(), MINIMUM_LOOKUP_TIMEOUT),
+              this::printProgress);
       wait.awaitSubmissions(run.listSubmissions(), this::printProgress);
       List<PaymentResult> results = run.listResults();
       PaymentSummary.putCounts(summary, results);
@@ -164,14 +174,18 @@ final class TransferSubmitCommand extends SubmissionCommand {
                 + exception
                 + "); submit the same file again");
       }
-      if (!results.stream().allMatch(row -> row.isDuplicate() || wait.isSettled(row.result()))) {
+      if (!results.stream()
+          .allMatch(
+              row ->
+                  row instanceof PaymentResult.Submitted submitted
+                      ? wait.isSettled(submitted.result())
+                      : row.isFinal())) {
         printProgress(
             "Some outcomes are unknown or not final. %s Do not pay those another way. Submit the same file again, with the same ids and journal."
                 .formatted(client.getStatus().lastError()));
         return ExitCodes.UNAVAILABLE;
       }
-      return results.stream()
-              .allMatch(row -> row.result().getOutcome() == SubmissionResult.Kind.APPLIED)
+      return results.stream().allMatch(row -> row.getOutcome() == SubmissionResult.Kind.APPLIED)
           ? ExitCodes.SUCCESS
           : ExitCodes.INVALID;
     }

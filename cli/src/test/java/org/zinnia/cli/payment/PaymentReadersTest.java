@@ -317,7 +317,9 @@ class PaymentReadersTest {
         StatusReport.formatResults(
             new PacsMessage("pacs.008.001.08", "M", payments),
             payments.stream()
-                .map(payment -> new PaymentResult(payment, 0, false, SubmissionResult.UNKNOWN))
+                .<PaymentResult>map(
+                    payment ->
+                        new PaymentResult.Submitted(payment, 0, false, SubmissionResult.UNKNOWN))
                 .toList());
 
     var statuses =

@@ -1,0 +1,181 @@
+package org.zinnia.client;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * The cursor and the booked events of a bank's {@link FeedRelay}s, in the application's own
+ * database. Thread-safe; it never commits.
+ */
+public final class EventTable {
+  /** Creates the tables. */
+  public static final List<String> SCHEMA =
+      List.of(
+          """
+          CREATE TABLE zinnia_feeds (
+            bank INTEGER NOT NULL PRIMARY KEY,
+            format_version INTEGER NOT NULL,
+            chain_id CHAR(64) NOT NULL,
+            batch_count BIGINT NOT NULL,
+            complete_height BIGINT NOT NULL,
+            event_cursor TEXT NOT NULL)\
+          """,
+          """
+          CREATE TABLE zinnia_events (
+            bank INTEGER NOT NULL,
+            event_id VARCHAR(100) NOT NULL,
+            height BIGINT NOT NULL,
+            debit_account BIGINT NOT NULL,
+            credit_account BIGINT NOT NULL,
+            amount BIGINT NOT NULL,
+            PRIMARY KEY (bank, event_id))\
+          """,
+          "CREATE INDEX zinnia_events_by_height ON zinnia_events (bank, height)");
+
+  /** {@code batchCount} is the row's version, for optimistic locking. */
+  record Position(long batchCount, long completeHeight, Wire.EventCursor cursor) {}
+
+  private final Digest chainId;
+  private final int bank;
+
+  public EventTable(Digest chainId, int bank) {
+    this.chainId = chainId;
+    this.bank = bank;
+  }
+
+  /**
+   * Adds the bank's row, once.
+   *
+   * @param startHeight the height of the opening balances: 0, or {@link AccountListing#getHeight}
+   */
+  public void addFeed(Connection connection, long startHeight) throws SQLException {
+    Sql.executeUpdate(
+        connection,
+        "INSERT INTO zinnia_feeds VALUES (?, ?, ?, 0, ?, ?)",
+        bank,
+        Sql.FORMAT_VERSION,
+        chainId.toHex(),
+        startHeight,
+        encodeCursor(Wire.EventCursor.newBuilder().setStartHeight(startHeight).build()));
+  }
+
+  /** Throws {@link InvalidDataException} unless the bank's row exists and is of this chain. */
+  Position readPosition(Connection connection) throws SQLException {
+    List<Position> positions =
+        Sql.queryRows(
+            connection,
+            1,
+            row -> {
+              Sql.requireChain(row, chainId);
+              return new Position(
+                  row.getLong("batch_count"),
+                  row.getLong("complete_height"),
+                  decodeCursor(row.getString("event_cursor")));
+            },
+            "SELECT * FROM zinnia_feeds WHERE bank = ?",
+            bank);
+    InvalidDataException.require(
+        !positions.isEmpty(), "zinnia_feeds has no row for bank %d; call addFeed", bank);
+    return positions.getFirst();
+  }
+
+  /** No batch is booked until the caller's transaction ends. */
+  Position lockPosition(Connection connection) throws SQLException {
+    Sql.executeUpdate(
+        connection, "UPDATE zinnia_feeds SET batch_count = batch_count WHERE bank = ?", bank);
+    return readPosition(connection);
+  }
+
+  /** Returns false, and changes nothing, unless the stored position is still {@code expected}. */
+  boolean replacePosition(Connection connection, Position expected, Position next)
+      throws SQLException {
+    return Sql.executeUpdate(
+            connection,
+            "UPDATE zinnia_feeds SET batch_count = ?, complete_height = ?, event_cursor = ?"
+                + " WHERE bank = ? AND batch_count = ? AND complete_height = ?",
+            next.batchCount,
+            next.completeHeight,
+            encodeCursor(next.cursor),
+            bank,
+            expected.batchCount,
+            expected.completeHeight)
+        == 1;
+  }
+
+  boolean hasEvent(Connection connection, EventId id) throws SQLException {
+    return !Sql.queryRows(
+            connection,
+            1,
+            row -> true,
+            "SELECT height FROM zinnia_events WHERE bank = ? AND event_id = ?",
+            bank,
+            id.toString())
+        .isEmpty();
+  }
+
+  void addEvent(Connection connection, Receipt receipt, Operation.Transfer transfer)
+      throws SQLException {
+    Sql.executeUpdate(
+        connection,
+        "INSERT INTO zinnia_events VALUES (?, ?, ?, ?, ?, ?)",
+        bank,
+        EventId.of(receipt).toString(),
+        receipt.blockProof().header().height(),
+        transfer.debitAccount(),
+        transfer.creditAccount(),
+        transfer.amount());
+  }
+
+  /** Returns whether the event was booked. */
+  boolean removeEvent(Connection connection, EventId id) throws SQLException {
+    return Sql.executeUpdate(
+            connection,
+            "DELETE FROM zinnia_events WHERE bank = ? AND event_id = ?",
+            bank,
+            id.toString())
+        == 1;
+  }
+
+  /** Returns the net change of each of the bank's accounts by the events above {@code height}. */
+  Map<Long, Long> sumEventsAbove(Connection connection, long height) throws SQLException {
+    Map<Long, Long> changes = new HashMap<>();
+    for (Map.Entry<String, Long> side :
+        List.of(Map.entry("debit_account", -1L), Map.entry("credit_account", 1L))) {
+      // A turnover can exceed 64 bits, but a balance cannot, so the low bits give the net change.
+      Sql.queryRows(
+              connection,
+              0,
+              row -> Map.entry(row.getLong(1), row.getBigDecimal(2).longValue() * side.getValue()),
+              "SELECT %s, SUM(amount) FROM zinnia_events WHERE bank = ? AND height > ? GROUP BY %s"
+                  .formatted(side.getKey(), side.getKey()),
+              bank,
+              height)
+          .forEach(sum -> changes.merge(sum.getKey(), sum.getValue(), Long::sum));
+    }
+    changes.keySet().removeIf(accountId -> Ids.getAccountBank(accountId) != bank);
+    return changes;
+  }
+
+  private static String encodeCursor(Wire.EventCursor cursor) {
+    return Base64.getEncoder().encodeToString(cursor.toByteArray());
+  }
+
+  private static Wire.EventCursor decodeCursor(String text) {
+    try {
+      return Wire.EventCursor.parseFrom(Base64.getDecoder().decode(text));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
+      throw new InvalidDataException("event_cursor is malformed: " + exception.getMessage());
+    }
+  }
+}

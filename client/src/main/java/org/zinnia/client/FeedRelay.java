@@ -1,0 +1,217 @@
+package org.zinnia.client;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * Books each final debit and credit of a bank once, in the database of an {@link EventTable}. Run
+ * one on every host. A batch commits only if the stored cursor has not moved, so a relay that loses
+ * that race books nothing, and waits until the other one stops.
+ */
+public final class FeedRelay implements AutoCloseable {
+  /** An active relay stores a batch at least every 2 s. */
+  private static final long TAKEOVER_MILLIS = 3_000;
+
+  private static final long RECONCILIATION_POLL_MILLIS = 100;
+
+  /**
+   * The application's accounts. The methods run in a transaction of the relay. They must not
+   * commit, and must have no effect outside {@code connection}.
+   */
+  public interface Books {
+    /** One of the two accounts can be of another bank. */
+    void bookTransfer(Connection connection, Operation.Transfer transfer, Receipt receipt)
+        throws SQLException;
+
+    /** Undoes a booking. Only a fork beyond the bound for finality causes this. */
+    void reverseTransfer(Connection connection, Operation.Transfer transfer, ReversalProof proof)
+        throws SQLException;
+
+    /** Returns the present balance of each of the bank's accounts, by account id. */
+    Map<Long, Long> readBalances(Connection connection) throws SQLException;
+  }
+
+  /**
+   * @param point the proven balances
+   * @param differences by account id, the booked minus the proven balance at the height of {@code
+   *     point}; empty if the books equal the ledger
+   */
+  public record Reconciliation(AccountListing point, SortedMap<Long, Long> differences) {}
+
+  private final ClientRuntime runtime;
+  private final QueryClient queries;
+  private final DataSource database;
+  private final Books books;
+  private final EventTable table;
+  private final RelayLoop loop = new RelayLoop();
+  private @Nullable EventFeed feed;
+
+  /** What this relay has last read or stored. */
+  private EventTable.@Nullable Position position;
+
+  /**
+   * @param epochsFile this host's file for {@link ClientRuntime#persistEpochs}
+   * @param database a connection pool
+   */
+  public FeedRelay(
+      ClientRuntime runtime,
+      Credentials credentials,
+      Path epochsFile,
+      DataSource database,
+      Books books)
+      throws IOException {
+    this.runtime = runtime;
+    this.database = database;
+    this.books = books;
+    queries = new QueryClient(runtime, credentials);
+    table =
+        new EventTable(
+            runtime.getHistory().getChainId(), Ids.getGatewayBank(credentials.gatewayId()));
+    runtime.persistEpochs(epochsFile);
+  }
+
+  /**
+   * Runs until {@link #close}. It retries after an {@link SQLException} and through an outage of
+   * the log. An unchecked exception of the books ends it.
+   *
+   * @throws InvalidDataException if the database is of another chain
+   * @throws UnavailableException if an epoch has two successors
+   */
+  public void run() throws InterruptedException {
+    loop.runSteps(
+        "the feed relay",
+        runtime,
+        () -> pollFeed(cursor -> queries.watchEvents(cursor, false)),
+        this::closeFeed);
+  }
+
+  /**
+   * Compares the books with the proven balances of a checkpoint that covers what is final now. It
+   * waits until a relay, on any host, has booked that checkpoint. Any thread.
+   *
+   * @throws UnavailableException if that takes longer than {@code timeout}
+   */
+  public Reconciliation reconcileBooks(Duration timeout) throws SQLException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    queries.awaitCheckpoint();
+    AccountListing point = queries.listProvenAccounts();
+    while (true) {
+      Optional<Reconciliation> result =
+          Sql.runTransaction(database, connection -> compareBalances(connection, point));
+      if (result.isPresent()) {
+        return result.get();
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new UnavailableException(
+            "no feed relay has booked height %d within timeout=%s"
+                .formatted(point.getHeight(), timeout));
+      }
+      Thread.sleep(RECONCILIATION_POLL_MILLIS);
+    }
+  }
+
+  /** Makes {@link #run} return. Any thread. */
+  @Override
+  public void close() {
+    loop.stop();
+  }
+
+  /** One step of {@link #run}. Returns the delay before the next one, in milliseconds. */
+  long pollFeed(Function<Wire.EventCursor, EventFeed> feedFactory)
+      throws SQLException, InterruptedException {
+    EventTable.Position expected = position;
+    if (feed == null || expected == null) {
+      EventTable.Position stored = Sql.runTransaction(database, table::readPosition);
+      position = stored;
+      if (expected != null && expected.batchCount() != stored.batchCount()) {
+        return TAKEOVER_MILLIS;
+      }
+      feed = feedFactory.apply(stored.cursor());
+      return 0;
+    }
+    EventFeed.Batch batch = feed.pollBatch();
+    // A relay that is cut off from the log must let another one take over.
+    if (batch == null
+        || (batch.isStale() && batch.transfers().isEmpty() && batch.reversals().isEmpty())) {
+      return 0;
+    }
+    EventTable.Position next =
+        new EventTable.Position(expected.batchCount() + 1, batch.completeHeight(), batch.cursor());
+    if (Sql.runTransaction(database, connection -> bookBatch(connection, batch, expected, next))) {
+      position = next;
+    } else {
+      closeFeed();
+    }
+    return 0;
+  }
+
+  void closeFeed() {
+    if (feed != null) {
+      feed.close();
+    }
+    feed = null;
+  }
+
+  private boolean bookBatch(
+      Connection connection,
+      EventFeed.Batch batch,
+      EventTable.Position expected,
+      EventTable.Position next)
+      throws SQLException {
+    if (!table.replacePosition(connection, expected, next)) {
+      return false;
+    }
+    for (ReversalProof proof : batch.reversals()) {
+      if (proof.displacedReceipt().content().operation() instanceof Operation.Transfer transfer
+          && table.removeEvent(connection, EventId.of(proof))) {
+        books.reverseTransfer(connection, transfer, proof);
+      }
+    }
+    for (Receipt receipt : batch.transfers()) {
+      if (!table.hasEvent(connection, EventId.of(receipt))) {
+        Operation.Transfer transfer = (Operation.Transfer) receipt.content().operation();
+        table.addEvent(connection, receipt, transfer);
+        books.bookTransfer(connection, transfer, receipt);
+      }
+    }
+    return true;
+  }
+
+  /** The books are usually ahead of the checkpoint, so their later events are subtracted. */
+  private Optional<Reconciliation> compareBalances(Connection connection, AccountListing point)
+      throws SQLException {
+    EventTable.Position stored = table.lockPosition(connection);
+    if (stored.completeHeight() < point.getHeight()) {
+      return Optional.empty();
+    }
+    if (point.getHeight() < stored.cursor().getStartHeight()) {
+      throw new UnavailableException(
+          "the checkpoint at height %d precedes the feed's startHeight=%d"
+              .formatted(point.getHeight(), stored.cursor().getStartHeight()));
+    }
+    SortedMap<Long, Long> differences = new TreeMap<>(books.readBalances(connection));
+    table
+        .sumEventsAbove(connection, point.getHeight())
+        .forEach((accountId, change) -> differences.merge(accountId, -change, Long::sum));
+    point
+        .getAccounts()
+        .forEach(proof -> differences.merge(proof.accountId(), -proof.getBalance(), Long::sum));
+    differences.values().removeIf(difference -> difference == 0);
+    return Optional.of(new Reconciliation(point, differences));
+  }
+}

@@ -1,0 +1,28 @@
+package org.zinnia.client;
+
+import org.zinnia.protocol.entry.Operation;
+
+/** A row of an {@link OrderTable}. Its operation can execute only under {@code sequence}. */
+public record Order(
+    String idempotencyKey,
+    int gatewayId,
+    long sequence,
+    Operation operation,
+    boolean isCancelRequested,
+    State state) {
+
+  /** Every state but {@link #OPEN} has a final receipt. */
+  public enum State {
+    /** The order may have executed, or may still execute. */
+    OPEN,
+    APPLIED,
+    REJECTED,
+    CANCELLED,
+    /** Another entry has used the number; see {@link OrderTable#skipSequences}. */
+    SUPERSEDED
+  }
+
+  Order withState(State newState) {
+    return new Order(idempotencyKey, gatewayId, sequence, operation, isCancelRequested, newState);
+  }
+}

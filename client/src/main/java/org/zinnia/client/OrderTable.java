@@ -1,0 +1,217 @@
+package org.zinnia.client;
+
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * A gateway's journal in the application's own database. An order gets its sequence number in the
+ * transaction that creates it, and the ledger executes each number once. So any number of {@link
+ * OrderRelay}s can send the orders at the same time. Thread-safe; it never commits.
+ */
+public final class OrderTable {
+  /** Creates the tables, which all gateways of a database share. */
+  public static final List<String> SCHEMA =
+      List.of(
+          """
+          CREATE TABLE zinnia_gateways (
+            gateway_id INTEGER NOT NULL PRIMARY KEY,
+            format_version INTEGER NOT NULL,
+            chain_id CHAR(64) NOT NULL,
+            next_sequence BIGINT NOT NULL,
+            skipped_sequence BIGINT NOT NULL)\
+          """,
+          """
+          CREATE TABLE zinnia_orders (
+            idempotency_key VARCHAR(256) NOT NULL PRIMARY KEY,
+            gateway_id INTEGER NOT NULL,
+            sequence_number BIGINT NOT NULL,
+            operation VARCHAR(256) NOT NULL,
+            is_cancel_requested SMALLINT NOT NULL,
+            state VARCHAR(16) NOT NULL,
+            UNIQUE (gateway_id, sequence_number))\
+          """,
+          "CREATE INDEX zinnia_orders_by_state ON zinnia_orders (gateway_id, state, sequence_number)");
+
+  private static final String SELECT_OPEN_ORDERS =
+      "SELECT * FROM zinnia_orders WHERE gateway_id = ? AND state = 'OPEN' AND %s ORDER BY sequence_number";
+
+  /** The log can have entries without an order only below {@code skippedSequence}. */
+  record Counter(long nextSequence, long skippedSequence) {}
+
+  private final Digest chainId;
+  private final int gatewayId;
+
+  public OrderTable(Digest chainId, int gatewayId) {
+    this.chainId = chainId;
+    this.gatewayId = gatewayId;
+  }
+
+  /** Adds the gateway's row, once. From then on, nothing else may submit as this gateway. */
+  public void addGateway(Connection connection) throws SQLException {
+    Sql.executeUpdate(
+        connection,
+        "INSERT INTO zinnia_gateways VALUES (?, ?, ?, 0, 0)",
+        gatewayId,
+        Sql.FORMAT_VERSION,
+        chainId.toHex());
+  }
+
+  /**
+   * Adds an order in the caller's transaction, which holds a lock on the gateway's row from then
+   * on. Returns false if any gateway of the database has the order already.
+   *
+   * @throws IllegalArgumentException if the key is not 1 to 256 bytes or names another operation,
+   *     or if {@code connection} is in auto-commit mode
+   */
+  public boolean addOrder(Connection connection, String idempotencyKey, Operation operation)
+      throws SQLException {
+    JournalEntry.checkKey(idempotencyKey);
+    if (connection.getAutoCommit()) {
+      throw new IllegalArgumentException("connection has autoCommit=true, expected a transaction");
+    }
+    // The lock comes first, so that the lookup sees the order of a concurrent transaction.
+    advanceCounter(connection, 1);
+    Order previous = findOrder(connection, idempotencyKey);
+    if (previous != null) {
+      advanceCounter(connection, -1);
+      if (!previous.operation().equals(operation)) {
+        throw new IllegalArgumentException(
+            "idempotencyKey \"%s\" was used for a different operation, with sequence number %d"
+                .formatted(idempotencyKey, previous.sequence()));
+      }
+      return false;
+    }
+    Sql.executeUpdate(
+        connection,
+        "INSERT INTO zinnia_orders VALUES (?, ?, ?, ?, 0, 'OPEN')",
+        idempotencyKey,
+        gatewayId,
+        readCounter(connection).nextSequence - 1,
+        HexFormat.of().formatHex(operation.encode()));
+    return true;
+  }
+
+  public @Nullable Order findOrder(Connection connection, String idempotencyKey)
+      throws SQLException {
+    List<Order> orders =
+        Sql.queryRows(
+            connection,
+            1,
+            OrderTable::readOrder,
+            "SELECT * FROM zinnia_orders WHERE idempotency_key = ?",
+            idempotencyKey);
+    return orders.isEmpty() ? null : orders.getFirst();
+  }
+
+  /**
+   * Makes the relays send a cancel under the order's number. The order ends as CANCELLED, or with
+   * its own outcome if that executed first. Returns false unless the order exists and is open.
+   */
+  public boolean requestCancel(Connection connection, String idempotencyKey) throws SQLException {
+    return Sql.executeUpdate(
+            connection,
+            "UPDATE zinnia_orders SET is_cancel_requested = 1 WHERE idempotency_key = ? AND state = 'OPEN'",
+            idempotencyKey)
+        == 1;
+  }
+
+  /**
+   * Continues after a {@link JournalBehindException}, from its next sequence number. The caller
+   * confirms that no open or later order repeats a payment that the log has below that number. An
+   * open order whose number another entry has used ends as SUPERSEDED.
+   */
+  public void skipSequences(Connection connection, long nextSequence) throws SQLException {
+    readCounter(connection);
+    for (String column : List.of("next_sequence", "skipped_sequence")) {
+      Sql.executeUpdate(
+          connection,
+          "UPDATE zinnia_gateways SET %s = ? WHERE gateway_id = ? AND %s < ?"
+              .formatted(column, column),
+          nextSequence,
+          gatewayId,
+          nextSequence);
+    }
+  }
+
+  /** Throws {@link InvalidDataException} unless the gateway's row exists and is of this chain. */
+  Counter readCounter(Connection connection) throws SQLException {
+    List<Counter> counters =
+        Sql.queryRows(
+            connection,
+            1,
+            row -> {
+              Sql.requireChain(row, chainId);
+              return new Counter(row.getLong("next_sequence"), row.getLong("skipped_sequence"));
+            },
+            "SELECT * FROM zinnia_gateways WHERE gateway_id = ?",
+            gatewayId);
+    InvalidDataException.require(
+        !counters.isEmpty(),
+        "zinnia_gateways has no row for gateway %s; call addGateway",
+        Ids.formatGatewayId(gatewayId));
+    return counters.getFirst();
+  }
+
+  /** Returns the first {@code maximumCount} open orders from {@code startSequence} on. */
+  List<Order> listOpenOrders(Connection connection, long startSequence, int maximumCount)
+      throws SQLException {
+    return Sql.queryRows(
+        connection,
+        maximumCount,
+        OrderTable::readOrder,
+        SELECT_OPEN_ORDERS.formatted("sequence_number >= ?"),
+        gatewayId,
+        startSequence);
+  }
+
+  List<Order> listCancelRequests(Connection connection, long endSequence) throws SQLException {
+    return Sql.queryRows(
+        connection,
+        0,
+        OrderTable::readOrder,
+        SELECT_OPEN_ORDERS.formatted("sequence_number < ? AND is_cancel_requested = 1"),
+        gatewayId,
+        endSequence);
+  }
+
+  /** Stores the state of {@code order}. Returns false if another relay has done that. */
+  boolean finishOrder(Connection connection, Order order) throws SQLException {
+    return Sql.executeUpdate(
+            connection,
+            "UPDATE zinnia_orders SET state = ? WHERE idempotency_key = ? AND sequence_number = ? AND state = 'OPEN'",
+            order.state().name(),
+            order.idempotencyKey(),
+            order.sequence())
+        == 1;
+  }
+
+  private void advanceCounter(Connection connection, int difference) throws SQLException {
+    Sql.executeUpdate(
+        connection,
+        "UPDATE zinnia_gateways SET next_sequence = next_sequence + ? WHERE gateway_id = ?",
+        difference,
+        gatewayId);
+  }
+
+  private static Order readOrder(ResultSet row) throws SQLException {
+    return new Order(
+        row.getString("idempotency_key"),
+        row.getInt("gateway_id"),
+        row.getLong("sequence_number"),
+        ByteReader.decode(
+            ByteBuffer.wrap(HexFormat.of().parseHex(row.getString("operation"))), Operation::read),
+        row.getInt("is_cancel_requested") != 0,
+        Order.State.valueOf(row.getString("state")));
+  }
+}

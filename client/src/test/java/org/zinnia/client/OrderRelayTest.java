@@ -1,0 +1,290 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.client.MockChain.createTransfer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
+
+/** Hosts that share only a database. An order's key and reference follow from its amount. */
+class OrderRelayTest {
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+  @TempDir Path directory;
+  private final TestDatabase database = new TestDatabase(OrderTable.SCHEMA);
+  private final List<Host> hosts = new ArrayList<>();
+  private OrderTable table;
+  private int remainingFailureCount;
+
+  private final class Host {
+    final SimulatedProcess process = new SimulatedProcess(cluster);
+    final OrderRelay relay;
+
+    Host() throws IOException {
+      relay =
+          new OrderRelay(
+              process.runtime,
+              MockChain.createCredentials(),
+              directory.resolve("epochs" + hosts.size()),
+              database.pool,
+              (connection, order, _) -> {
+                TestDatabase.addBooking(connection, order.idempotencyKey() + " " + order.state());
+                if (remainingFailureCount-- > 0) {
+                  throw new SQLException("deadlock");
+                }
+              });
+      hosts.add(this);
+    }
+  }
+
+  @BeforeEach
+  void addGateway() {
+    table = new OrderTable(cluster.chain.getHistory().getChainId(), MockChain.GATEWAY_ID);
+    database.runTransaction(
+        connection -> {
+          table.addGateway(connection);
+          return null;
+        });
+  }
+
+  @AfterEach
+  void closeHosts() {
+    hosts.forEach(host -> host.relay.closeSession());
+    hosts.forEach(host -> host.process.close());
+    database.close();
+  }
+
+  @Test
+  void paysAndBooksOnceWhileTwoHostsSendAtTheSameMoment() throws Exception {
+    Host[] both = {new Host(), new Host()};
+    runHosts(1_000, both);
+    addOrders(1, 2, MockChain.BALANCE + 1);
+    addOrders(3, 2, 1);
+
+    finishOrders(both);
+
+    assertThat(cluster.replicas.get(0).entryCount).hasValue(8);
+    assertPaidOnce(1, 2, MockChain.BALANCE + 1, 3);
+    assertThat(database.listBookings())
+        .containsExactlyInAnyOrder("1 APPLIED", "2 APPLIED", "1001 REJECTED", "3 APPLIED");
+  }
+
+  @Test
+  void paysOnceWhileTheHostsAreOnDifferentSidesOfAFork() throws Exception {
+    var first = new Host();
+    var second = new Host();
+    runHosts(1_000, first, second);
+    MockChain loser = cluster.chain.copyBranch();
+    addOrders(1);
+    runHosts(1_000, first);
+    addOrders(2, 3);
+    cluster.replicas.forEach(replica -> replica.chain = loser);
+    runHosts(1_000, second);
+    assertThat(loser.listOperations()).hasSize(3);
+    assertThat(database.listBookings()).isEmpty();
+
+    cluster.chain.recoverFromFork(1);
+    cluster.replicas.forEach(replica -> replica.chain = cluster.chain);
+    runHosts(10_000, second);
+    finishOrders(second);
+    finishOrders(first, second);
+
+    assertPaidOnce(1, 2, 3);
+    assertThat(database.listBookings())
+        .containsExactlyInAnyOrder("1 APPLIED", "2 APPLIED", "3 APPLIED");
+  }
+
+  @Test
+  void takesOverFromAPausedHostThatResumesLater() throws Exception {
+    var paused = new Host();
+    addOrders(1, 2);
+    runHosts(1_000, paused);
+    assertPaidOnce(1, 2);
+    addOrders(3);
+    paused.relay.pollDatabase();
+
+    finishOrders(new Host());
+    assertThat(database.listBookings()).hasSize(3);
+    finishOrders(paused);
+
+    assertPaidOnce(1, 2, 3);
+    assertThat(database.listBookings()).containsExactly("1 APPLIED", "2 APPLIED", "3 APPLIED");
+  }
+
+  @Test
+  void sendsNoOrderWhoseTransactionRollsBackAndLeavesNoGap() throws Exception {
+    var host = new Host();
+    try (var connection = database.pool.getConnection()) {
+      assertThatThrownBy(() -> table.addOrder(connection, "1", createTransfer(1)))
+          .hasMessageContaining("autoCommit=true");
+      connection.setAutoCommit(false);
+      table.addOrder(connection, "1", createTransfer(1));
+      runHosts(1_000, host);
+      connection.rollback();
+    }
+    addOrders(2);
+    assertThatThrownBy(
+            () -> database.runTransaction(next -> table.addOrder(next, "2", createTransfer(3))))
+        .hasMessageContaining("different operation");
+
+    finishOrders(host);
+
+    assertPaidOnce(2);
+    assertThat(cluster.chain.findReceipt(0)).isNotNull();
+  }
+
+  @Test
+  void givesConcurrentTransactionsOneNumberForEachKey() {
+    long addedCount =
+        IntStream.range(0, 200)
+            .parallel()
+            .filter(
+                index ->
+                    database.runTransaction(
+                        next -> table.addOrder(next, "k" + index % 50, createTransfer(1))))
+            .count();
+
+    assertThat(addedCount).isEqualTo(50);
+    assertThat(database.<List<Order>>runTransaction(next -> table.listOpenOrders(next, 0, 100)))
+        .map(Order::sequence)
+        .isEqualTo(LongStream.range(0, 50).boxed().toList());
+  }
+
+  @Test
+  void cancelsUnsentAndUnansweredOrdersButNoPaidOne() throws Exception {
+    var host = new Host();
+    addOrders(1);
+    runHosts(1_000, host);
+    cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+    addOrders(2);
+    runHosts(1_000, host);
+    addOrders(3);
+
+    for (String key : List.of("1", "2", "3")) {
+      assertThat(database.<Boolean>runTransaction(next -> table.requestCancel(next, key))).isTrue();
+    }
+    runHosts(1_000, host);
+    cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
+    finishOrders(host);
+
+    assertPaidOnce(1);
+    assertThat(database.listBookings())
+        .containsExactlyInAnyOrder("1 APPLIED", "2 CANCELLED", "3 CANCELLED");
+    assertThat(database.<Boolean>runTransaction(next -> table.requestCancel(next, "1"))).isFalse();
+  }
+
+  @Test
+  void booksAnOutcomeAgainWhoseTransactionFailed() throws Exception {
+    var host = new Host();
+    addOrders(1);
+    remainingFailureCount = 1;
+    assertThatThrownBy(() -> finishOrders(host)).hasMessage("deadlock");
+    assertThat(database.listBookings()).isEmpty();
+
+    host.relay.closeSession();
+    finishOrders(host);
+
+    assertThat(database.listBookings()).containsExactly("1 APPLIED");
+    assertPaidOnce(1);
+  }
+
+  /** The paid order 2 gets an unused number, behind two new orders with used ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsBeforeARestoredDatabasePaysAgain(boolean keepsRunning) throws Exception {
+    var first = new Host();
+    addOrders(1, 2, 3);
+    finishOrders(first);
+    database.executeUpdate("DELETE FROM zinnia_orders WHERE sequence_number > 0");
+    database.executeUpdate("UPDATE zinnia_gateways SET next_sequence = 1");
+    var host = keepsRunning ? first : new Host();
+
+    assertThatThrownBy(() -> runHosts(1_000, host))
+        .isInstanceOf(JournalBehindException.class)
+        .hasMessageContaining("next_sequence=1");
+    host.relay.closeSession();
+    addOrders(4, 5, 2, 6);
+    assertThatThrownBy(() -> finishOrders(host))
+        .hasMessageContaining("sequence number 1 of order \"4\"")
+        .isInstanceOfSatisfying(
+            JournalBehindException.class,
+            exception -> assertThat(exception.getNextSequence()).isEqualTo(3));
+    assertPaidOnce(1, 2, 3);
+
+    host.relay.closeSession();
+    database.runTransaction(
+        connection -> {
+          table.skipSequences(connection, 3);
+          return table.requestCancel(connection, "2");
+        });
+    finishOrders(host);
+    assertPaidOnce(1, 2, 3, 6);
+    assertThat(database.listBookings())
+        .endsWith("4 SUPERSEDED", "5 SUPERSEDED", "2 CANCELLED", "6 APPLIED");
+  }
+
+  @Test
+  void refusesTheDatabaseOfAnotherChainAndAnUnknownGateway() {
+    var otherChain = new OrderTable(Digest.ZERO, MockChain.GATEWAY_ID);
+    var otherGateway = new OrderTable(Digest.ZERO, MockChain.GATEWAY_ID + 1);
+
+    assertThatThrownBy(
+            () ->
+                database.runTransaction(next -> otherChain.addOrder(next, "1", createTransfer(1))))
+        .hasMessageContaining("the database is for chain");
+    assertThatThrownBy(
+            () ->
+                database.runTransaction(
+                    next -> otherGateway.addOrder(next, "1", createTransfer(1))))
+        .hasMessageContaining("no row for gateway 0:2");
+  }
+
+  private void addOrders(long... amounts) {
+    for (long amount : amounts) {
+      database.runTransaction(
+          connection -> table.addOrder(connection, Long.toString(amount), createTransfer(amount)));
+    }
+  }
+
+  private static void runHosts(long durationMillis, Host... running) throws SQLException {
+    for (long millis = 0; millis < durationMillis; millis += 250) {
+      for (Host host : running) {
+        host.relay.pollDatabase();
+        host.process.runFor(250);
+      }
+    }
+  }
+
+  /** Certifies checkpoints until no order is open, and for 2 s more. */
+  private void finishOrders(Host... running) throws SQLException {
+    int roundCount = 0;
+    while (!database.runTransaction(next -> table.listOpenOrders(next, 0, 1)).isEmpty()) {
+      assertThat(roundCount++).isLessThan(120);
+      cluster.chain.certifyCheckpoint();
+      runHosts(1_000, running);
+    }
+    runHosts(2_000, running);
+  }
+
+  private void assertPaidOnce(long... amounts) {
+    assertThat(cluster.chain.listOperations())
+        .filteredOn(Operation.Transfer.class::isInstance)
+        .containsExactlyInAnyOrderElementsOf(
+            Arrays.stream(amounts).mapToObj(MockChain::createTransfer).toList());
+  }
+}

@@ -1,0 +1,46 @@
+package org.zinnia.client;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.UUID;
+import org.h2.jdbcx.JdbcConnectionPool;
+
+/** An in-memory database with the library's tables, and a table that handlers append to. */
+final class TestDatabase implements AutoCloseable {
+  final JdbcConnectionPool pool =
+      JdbcConnectionPool.create("jdbc:h2:mem:" + UUID.randomUUID() + ";LOCK_TIMEOUT=60000", "", "");
+
+  TestDatabase(List<String> schema) {
+    schema.forEach(this::executeUpdate);
+    executeUpdate("CREATE TABLE bookings (id BIGINT GENERATED ALWAYS AS IDENTITY, text VARCHAR)");
+  }
+
+  <T> T runTransaction(Sql.SqlFunction<Connection, T> body) {
+    try {
+      return Sql.runTransaction(pool, body);
+    } catch (SQLException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  void executeUpdate(String sql) {
+    runTransaction(connection -> Sql.executeUpdate(connection, sql));
+  }
+
+  static void addBooking(Connection connection, String text) throws SQLException {
+    Sql.executeUpdate(connection, "INSERT INTO bookings (text) VALUES (?)", text);
+  }
+
+  List<String> listBookings() {
+    return runTransaction(
+        connection ->
+            Sql.queryRows(
+                connection, 0, row -> row.getString(1), "SELECT text FROM bookings ORDER BY id"));
+  }
+
+  @Override
+  public void close() {
+    pool.dispose();
+  }
+}
