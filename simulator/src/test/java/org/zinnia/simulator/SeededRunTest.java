@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,16 +31,15 @@ class SeededRunTest {
     "31, 20, 2"
   })
   void keepsEveryPromise(int replicaCount, int maliciousCount, int runCount) {
-    int forkCount = 0;
-    for (long seed = 1; seed <= runCount; seed++) {
-      var result =
-          RunResult.executeRun(
-              RandomScenario.createOptions(seed, replicaCount, maliciousCount),
-              Trace.Level.OFF,
-              _ -> {});
-      assertThat(result.report()).as(result.formatCommand()).isEmpty();
-      forkCount += result.hasForked() ? 1 : 0;
-    }
+    int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+    long forkCount =
+        LongStream.rangeClosed(1, runCount)
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    threadCount, seed -> executePassingRun(seed, replicaCount, maliciousCount)))
+            .filter(RunResult::hasForked)
+            .count();
     if (maliciousCount > Thresholds.getFaultBound(replicaCount)) {
       assertThat(2 * forkCount)
           .as("twice the number of runs that forked")
@@ -76,5 +77,15 @@ class SeededRunTest {
       assertThat(RunResult.executeRun(options, Trace.Level.OFF, _ -> {}).eventCount())
           .isEqualTo(eventCount);
     }
+  }
+
+  private static RunResult executePassingRun(long seed, int replicaCount, int maliciousCount) {
+    var result =
+        RunResult.executeRun(
+            RandomScenario.createOptions(seed, replicaCount, maliciousCount),
+            Trace.Level.OFF,
+            _ -> {});
+    assertThat(result.report()).as(result.formatCommand()).isEmpty();
+    return result;
   }
 }

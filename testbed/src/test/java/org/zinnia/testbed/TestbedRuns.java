@@ -1,0 +1,51 @@
+package org.zinnia.testbed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.zinnia.cli.base.CommandRunner;
+import org.zinnia.protocol.document.Documents;
+import tools.jackson.databind.JsonNode;
+
+/** Runs the testbed's command in this process. */
+final class TestbedRuns {
+  private static final String SHAPE =
+      "\"gateways\": 8, \"accounts\": 100, \"opening_balance\": 9000";
+
+  private TestbedRuns() {}
+
+  static String writeScenario(Path directory, String events) throws IOException {
+    return writeScenario(directory, 4, events);
+  }
+
+  static String writeScenario(Path directory, int replicaCount, String events) throws IOException {
+    var text =
+        "{\"replicas\": "
+            + replicaCount
+            + ", "
+            + SHAPE
+            + ", \"load\": {\"rate\": 50, \"duration_s\": 8}, \"events\": ["
+            + events
+            + "]}";
+    return Files.writeString(directory.resolve("scenario.json"), text).toString();
+  }
+
+  static JsonNode runCommand(int expectedExitCode, String... arguments) {
+    var output = new StringWriter();
+    var errors = new StringWriter();
+    int exitCode =
+        CommandRunner.createCommandLine(new TestbedCommand())
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(
+                Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new));
+    assertThat(exitCode).as("%s%s", output, errors).isEqualTo(expectedExitCode);
+    return Documents.parseJson(output.toString().getBytes(StandardCharsets.UTF_8));
+  }
+}
