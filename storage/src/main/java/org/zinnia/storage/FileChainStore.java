@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.CompactBlock;
@@ -399,6 +400,21 @@ public final class FileChainStore implements ChainStore, Closeable {
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot read the snapshots in " + snapshots.directory(), exception);
+    }
+  }
+
+  @Override
+  public void offerRestartSnapshot(RestartSnapshot state) {
+    getWriter().offerRestartSnapshot(state);
+  }
+
+  @Override
+  public @Nullable RestartSnapshot loadRestartSnapshot() {
+    try {
+      return getWriter().loadRestartSnapshot();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot read the restart snapshot in " + snapshots.directory(), exception);
     }
   }
 

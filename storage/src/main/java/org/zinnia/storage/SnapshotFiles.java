@@ -10,14 +10,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.storage.disk.Checksums;
 import org.zinnia.storage.disk.DataDirectory;
@@ -30,6 +35,7 @@ record SnapshotFiles(Path directory, Disk disk) {
   /** The older snapshot is the starting point if the newer one is corrupt. */
   private static final int RETAINED_COUNT = 2;
 
+  private static final String RESTART_FILE_NAME = "restart.snapshot";
   private static final int MAXIMUM_FRAME_BYTES = 16 << 20;
 
   /** Returns the paths, oldest first. */
@@ -44,23 +50,31 @@ record SnapshotFiles(Path directory, Disk disk) {
   }
 
   void saveSnapshot(long position, CertifiedSnapshot certified) throws IOException {
-    LedgerSnapshot snapshot = certified.snapshot();
-    ByteWriter header =
-        new ByteWriter()
-            .writeByte(DataDirectory.FORMAT_VERSION)
-            .write(certified.checkpoint())
-            .writeInt(snapshot.getChunkCount());
-    disk.replaceFile(
+    writeFile(
         directory.resolve(HexFormat.of().toHexDigits(position) + ".snapshot"),
-        stream -> {
-          DataOutputStream output = new DataOutputStream(stream);
-          writeFrame(output, -1, header.toBytes());
-          for (int index = 0; index < snapshot.getChunkCount(); index++) {
-            writeFrame(output, index, snapshot.getChunk(index));
-          }
-        });
+        certified.checkpoint(),
+        certified.snapshot());
+    Files.deleteIfExists(directory.resolve(RESTART_FILE_NAME));
     for (Path path : listSnapshots(directory).reversed().stream().skip(RETAINED_COUNT).toList()) {
       Files.deleteIfExists(path);
+    }
+  }
+
+  void saveRestartSnapshot(RestartSnapshot state) throws IOException {
+    writeFile(directory.resolve(RESTART_FILE_NAME), state.id(), state.snapshot());
+  }
+
+  /** It needs no log position, because the caller uses it only if its block is committed. */
+  @Nullable RestartSnapshot loadRestartSnapshot() throws IOException {
+    Path path = directory.resolve(RESTART_FILE_NAME);
+    try {
+      return readFile(path, BlockId::read, RestartSnapshot::new);
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (InvalidDataException exception) {
+      reportCorruption(path, exception);
+      Files.deleteIfExists(path);
+      return null;
     }
   }
 
@@ -85,8 +99,7 @@ record SnapshotFiles(Path directory, Disk disk) {
       } catch (NoSuchFileException _) {
         LOGGER.debug("snapshot {} was replaced by a newer one", path);
       } catch (InvalidDataException exception) {
-        disk.getMetrics().corruptionCount.increment();
-        LOGGER.error("snapshot {} is corrupt: {}", path, exception.getMessage());
+        reportCorruption(path, exception);
         if (deletesCorruptFiles) {
           Files.deleteIfExists(path);
         }
@@ -97,16 +110,45 @@ record SnapshotFiles(Path directory, Disk disk) {
 
   /** Throws {@link InvalidDataException} if the file is corrupt or has an unreadable page. */
   CertifiedSnapshot readSnapshot(Path path) throws IOException {
+    return readFile(path, Certificate::read, CertifiedSnapshot::new);
+  }
+
+  private void reportCorruption(Path path, InvalidDataException exception) {
+    disk.getMetrics().corruptionCount.increment();
+    LOGGER.error("snapshot {} is corrupt: {}", path, exception.getMessage());
+  }
+
+  /** {@code label} identifies the block of {@code snapshot}. */
+  private void writeFile(Path path, Encodable label, LedgerSnapshot snapshot) throws IOException {
+    ByteWriter header =
+        new ByteWriter()
+            .writeByte(DataDirectory.FORMAT_VERSION)
+            .write(label)
+            .writeInt(snapshot.getChunkCount());
+    disk.replaceFile(
+        path,
+        stream -> {
+          DataOutputStream output = new DataOutputStream(stream);
+          writeFrame(output, -1, header.toBytes());
+          for (int index = 0; index < snapshot.getChunkCount(); index++) {
+            writeFrame(output, index, snapshot.getChunk(index));
+          }
+        });
+  }
+
+  private <L, T> T readFile(
+      Path path, Function<ByteReader, L> labelDecoder, BiFunction<L, LedgerSnapshot, T> constructor)
+      throws IOException {
     try (RandomAccessFile file = Disk.openForReading(path)) {
       ByteReader header = new ByteReader(ByteBuffer.wrap(readFrame(path, file, -1)));
       header.readVersion("snapshot", DataDirectory.FORMAT_VERSION);
-      Certificate checkpoint = Certificate.read(header);
+      L label = labelDecoder.apply(header);
       int chunkCount = header.readInt();
       List<byte[]> chunks = new ArrayList<>();
       for (int index = 0; index < chunkCount; index++) {
         chunks.add(readFrame(path, file, index));
       }
-      return new CertifiedSnapshot(checkpoint, LedgerSnapshot.fromChunks(chunks));
+      return constructor.apply(label, LedgerSnapshot.fromChunks(chunks));
     }
   }
 

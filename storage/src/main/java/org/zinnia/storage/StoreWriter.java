@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.storage.disk.DataDirectory;
@@ -33,7 +34,13 @@ final class StoreWriter implements Closeable {
 
   private static final int MAXIMUM_UNSAVED_TABLE_COUNT = 4;
 
-  private record SnapshotOffer(long position, CertifiedSnapshot snapshot) {}
+  @FunctionalInterface
+  private interface SnapshotWrite {
+    void writeSnapshot() throws IOException;
+  }
+
+  /** When a snapshot was last scheduled. */
+  private record SnapshotMark(long position, long timeNanos) {}
 
   private final Digest chainId;
   private final StoreOptions options;
@@ -48,13 +55,17 @@ final class StoreWriter implements Closeable {
 
   private final ExecutorService snapshotExecutor = createExecutor("storage-snapshot");
   private final Semaphore unsavedTablePermits = new Semaphore(MAXIMUM_UNSAVED_TABLE_COUNT);
-  private final AtomicReference<@Nullable SnapshotOffer> pendingOffer = new AtomicReference<>();
+  private final AtomicReference<@Nullable SnapshotWrite> pendingWrite = new AtomicReference<>();
+  private final AtomicReference<@Nullable SnapshotWrite> pendingRestartWrite =
+      new AtomicReference<>();
 
   /** Replicas that share a disk would otherwise all save their snapshots at the same time. */
   private final double snapshotIntervalFactor = ThreadLocalRandom.current().nextDouble(0.75, 1.25);
 
-  private volatile long snapshotPosition;
-  private long snapshotTimeNanos = System.nanoTime();
+  private volatile SnapshotMark certifiedMark;
+
+  /** Of the last snapshot of either kind. */
+  private SnapshotMark newestMark;
 
   StoreWriter(
       Digest chainId,
@@ -74,7 +85,8 @@ final class StoreWriter implements Closeable {
     this.tree = tree;
     this.chain = chain;
     this.snapshots = snapshots;
-    snapshotPosition = snapshots.findNewestPosition();
+    certifiedMark = new SnapshotMark(snapshots.findNewestPosition(), System.nanoTime());
+    newestMark = certifiedMark;
     log = new LogWriter(snapshots.disk(), files, endPosition, failures, logExecutor);
     if (LogRecord.getOffset(endPosition) == 0) {
       appendSegmentStart();
@@ -112,43 +124,34 @@ final class StoreWriter implements Closeable {
   }
 
   boolean isSnapshotDue() {
-    long position = log.getEndPosition();
-    long segmentCount =
-        (long) LogRecord.getSegment(position) - LogRecord.getSegment(snapshotPosition);
-    long byteCount =
-        segmentCount * options.segmentBytes()
-            + LogRecord.getOffset(position)
-            - LogRecord.getOffset(snapshotPosition);
-    return snapshotPosition <= chain.getState().resetPosition()
-        || byteCount >= options.snapshotIntervalBytes() * snapshotIntervalFactor
-        || (System.nanoTime() - snapshotTimeNanos) / 1e6
-            >= options.snapshotInterval().toMillis() * snapshotIntervalFactor;
+    return isSnapshotDue(certifiedMark);
   }
 
   /**
    * Saves the snapshot in the background. It replaces an earlier one whose save has not started.
    */
   void scheduleSnapshot(CertifiedSnapshot snapshot) {
-    failures.requireNoFailure();
-    snapshotPosition = log.getEndPosition();
-    snapshotTimeNanos = System.nanoTime();
-    if (pendingOffer.getAndSet(new SnapshotOffer(snapshotPosition, snapshot)) == null) {
-      snapshotExecutor.execute(
-          () ->
-              failures.runBackgroundTask(
-                  () -> {
-                    SnapshotOffer offer = Objects.requireNonNull(pendingOffer.getAndSet(null));
-                    log.syncLog();
-                    snapshots.saveSnapshot(offer.position(), offer.snapshot());
-                  }));
+    long position = log.getEndPosition();
+    scheduleWrite(pendingWrite, () -> snapshots.saveSnapshot(position, snapshot));
+    certifiedMark = newestMark;
+  }
+
+  void offerRestartSnapshot(RestartSnapshot state) {
+    if (isSnapshotDue(newestMark)) {
+      scheduleWrite(pendingRestartWrite, () -> snapshots.saveRestartSnapshot(state));
     }
   }
 
   @Nullable CertifiedSnapshot loadSnapshot() throws IOException {
-    CompletableFuture.runAsync(() -> {}, snapshotExecutor).join();
+    awaitSnapshotWrites();
     CertifiedSnapshot snapshot = snapshots.loadSnapshot(log.getEndPosition(), true);
-    snapshotPosition = snapshots.findNewestPosition();
+    certifiedMark = new SnapshotMark(snapshots.findNewestPosition(), certifiedMark.timeNanos);
     return snapshot;
+  }
+
+  @Nullable RestartSnapshot loadRestartSnapshot() throws IOException {
+    awaitSnapshotWrites();
+    return snapshots.loadRestartSnapshot();
   }
 
   /** Finishes the background work and syncs. Throws only for a failure that happens meanwhile. */
@@ -163,6 +166,39 @@ final class StoreWriter implements Closeable {
     } catch (UncheckedIOException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
+  }
+
+  private boolean isSnapshotDue(SnapshotMark mark) {
+    long position = log.getEndPosition();
+    long segmentCount = (long) LogRecord.getSegment(position) - LogRecord.getSegment(mark.position);
+    long byteCount =
+        segmentCount * options.segmentBytes()
+            + LogRecord.getOffset(position)
+            - LogRecord.getOffset(mark.position);
+    return mark.position <= chain.getState().resetPosition()
+        || byteCount >= options.snapshotIntervalBytes() * snapshotIntervalFactor
+        || (System.nanoTime() - mark.timeNanos) / 1e6
+            >= options.snapshotInterval().toMillis() * snapshotIntervalFactor;
+  }
+
+  private void scheduleWrite(
+      AtomicReference<@Nullable SnapshotWrite> pending, SnapshotWrite write) {
+    failures.requireNoFailure();
+    newestMark = new SnapshotMark(log.getEndPosition(), System.nanoTime());
+    if (pending.getAndSet(write) == null) {
+      snapshotExecutor.execute(
+          () ->
+              failures.runBackgroundTask(
+                  () -> {
+                    SnapshotWrite newest = Objects.requireNonNull(pending.getAndSet(null));
+                    log.syncLog();
+                    newest.writeSnapshot();
+                  }));
+    }
+  }
+
+  private void awaitSnapshotWrites() {
+    CompletableFuture.runAsync(() -> {}, snapshotExecutor).join();
   }
 
   private void appendSegmentStart() {

@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
@@ -49,6 +50,34 @@ class FileChainStoreTest {
   /** The second process of {@link #refusesSecondProcess}. */
   public static void main(String[] arguments) throws IOException {
     FileChainStore.open(Path.of(arguments[0]), CHAIN_ID).close();
+  }
+
+  @Test
+  void keepsOneRestartSnapshotForEachIntervalUntilACheckpointIsSaved() throws IOException {
+    LedgerSnapshot snapshot = createSnapshot(10);
+    var first = new RestartSnapshot(computeId(createBlock(1)), snapshot);
+    var second = new RestartSnapshot(computeId(createBlock(2)), snapshot);
+    var options = SMALL_SEGMENTS.withSnapshotInterval(20_000, Duration.ofDays(1));
+    try (var store = FileChainStore.open(directory, CHAIN_ID, options)) {
+      store.offerSnapshot(createCertificate(1), snapshot);
+      store.offerRestartSnapshot(first);
+      assertThat(store.loadRestartSnapshot()).isNull();
+      commitBlocks(store, 80);
+      store.offerRestartSnapshot(first);
+      store.offerRestartSnapshot(second);
+    }
+    try (var store = FileChainStore.open(directory, CHAIN_ID, options)) {
+      assertThat(store.loadRestartSnapshot().id()).isEqualTo(first.id());
+      assertThat(store.loadRestartSnapshot().snapshot().getStateRoot())
+          .isEqualTo(snapshot.getStateRoot());
+      flipBit(directory.resolve("snapshots/restart.snapshot"), 10);
+      assertThat(store.loadRestartSnapshot()).isNull();
+      store.offerRestartSnapshot(second);
+      assertThat(store.loadRestartSnapshot().id()).isEqualTo(second.id());
+      store.offerSnapshot(createCertificate(2), snapshot);
+      assertThat(store.loadRestartSnapshot()).isNull();
+      assertThat(store.loadSnapshot().checkpoint()).isEqualTo(createCertificate(2));
+    }
   }
 
   @Test

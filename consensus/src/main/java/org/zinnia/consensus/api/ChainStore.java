@@ -137,4 +137,13 @@ public interface ChainStore extends BlockSource {
 
   /** Returns the newest intact saved snapshot, or null. */
   @Nullable CertifiedSnapshot loadSnapshot();
+
+  /**
+   * Like {@link #offerSnapshot}, for a committed state while no checkpoint is certified. It
+   * replaces the previous one, and the next saved checkpoint removes it.
+   */
+  void offerRestartSnapshot(RestartSnapshot state);
+
+  /** Returns null unless one is saved and intact. */
+  @Nullable RestartSnapshot loadRestartSnapshot();
 }

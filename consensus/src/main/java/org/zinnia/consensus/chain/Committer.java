@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
@@ -126,6 +127,8 @@ public final class Committer {
         stored != null && stored.statement().epoch() == context.getEpoch()
             ? Math.max(checkpointHeight, stored.getRank().height())
             : checkpointHeight;
+    RestartSnapshot restart = store.loadRestartSnapshot();
+    tryLoadRestartSnapshot(restart, checkpointHeight, certifiedHeight);
     BlockId id;
     while ((id = store.getCommittedId(executor.getCommittedId().height() + 1)) != null
         && beginEpochs()
@@ -133,6 +136,9 @@ public final class Committer {
         && executor.executeStoredBlock(id, id.height() == checkpointHeight)) {
       store.prefetchBlock(store.getCommittedId(id.height() + BlockSource.PREFETCH_DISTANCE));
       onCheckpointBlock.accept(executor.commitLowestBlock());
+      if (id.height() == checkpointHeight) {
+        tryLoadRestartSnapshot(restart, checkpointHeight, certifiedHeight);
+      }
     }
     if (id != null) {
       store.rollBack(id.height() - 1);
@@ -271,6 +277,26 @@ public final class Committer {
         && remainingWork <= 0;
   }
 
+  /** Skips to a committed {@code restart}, unless that passes over the checkpoint. */
+  private void tryLoadRestartSnapshot(
+      @Nullable RestartSnapshot restart, long checkpointHeight, long certifiedHeight) {
+    BlockHeader header =
+        restart != null && Branch.isCommitted(store, restart.id())
+            ? store.getHeader(restart.id())
+            : null;
+    long height = executor.getCommittedId().height();
+    if (restart != null
+        && header != null
+        && header.height() > height
+        && (height >= checkpointHeight || header.height() < checkpointHeight)
+        && header.height()
+            <= (header.epoch() < context.getEpoch()
+                ? context.getHistory().getStartHeader(header.epoch() + 1).height()
+                : certifiedHeight)) {
+      executor.loadSnapshot(restart.snapshot(), header);
+    }
+  }
+
   /** Returns true when the target is reached or conflicts. */
   private boolean commitTarget(VerifiedCertificate committed) {
     BlockId id = committed.getBlockId();
@@ -396,12 +422,35 @@ public final class Committer {
     listener.onRolledBack(height);
   }
 
-  /** Undoes committed blocks from the log; returns true once {@code height} is the tip. */
-  private boolean rollBack(long height) {
-    if (height < executor.getUndoLimit()) {
+  /**
+   * The ledger cannot be undone below a restart snapshot, so the blocks from the checkpoint up to
+   * {@code forkHeight} are executed again.
+   */
+  private void returnToCheckpoint(long forkHeight) {
+    CertifiedSnapshot checkpoint = listener.getCheckpoint();
+    BlockId id =
+        checkpoint == null ? store.getCommittedId(0) : checkpoint.checkpoint().getBlockId();
+    BlockHeader header =
+        id != null && id.height() <= forkHeight && Branch.isCommitted(store, id)
+            ? store.getHeader(id)
+            : null;
+    if (header == null) {
       // Only with more faulty replicas than a checkpoint withstands.
       resetToGenesis();
       listener.onRolledBack(0);
+      return;
+    }
+    preview.cancel();
+    executor.loadSnapshot(
+        checkpoint == null ? executor.getGenesisSnapshot() : checkpoint.snapshot(), header);
+    cutChain(header.height());
+    winnerDownload = null;
+  }
+
+  /** Undoes committed blocks from the log; returns true once {@code height} is the tip. */
+  private boolean rollBack(long height) {
+    if (height < executor.getUndoLimit()) {
+      returnToCheckpoint(height);
       return false;
     }
     long oldHeight = executor.getCommittedId().height();

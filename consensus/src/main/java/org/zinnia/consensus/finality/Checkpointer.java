@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.chain.ExecutedBlock;
 import org.zinnia.consensus.chain.Executor;
@@ -276,6 +277,10 @@ public final class Checkpointer {
                 block.block().getHeader().epoch(), block.id(), snapshot.getStateRoot()),
             snapshot);
     candidates.put(block.id().height(), candidate);
+    if (candidates.size() > CANDIDATE_COUNT) {
+      // Checkpoints have stalled, and a restart would execute every block since the last one.
+      context.getStore().offerRestartSnapshot(new RestartSnapshot(block.id(), snapshot));
+    }
     Certificate attested = rounds.getUnconfirmedCertificate();
     candidates.descendingKeySet().stream()
         .skip(CANDIDATE_COUNT)

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.hash.Digest;
@@ -26,6 +27,7 @@ final class ChainContent {
   final NavigableMap<Long, BlockId> committedIds = new TreeMap<>();
   final Map<String, byte[]> documents = new HashMap<>();
   @Nullable CertifiedSnapshot snapshot;
+  @Nullable RestartSnapshot restartSnapshot;
   boolean needsSnapshot = true;
   private final Map<EntryId, Long> entryHeights = new HashMap<>();
   private final Map<NodeId, Digest> historyNodes = new HashMap<>();

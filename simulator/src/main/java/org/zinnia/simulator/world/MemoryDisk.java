@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -144,6 +145,7 @@ public final class MemoryDisk implements ChainStore {
       applyWrite(
           target -> {
             target.snapshot = snapshot;
+            target.restartSnapshot = null;
             target.needsSnapshot = false;
           });
     }
@@ -293,6 +295,18 @@ public final class MemoryDisk implements ChainStore {
   @Override
   public @Nullable CertifiedSnapshot loadSnapshot() {
     return content.snapshot;
+  }
+
+  @Override
+  public void offerRestartSnapshot(RestartSnapshot state) {
+    if (writes.size() % 2 == 0) {
+      applyWrite(target -> target.restartSnapshot = state);
+    }
+  }
+
+  @Override
+  public @Nullable RestartSnapshot loadRestartSnapshot() {
+    return content.restartSnapshot;
   }
 
   private void applyWrite(Consumer<ChainContent> write) {

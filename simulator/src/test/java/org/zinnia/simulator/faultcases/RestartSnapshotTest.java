@@ -1,0 +1,62 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.world.MemoryDisk;
+
+/** While no checkpoint is certified, a restart begins at a state that the replica saved itself. */
+class RestartSnapshotTest {
+  @Test
+  void restartsWithoutTheBlocksBetweenTheCheckpointAndItsOwnSnapshot() {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.cluster.setTransferRate(2);
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 20);
+    script.getHost(3).crashReplica();
+    script.simulation.runFor(60_000);
+    long checkpointHeight = script.getStatus(0).checkpointHeight();
+    long height = script.getHeight(0);
+    MemoryDisk disk = script.getHost(0).getDisk();
+    script.getHost(0).crashReplica();
+    // A start that executed this block would cut the chain below it.
+    disk.corruptBlock(disk.getCommittedId(checkpointHeight + 2));
+
+    script.getHost(0).startReplica();
+
+    assertThat(script.getHeight(0))
+        .isGreaterThan(checkpointHeight + 100)
+        .isLessThanOrEqualTo(height);
+    assertThat(script.getStatus(0).checkpointHeight()).isEqualTo(checkpointHeight);
+    script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void leavesADisplacedBranchOnWhichItHasRestarted() {
+    ScriptedCluster script = TwinFork.createCluster();
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 20);
+    TwinFork fork = TwinFork.startFork(script);
+    long forkHeight = script.getHeight(TwinFork.DISPLACED);
+    MemoryDisk disk = script.getHost(TwinFork.DISPLACED).getDisk();
+    script.runUntil(() -> disk.loadRestartSnapshot() != null);
+    script.simulation.runFor(1_000);
+    script.restartBanks(BankSet.of(TwinFork.DISPLACED));
+    RestartSnapshot restart = disk.loadRestartSnapshot();
+    assertThat(restart.id().height()).isGreaterThan(forkHeight);
+    long[] lowestHeight = {Long.MAX_VALUE};
+
+    fork.healFork();
+    script.runUntil(
+        () -> {
+          lowestHeight[0] = Math.min(lowestHeight[0], script.getHeight(TwinFork.DISPLACED));
+          return script.getStatus(TwinFork.DISPLACED).epoch() == 1
+              && script.getStatus(TwinFork.DISPLACED).isWritable();
+        });
+
+    assertThat(disk.getCommittedId(restart.id().height())).isNotEqualTo(restart.id());
+    assertThat(lowestHeight[0]).isGreaterThan(20);
+    assertThat(script.getStatus(TwinFork.DISPLACED).checkpointHeight()).isGreaterThan(20);
+    script.simulation.finishRun();
+  }
+}
