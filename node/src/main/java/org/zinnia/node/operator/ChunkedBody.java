@@ -1,19 +1,23 @@
 package org.zinnia.node.operator;
 
-import com.sun.net.httpserver.HttpExchange;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
 import java.io.OutputStream;
 
-/** Sends status 200 with the first bytes, so that an earlier failure can send its own status. */
+/** Sends the header with the first bytes, so that an earlier failure can send its own status. */
 final class ChunkedBody extends OutputStream {
-  private final HttpExchange exchange;
+  private final OperatorConnection connection;
+  private final HttpResponse header;
+  private boolean isStarted;
 
-  ChunkedBody(HttpExchange exchange) {
-    this.exchange = exchange;
+  ChunkedBody(OperatorConnection connection, HttpResponse header) {
+    this.connection = connection;
+    this.header = header;
   }
 
   boolean isStarted() {
-    return exchange.getResponseCode() >= 0;
+    return isStarted;
   }
 
   @Override
@@ -23,9 +27,11 @@ final class ChunkedBody extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    if (!isStarted()) {
-      exchange.sendResponseHeaders(200, 0);
+    if (!isStarted) {
+      isStarted = true;
+      HttpUtil.setTransferEncodingChunked(header, true);
+      connection.writePart(header);
     }
-    exchange.getResponseBody().write(bytes, offset, length);
+    connection.writeChunk(bytes, offset, length);
   }
 }

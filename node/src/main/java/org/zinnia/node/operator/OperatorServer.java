@@ -1,20 +1,46 @@
 package org.zinnia.node.operator;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.io.NettyTransport;
 import org.zinnia.io.SocketAddresses;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.host.ReplicaUnavailableException;
@@ -28,43 +54,54 @@ public final class OperatorServer implements AutoCloseable {
           + " require-trusted-types-for 'script'";
   private static final Logger LOG = LoggerFactory.getLogger(OperatorServer.class);
 
-  private final HttpServer server;
-  private volatile List<Route> routes;
-  private final RequestGate gate = new RequestGate();
+  static final int MAXIMUM_CONNECTION_COUNT = 256;
+  private static final int MAXIMUM_HEADER_LENGTH = 64 << 10;
 
-  /** A thread blocks while its request is incomplete, so each connection has its own. */
+  private final EventLoopGroup loops = NettyTransport.createEventLoops("zinnia-operator-io", 1);
   private final ExecutorService executor =
       Executors.newCachedThreadPool(new DefaultThreadFactory("zinnia-operator", true));
+  private final RequestGate gate = new RequestGate();
 
-  static {
-    // The JDK's server reads these once and limits neither connections nor times by default.
-    // The times are in seconds.
-    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqHeaderSize", "65536");
-    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "256");
-    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "60");
-    System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "600");
-  }
+  /** The oldest first. Event loop only. */
+  private final Set<OperatorConnection> connections = new LinkedHashSet<>();
 
-  private OperatorServer(HttpServer server, List<Route> routes) {
-    this.server = server;
+  private final boolean isLoopback;
+  private final ChannelFuture binding;
+  private volatile List<Route> routes;
+
+  private OperatorServer(InetSocketAddress address, List<Route> routes) {
     this.routes = routes;
+    isLoopback = address.getAddress().isLoopbackAddress();
+    binding =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NettyTransport.getServerChannelType())
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
   }
 
   public static OperatorServer start(String address, List<Route> routes) throws IOException {
-    HttpServer server = HttpServer.create();
     try {
-      server.bind(SocketAddresses.resolveAddress(address), 0);
+      OperatorServer server = new OperatorServer(SocketAddresses.resolveAddress(address), routes);
+      if (!server.binding.isSuccess()) {
+        server.close();
+        throw new IOException(server.binding.cause().getMessage(), server.binding.cause());
+      }
+      return server;
     } catch (IOException exception) {
-      server.stop(0);
       throw new IOException(
           "cannot listen on operator_listen_address " + address + ": " + exception.getMessage(),
           exception);
     }
-    OperatorServer result = new OperatorServer(server, routes);
-    server.createContext("/", result::handleExchange);
-    server.setExecutor(result.executor);
-    server.start();
-    return result;
   }
 
   public void setRoutes(List<Route> newRoutes) {
@@ -72,36 +109,73 @@ public final class OperatorServer implements AutoCloseable {
   }
 
   InetSocketAddress getAddress() {
-    return server.getAddress();
+    return (InetSocketAddress) binding.channel().localAddress();
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     executor.shutdown();
   }
 
-  /** After an exception the server closes the connection, so no truncated body looks complete. */
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    Response response = createResponse(exchange);
-    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-    exchange.getResponseHeaders().set("Cache-Control", "no-store");
-    exchange.getResponseHeaders().set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-    boolean isHead = exchange.getRequestMethod().equals("HEAD");
-    ChunkedBody chunks = new ChunkedBody(exchange);
-    if (response.download() != null && !isHead) {
-      exchange.getResponseHeaders().set("Content-Type", response.contentType());
-      response = writeDownload(response, chunks);
+  /** At the limit the oldest stalled connection goes, so stalled ones cannot block the listener. */
+  private void acceptConnection(Channel channel) {
+    OperatorConnection connection =
+        new OperatorConnection(
+            channel, (request, sender) -> executor.execute(() -> handleRequest(request, sender)));
+    connections.add(connection);
+    var _ = channel.closeFuture().addListener(_ -> connections.remove(connection));
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAXIMUM_HEADER_LENGTH)),
+            new HttpServerExpectContinueHandler(),
+            connection);
+    if (connections.size() > MAXIMUM_CONNECTION_COUNT) {
+      connections.stream()
+          .filter(OperatorConnection::isWaitingForCaller)
+          .findFirst()
+          .ifPresent(OperatorConnection::closeConnection);
     }
-    if (!chunks.isStarted()) {
-      exchange.getResponseHeaders().set("Content-Type", response.contentType());
-      boolean hasBody = response.body().length > 0 && !isHead;
-      exchange.sendResponseHeaders(response.statusCode(), hasBody ? response.body().length : -1);
-      if (hasBody) {
-        exchange.getResponseBody().write(response.body());
+  }
+
+  private void handleRequest(HttpRequest request, OperatorConnection connection) {
+    try {
+      Response response = createResponse(request, connection.openBody());
+      ChunkedBody chunks = new ChunkedBody(connection, createHeader(response));
+      if (response.download() != null && !request.method().equals(HttpMethod.HEAD)) {
+        response = writeDownload(response, chunks);
       }
+      connection.finishResponse(
+          chunks.isStarted() ? LastHttpContent.EMPTY_LAST_CONTENT : encodeResponse(response));
+    } catch (IOException | RejectedExecutionException _) {
+      // Without its last chunk, no truncated body looks complete.
+      connection.closeConnection();
     }
-    exchange.close();
+  }
+
+  private static HttpResponse createHeader(Response response) {
+    HttpResponse header =
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.statusCode()));
+    header
+        .headers()
+        .set("Connection", "close")
+        .set("Content-Type", response.contentType())
+        .set("X-Content-Type-Options", "nosniff")
+        .set("Cache-Control", "no-store")
+        .set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    return header;
+  }
+
+  private static FullHttpResponse encodeResponse(Response response) {
+    HttpResponse header = createHeader(response);
+    return new DefaultFullHttpResponse(
+        header.protocolVersion(),
+        header.status(),
+        Unpooled.wrappedBuffer(response.body()),
+        header.headers().setInt("Content-Length", response.body().length),
+        EmptyHttpHeaders.INSTANCE);
   }
 
   /** Returns {@code response}, or the error of a failure before the first byte. */
@@ -116,13 +190,21 @@ public final class OperatorServer implements AutoCloseable {
     }
   }
 
-  private Response createResponse(HttpExchange exchange) throws IOException {
-    if (!isHostAllowed(exchange.getRequestHeaders().getFirst("Host"))) {
+  private Response createResponse(HttpRequest request, InputStream body) throws IOException {
+    if (request.decoderResult().isFailure()) {
+      return Response.ofError(400, request.decoderResult().cause().getMessage());
+    }
+    if (!isHostAllowed(request.headers().get("Host"))) {
       return Response.ofError(403, "the Host header must be localhost or an IP address");
     }
-    String path = exchange.getRequestURI().getPath();
-    String method =
-        exchange.getRequestMethod().equals("HEAD") ? "GET" : exchange.getRequestMethod();
+    URI uri;
+    try {
+      uri = new URI(request.uri());
+    } catch (URISyntaxException exception) {
+      return Response.ofError(400, exception.getMessage());
+    }
+    String path = Objects.requireNonNullElse(uri.getPath(), "");
+    String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
     List<Route> candidates = routes.stream().filter(route -> route.matchesPath(path)).toList();
     Route route =
         candidates.stream()
@@ -140,13 +222,12 @@ public final class OperatorServer implements AutoCloseable {
                   + candidates.stream().map(Route::method).toList());
     }
     // A browser cannot send this type to another origin without a preflight request.
-    String contentType =
-        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Content-Type"), "");
+    String contentType = request.headers().get("Content-Type", "");
     if (!method.equals("GET") && !contentType.startsWith("application/json")) {
       return Response.ofError(415, "Content-Type must be application/json");
     }
     try {
-      return gate.handleRequest(route, exchange.getRequestURI(), exchange.getRequestBody());
+      return gate.handleRequest(route, uri, body);
     } catch (RequestGate.IncompleteBodyException exception) {
       throw exception;
     } catch (Exception exception) {
@@ -159,7 +240,7 @@ public final class OperatorServer implements AutoCloseable {
 
   /** Keeps a web page from reaching a loopback listener through a DNS name that it controls. */
   private boolean isHostAllowed(@Nullable String header) {
-    if (header == null || !server.getAddress().getAddress().isLoopbackAddress()) {
+    if (header == null || !isLoopback) {
       return true;
     }
     String host = header.replaceFirst(":[0-9]+$", "");

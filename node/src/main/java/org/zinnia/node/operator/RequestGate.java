@@ -27,6 +27,10 @@ final class RequestGate {
 
   private static final int SMALL_BODY_LENGTH = 64 << 10;
   private static final long PERMIT_TIMEOUT_SECONDS = 30;
+
+  /** A waiting request holds a thread, also after its connection has closed. */
+  private static final int MAXIMUM_WAITING_COUNT = 32;
+
   private static final JsonFactory JSON = new JsonFactory();
 
   private final Semaphore largeBodyPermits = new Semaphore(1, true);
@@ -111,6 +115,9 @@ final class RequestGate {
 
   private static Response callWithPermit(Semaphore permits, Callable<Response> task)
       throws Exception {
+    if (permits.getQueueLength() >= MAXIMUM_WAITING_COUNT) {
+      return Response.ofError(503, MAXIMUM_WAITING_COUNT + " such requests are waiting already");
+    }
     if (!permits.tryAcquire(PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       return Response.ofError(
           503, "other requests occupied the operator API for " + PERMIT_TIMEOUT_SECONDS + " s");

@@ -53,6 +53,29 @@ class OperatorLimitsTest {
     assertThat(response.body()).contains("524288 JSON tokens");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "GET /livez HT", POST_HEADER + "["})
+  void closesTheOldestStalledConnectionAtTheLimit(String prefix) throws IOException {
+    InetSocketAddress address =
+        SocketAddresses.resolveAddress(cluster.readConfig(0).operatorListenAddress());
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < OperatorServer.MAXIMUM_CONNECTION_COUNT) {
+        sockets.add(new Socket(address.getAddress(), address.getPort()));
+        sockets.getLast().getOutputStream().write(prefix.getBytes(StandardCharsets.US_ASCII));
+      }
+
+      assertThat(cluster.sendRequest(0, "/v1/status", null).statusCode()).isEqualTo(200);
+
+      sockets.getFirst().setSoTimeout(30_000);
+      assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
   @Test
   void answersWhileOtherRequestsAreIncomplete() throws IOException {
     InetSocketAddress address =
