@@ -177,7 +177,14 @@ class DiskProceduresTest {
   @Test
   void continuesFromABackupOnANewChainAfterEveryReplicaHasLostItsData() throws IOException {
     banks.runJson(0, "backup create @backup --config @bank0/node.toml");
+    Files.createDirectory(directory.resolve("receipts"));
     payFinally(5);
+    banks.runJson(
+        0,
+        "transfer submit --from 0:0 --to 1:0 --amount 20 --receipt @receipts/later.json"
+            + TestConsortium.GENESIS
+            + GATEWAY);
+    Files.copy(directory.resolve("receipts/later.json"), directory.resolve("receipts/copy.json"));
     for (int bank = 0; bank < TestConsortium.BANK_COUNT; bank++) {
       banks.stopNode("bank" + bank);
       moveAway("bank" + bank + "/data", "bank" + bank + "/signer");
@@ -185,7 +192,21 @@ class DiskProceduresTest {
 
     JsonNode exported =
         banks.runJson(
-            0, "backup export-accounts @backup --output @balances.csv" + TestConsortium.GENESIS);
+            0,
+            "backup export-accounts @backup --receipts @receipts --output @balances.csv"
+                + TestConsortium.GENESIS);
+    assertThat(exported.get("receipt_count").asInt()).isOne();
+    assertThat(exported.get("missing_entry_count").asInt()).isOne();
+    Path forged = directory.resolve("receipts/copy.json");
+    Files.writeString(forged, Files.readString(forged).replace("\"20\"", "\"21\""));
+    assertThat(
+            banks
+                .runJson(
+                    1,
+                    "backup export-accounts @backup --receipts @receipts --output @forged.csv"
+                        + TestConsortium.GENESIS)
+                .toString())
+        .contains("copy.json", "are not in the block");
     assertThat(exported.get("account_count").asInt()).isEqualTo(8);
     banks.close();
     Path second = Files.createDirectory(directory.resolve("second"));
@@ -199,13 +220,13 @@ class DiskProceduresTest {
             + TestConsortium.formatEach("@bank%d/member.json", 0, 1, 2, 3));
     banks.startChainFromDraft();
 
-    assertThat(getBalance("1:0")).isEqualTo("1007");
+    assertThat(getBalance("1:0")).isEqualTo("1027");
     banks.runJson(
         0,
         "transfer submit --from 0:0 --to 1:0 --amount 5 --wait final"
             + TestConsortium.GENESIS
             + GATEWAY);
-    assertThat(getBalance("1:0")).isEqualTo("1012");
+    assertThat(getBalance("1:0")).isEqualTo("1032");
   }
 
   private String getBalance(String account) {

@@ -1,7 +1,9 @@
 package org.zinnia.cli.operations;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.zinnia.cli.base.ExitCodes;
@@ -17,6 +19,7 @@ import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "export-accounts",
@@ -34,15 +37,26 @@ final class BackupAccountsCommand extends BackupCommand.BackupVerb {
   @Mixin private GenesisOption genesis;
   @Mixin private OutputOption output;
 
+  @Option(
+      names = "--receipts",
+      paramLabel = "PATH",
+      description =
+          "A receipt file, or a directory of them. Those above the backup's height are verified and applied. Can be repeated.")
+  private List<Path> receiptPaths = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     verifyBackup();
     try (StoredChain chain = StoredChain.open(directory, null, genesis.readHistory());
         CsvFile table = new CsvFile(output.file, COLUMNS)) {
       LedgerSnapshot state = chain.computeNewestState();
+      BlockHeader header = chain.readCommittedBlock(state.getHeight()).getHeader();
+      LaterReceipts receipts = new LaterReceipts(state, header);
+      receipts.addFiles(receiptPaths, chain.history());
       List<Member> members = chain.history().getGenesis().members();
       long accountCount = 0;
-      for (Iterator<Account> accounts = state.streamAccounts().iterator(); accounts.hasNext(); ) {
+      for (Iterator<Account> accounts = receipts.streamAccounts().iterator();
+          accounts.hasNext(); ) {
         Account account = accounts.next();
         int bank = Ids.getAccountBank(account.accountId());
         // Only the genesis has BICs. 'genesis create' refuses an empty cell, so none is overlooked.
@@ -57,7 +71,6 @@ final class BackupAccountsCommand extends BackupCommand.BackupVerb {
         accountCount++;
       }
       table.publishFile();
-      BlockHeader header = chain.readCommittedBlock(state.getHeight()).getHeader();
       Instant time = Instant.ofEpochMilli(header.timestampMillis());
       printResult(
           createObject()
@@ -65,7 +78,10 @@ final class BackupAccountsCommand extends BackupCommand.BackupVerb {
               .put("account_count", accountCount)
               .put("height", header.height())
               .put("block_hash", header.computeId().hash().toHex())
-              .put("block_time", time.toString()),
+              .put("block_time", time.toString())
+              .put("receipt_count", receipts.getReceiptCount())
+              .put("receipt_height", receipts.getHighestHeader().height())
+              .put("missing_entry_count", receipts.countMissingEntries()),
           "Wrote %d accounts to %s, as of block %s at height %d, dated %s."
               .formatted(
                   accountCount,
@@ -73,7 +89,12 @@ final class BackupAccountsCommand extends BackupCommand.BackupVerb {
                   header.computeId().hash().toHex(),
                   header.height(),
                   time),
-          "Transfers above that height are not in these balances, even if their receipts are final.");
+          "Applied %d later receipts. Up to height %d, %d entries have none."
+              .formatted(
+                  receipts.getReceiptCount(),
+                  receipts.getHighestHeader().height(),
+                  receipts.countMissingEntries()),
+          "A later transfer is in these balances only if --receipts has its receipt.");
       return ExitCodes.SUCCESS;
     }
   }
