@@ -22,7 +22,6 @@ import org.zinnia.history.incident.IncidentScope;
 import org.zinnia.history.incident.IncidentSummary;
 import org.zinnia.history.incident.Timeline;
 import org.zinnia.history.receipt.ChainReader;
-import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
@@ -88,13 +87,13 @@ public final class BundleExporter {
     for (long height = firstHeight; height <= scope.end().height(); height++) {
       progress.accept("Writing the surviving block at height " + height);
       writer.writeFrame(
-          BundleFile.FrameType.SURVIVING_BLOCK, encodeWholeBlock(chain.readCommittedBlock(height)));
+          BundleFile.FrameType.SURVIVING_BLOCK, chain.readCommittedBlock(height).encode());
     }
     for (BlockId id : displacedIds) {
       progress.accept("Writing the displaced block at height " + id.height());
       writer.writeFrame(
           BundleFile.FrameType.DISPLACED_BLOCK,
-          encodeWholeBlock(requireStored(store.getBlock(id), id.height())));
+          requireStored(store.getBlock(id), id.height()).encode());
     }
     for (int index = 0;
         checkpoint != null && index < checkpoint.snapshot().getChunkCount();
@@ -169,16 +168,6 @@ public final class BundleExporter {
     return new BundleManifest.Anchor(
         requireStored(store.getHeader(id), height),
         requireStored(reader.findHistoryPath(id, scope.end()), height));
-  }
-
-  private static byte[] encodeWholeBlock(FullBlock block) {
-    if (block.isContentOnly()) {
-      throw new IllegalStateException(
-          "the signatures of the block at height "
-              + block.getHeader().height()
-              + " are not backfilled yet; export again when `signature_gap_height` in the status is null");
-    }
-    return block.encode();
   }
 
   private Branch requireBranch(BlockId tip) {

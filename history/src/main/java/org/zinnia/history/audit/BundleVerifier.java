@@ -72,6 +72,7 @@ public final class BundleVerifier {
   private final Consumer<String> progress;
   private final List<String> findings = new ArrayList<>();
   private long unsyncedBytes;
+  private long contentOnlyCount;
 
   private BundleVerifier(
       BundleFile.Reader reader,
@@ -155,6 +156,11 @@ public final class BundleVerifier {
     describeDecision();
     describeSummary(scope, finality);
     findings.addAll(coverage.listFindings());
+    if (contentOnlyCount > 0) {
+      findings.add(
+          "Blocks without their entries' signatures: %d. Their certified headers prove each entry's content and outcome, and so every figure here."
+              .formatted(contentOnlyCount));
+    }
     if (stateAudit.hasUnconfirmedCurrency()) {
       findings.add(
           "Unconfirmed: a currency of the net changes comes from a state that only a closed epoch has certified. Export the bundle again.");
@@ -209,10 +215,7 @@ public final class BundleVerifier {
   }
 
   private void storeBlock(BlockId id, FullBlock block, int length) {
-    InvalidDataException.require(
-        !block.isContentOnly(),
-        "the block at height %d lacks its entries' signatures",
-        id.height());
+    contentOnlyCount += block.isContentOnly() ? 1 : 0;
     store.putBlock(id, block);
     unsyncedBytes += length;
     if (unsyncedBytes > SYNC_INTERVAL_BYTES) {

@@ -1,10 +1,10 @@
 package org.zinnia.simulator.faultcases;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +20,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.history.audit.BundleExporter;
+import org.zinnia.history.audit.BundleVerifier;
 import org.zinnia.history.audit.LogVerifier;
 import org.zinnia.history.audit.StoredChain;
 import org.zinnia.protocol.block.Block;
@@ -96,8 +97,7 @@ class ContentTransferTest {
   }
 
   @Test
-  void reportsTheGapInAnAuditAndExportsNoBundleUntilItCloses(@TempDir Path directory)
-      throws IOException {
+  void reportsTheGapInAnAuditAndInABundleUntilItCloses(@TempDir Path directory) throws IOException {
     fork.healFork();
     dropWholeBlocks();
     script.runUntilWritable(HONEST, 1);
@@ -105,13 +105,19 @@ class ContentTransferTest {
 
     try (StoredChain chain = copyChain(directory.resolve("before"))) {
       assertThat(LogVerifier.verifyLog(chain, _ -> {}).contentOnlyCount()).isPositive();
-      assertThatThrownBy(() -> exportBundle(chain)).hasMessageContaining("are not backfilled yet");
+      BundleVerifier.Result bundle = verifyBundle(chain, directory.resolve("first"));
+      assertThat(bundle.findings())
+          .anyMatch(line -> line.contains("without their entries' signatures"));
+      assertThat(bundle.manifest().summary().replayedCount()).isOne();
     }
     script.removeFilters();
     script.runUntilAll(HONEST, ContentTransferTest::hasAllSignatures);
     try (StoredChain chain = copyChain(directory.resolve("after"))) {
       assertThat(LogVerifier.verifyLog(chain, _ -> {}).contentOnlyCount()).isZero();
-      assertThat(exportBundle(chain).summary().replayedCount()).isOne();
+      BundleVerifier.Result bundle = verifyBundle(chain, directory.resolve("second"));
+      assertThat(bundle.findings())
+          .noneMatch(line -> line.contains("without their entries' signatures"));
+      assertThat(bundle.manifest().summary().replayedCount()).isOne();
     }
   }
 
@@ -280,8 +286,18 @@ class ContentTransferTest {
     return new StoredChain(store, history, history);
   }
 
-  private static BundleExporter.Result exportBundle(StoredChain chain) throws IOException {
-    return new BundleExporter(chain, 0).writeBundle(OutputStream.nullOutputStream(), _ -> {});
+  private BundleVerifier.Result verifyBundle(StoredChain chain, Path scratchDirectory)
+      throws IOException {
+    var output = new ByteArrayOutputStream();
+    new BundleExporter(chain, 0).writeBundle(output, _ -> {});
+    var anchor = script.cluster.getGenesisHistory();
+    return BundleVerifier.verifyBundle(
+        new ByteArrayInputStream(output.toByteArray()),
+        anchor,
+        anchor,
+        scratchDirectory,
+        _ -> {},
+        _ -> {});
   }
 
   private static boolean hasAllSignatures(ReplicaStatus status) {
