@@ -1,6 +1,7 @@
 package org.zinnia.consensus;
 
 import java.util.List;
+import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.finality.Finalizer;
@@ -29,14 +30,19 @@ final class CertificateRouter {
    * Takes the certificate of a presented receipt. Invalid signatures are dropped first, so that an
    * appended one cannot shield the real signers.
    */
-  void routeReceiptCertificate(Certificate presented) {
+  void routeReceiptCertificate(Certificate presented, int presenter) {
     Statement statement = presented.statement();
     InvalidDataException.require(
         statement.instance() == Instance.MAIN
             && (statement.kind().isBlockVote() || statement.kind() == StatementKind.CONFIRM),
         "a %s certificate is not part of a receipt",
         statement.kind());
-    if (isKnown(presented)) {
+    boolean isLateCommit =
+        statement.kind() == StatementKind.COMMIT
+            && statement.epoch() < context.getEpoch()
+            && presenter != LateCertificates.ANONYMOUS
+            && parts.displacedCommits.isUnfinished(presented);
+    if (isKnown(presented) && !isLateCommit) {
       return;
     }
     SignerRule rule =
@@ -47,6 +53,9 @@ final class CertificateRouter {
         rule.isSufficient(certificate.signers()),
         "certificate has only %d valid signatures",
         certificate.signers().size());
+    if (isLateCommit) {
+      parts.presentedCommits.addCertificate(presenter, certificate);
+    }
     routeCertificate(certificate, -1);
     if (statement.kind().isBlockVote()) {
       parts.detector.examineCertificate(certificate);

@@ -48,8 +48,8 @@ final class MessageRouter {
     }
   }
 
-  void routeReceiptCertificate(Certificate presented) {
-    certificates.routeReceiptCertificate(presented);
+  void routeReceiptCertificate(Certificate presented, int presenter) {
+    certificates.routeReceiptCertificate(presented, presenter);
   }
 
   /** Gossip and the request timeouts repeat whatever a correct peer loses to a budget. */

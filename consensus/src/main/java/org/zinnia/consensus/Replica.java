@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.AccountReading;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.chain.AccountReader;
@@ -199,10 +200,18 @@ public final class Replica {
   /**
    * Takes the certificate of a presented receipt as evidence. Throws {@link InvalidDataException}
    * if it is invalid.
+   *
+   * @param presenter the bank whose gateway has presented it, or a constant of {@link
+   *     LateCertificates}
    */
-  public void submitCertificate(Certificate certificate) {
-    router.routeReceiptCertificate(certificate);
+  public void submitCertificate(Certificate certificate, int presenter) {
+    router.routeReceiptCertificate(certificate, presenter);
     epochs.applyPendingChanges();
+  }
+
+  /** The same for the operator. */
+  public void submitCertificate(Certificate certificate) {
+    submitCertificate(certificate, LateCertificates.OPERATOR);
   }
 
   /** Throws {@link InvalidDataException} if the proof is invalid. */
@@ -269,6 +278,9 @@ public final class Replica {
     }
     parts.snapshotFetcher.runTimers();
     parts.fetcher.runTimers();
+    if (parts.committer.isReconciled()) {
+      parts.presentedCommits.runTimers();
+    }
     parts.syncServer.runTimers();
     parts.checkpointer.runTimers();
     parts.finalizer.runTimers();

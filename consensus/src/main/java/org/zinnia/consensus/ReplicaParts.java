@@ -13,6 +13,7 @@ import org.zinnia.consensus.chain.ExecutedBlock;
 import org.zinnia.consensus.chain.Executor;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.evidence.ForkDetector;
+import org.zinnia.consensus.evidence.PresentedCommits;
 import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.evidence.RetainedCommits;
 import org.zinnia.consensus.finality.Checkpointer;
@@ -55,6 +56,7 @@ final class ReplicaParts {
   final ForkDetector detector;
   final DisplacedCommits displacedCommits;
   final RetainedCommits retainedCommits;
+  final PresentedCommits presentedCommits;
   final Backfill backfill;
   final SyncServer syncServer;
   final AbandonedBlockPruner pruner;
@@ -110,6 +112,7 @@ final class ReplicaParts {
     retainedCommits =
         new RetainedCommits(
             context, committer, fetcher, detector, displacedCommits::pollCertificate);
+    presentedCommits = new PresentedCommits(fetcher, detector, displacedCommits::pollCertificate);
     backfill = new Backfill(context, fetcher);
     syncServer = new SyncServer(context);
     pruner = new AbandonedBlockPruner(context, signer);

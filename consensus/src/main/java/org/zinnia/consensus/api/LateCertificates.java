@@ -14,6 +14,13 @@ import org.zinnia.protocol.codec.ByteWriter;
 public final class LateCertificates {
   public static final String DOCUMENT_NAME = "late-certificates";
   public static final int MAXIMUM_COUNT = 256;
+
+  /** The presenter of a certificate from gossip, or from a caller without a token. */
+  public static final int ANONYMOUS = -1;
+
+  /** The presenter of a certificate from the operator API, or from this replica itself. */
+  public static final int OPERATOR = -2;
+
   private static final int FORMAT_VERSION = 1;
 
   private LateCertificates() {}

@@ -44,7 +44,12 @@ public final class DisplacedCommits {
         && statement.kind() == StatementKind.COMMIT
         && statement.instance() == Instance.MAIN
         && !pending.containsKey(statement)
-        && !finished.contains(statement)
+        && isUnfinished(certificate);
+  }
+
+  /** Returns whether the certificate's block is neither committed nor known to be fetched. */
+  public boolean isUnfinished(Certificate certificate) {
+    return !finished.contains(certificate.statement())
         && !Branch.isCommitted(fetcher, certificate.getBlockId());
   }
 

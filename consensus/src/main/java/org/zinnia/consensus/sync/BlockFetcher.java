@@ -52,7 +52,7 @@ public final class BlockFetcher implements BlockSource {
 
   private final Map<DownloadKey, BranchDownload> downloads = new LinkedHashMap<>();
   private final HeldProposals proposals = new HeldProposals();
-  private final LateFetchBudget lateBudget = new LateFetchBudget();
+  final LateFetchBudget lateBudget = new LateFetchBudget();
   private long fetchedBytes;
   private long changeCount;
   private long frozenFetchedBytes;
@@ -104,6 +104,11 @@ public final class BlockFetcher implements BlockSource {
   public BranchDownload getDownload(Certificate certificate) {
     return getDownload(
         certificate.getBlockId(), certificate.statement().epoch(), certificate.signers());
+  }
+
+  /** Lets the download of a closed epoch's certificate use the budget of {@code presenter}. */
+  public void setPresentedCertificate(int presenter, Certificate certificate) {
+    lateBudget.setPresentedTip(presenter, certificate.getBlockId());
   }
 
   /** Like {@link #getCommittedId}, but asks the peers for a height that is not backfilled yet. */
@@ -212,7 +217,7 @@ public final class BlockFetcher implements BlockSource {
       }
       if (!store.hasBlock(id)) {
         if (maximumEpoch < context.getEpoch()) {
-          lateBudget.chargeHeader(id);
+          lateBudget.chargeHeader(response.tip(), id);
         }
         headers.put(id, header);
       }
@@ -294,8 +299,8 @@ public final class BlockFetcher implements BlockSource {
   }
 
   /** Returns whether a closed epoch's certificate may cause a request. Half are kept for others. */
-  boolean admitsLateRequest() {
-    return !lateBudget.isExhausted()
+  boolean admitsLateRequest(BlockId tip) {
+    return lateBudget.admitsDownload(tip)
         && headerRequests.getSize() < MAXIMUM_HEADER_REQUESTS / 2
         && transfers.getRequestCount() < BlockTransfers.MAXIMUM_REQUEST_COUNT / 2;
   }

@@ -22,6 +22,7 @@ public final class BranchDownload {
 
   private final ReplicaContext context;
   private final BlockFetcher fetcher;
+  private final BlockId tipId;
   private final int maximumEpoch;
   private final BankSet holders;
   private final long firstRequestMillis;
@@ -45,6 +46,7 @@ public final class BranchDownload {
     this.context = context;
     this.fetcher = fetcher;
     this.holders = holders;
+    tipId = tip;
     lowestId = tip;
     lastPollMillis = context.getTimeMillis();
     // Near the tip, a certificate often overtakes its block's proposal or batches by a
@@ -86,6 +88,9 @@ public final class BranchDownload {
                   || fetcher.isFirstOfEpochChange()
               ? Message.MAXIMUM_HEADER_COUNT
               : Math.max(distance, 0) + MINIMUM_HEADER_COUNT;
+      if (isLate()) {
+        fetcher.lateBudget.assignHeaderRequest(tipId, lowestId);
+      }
       fetcher.requestHeaders(
           lowestId, (int) Math.min(count, Message.MAXIMUM_HEADER_COUNT), maximumEpoch, holders);
     }
@@ -118,6 +123,7 @@ public final class BranchDownload {
           suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT));
       BankSet sources = isCatchUp ? BankSet.EMPTY : holders;
       if (isLate()) {
+        fetcher.lateBudget.assignBlocks(tipId, window);
         fetcher.requestBlocks(window, sources);
       } else {
         fetcher.requestContent(window, sources);
@@ -198,7 +204,8 @@ public final class BranchDownload {
     if (lastPollMillis < firstRequestMillis
         || requestedChangeCount == fetcher.getChangeCount()
         || (isLate()
-            && !(fetcher.admitsLateRequest() && lateRequestTimer.tryRestart(lastPollMillis)))) {
+            && !(fetcher.admitsLateRequest(tipId)
+                && lateRequestTimer.tryRestart(lastPollMillis)))) {
       return false;
     }
     requestedChangeCount = fetcher.getChangeCount();

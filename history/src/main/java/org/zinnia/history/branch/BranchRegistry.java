@@ -2,6 +2,7 @@ package org.zinnia.history.branch;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,11 @@ public final class BranchRegistry {
   /** A fork produces many; the reports of its recovery cover all but a withheld one. */
   private static final int MAXIMUM_OPEN_EPOCH_COUNT = 8;
 
+  /** A closed epoch's keys can invent any number. The other half is for known presenters. */
+  private static final int SHARED_COUNT = LateCertificates.MAXIMUM_COUNT / 2;
+
+  private static final int PRESENTER_COUNT = 4;
+
   /** A branch's first missing block, with what the store knew when it was found. */
   private record Gap(BlockId id, boolean hasHeader, boolean isBackfilled) {
     static Gap read(BlockId id, ChainStore store) {
@@ -40,6 +46,10 @@ public final class BranchRegistry {
 
   private final ChainSource chain;
   private final Set<Certificate> unstoredCertificates = ConcurrentHashMap.newKeySet();
+
+  /** Of the certificates that this run has stored beyond the shared half. Core thread. */
+  private final Map<Certificate, Integer> presenters = new HashMap<>();
+
   private byte @Nullable [] document;
   private List<Certificate> lateCertificates = List.of();
   private @Nullable Inputs inputs;
@@ -73,8 +83,13 @@ public final class BranchRegistry {
     return !Branch.isCommitted(chain.getStore(), id) && listBranches(head).findBranch(id) == null;
   }
 
-  /** Takes the verified certificate of a receipt or a cursor, and passes it to the replica. */
-  public CompletableFuture<Boolean> presentCertificate(ChainHead head, Certificate certificate) {
+  /**
+   * Takes the verified certificate of a receipt or a cursor, and passes it to the replica.
+   *
+   * @param presenter the caller's bank, or a constant of {@link LateCertificates}
+   */
+  public CompletableFuture<Boolean> presentCertificate(
+      ChainHead head, Certificate certificate, int presenter) {
     BlockId id = certificate.getBlockId();
     BlockId committedId = chain.getStore().getCommittedId(id.height());
     // In the open epoch, a block above the committed tip usually just has not arrived yet.
@@ -83,20 +98,20 @@ public final class BranchRegistry {
             ? certificate.statement().epoch() < head.history().getEpoch()
             : !committedId.equals(id);
     if (isDisplaced && certificate.statement().kind() == StatementKind.COMMIT) {
-      addCertificate(head, certificate);
+      addCertificate(head, certificate, presenter);
     }
-    return chain.runOnCore(replica -> replica.submitCertificate(certificate));
+    return chain.runOnCore(replica -> replica.submitCertificate(certificate, presenter));
   }
 
   /** Stores a verified commit certificate, unless a listed branch covers it. */
-  void addCertificate(ChainHead head, Certificate certificate) {
+  void addCertificate(ChainHead head, Certificate certificate, int presenter) {
     if (listBranches(head).findBranch(certificate.getBlockId()) != null || isStored(certificate)) {
       return;
     }
     int epoch = head.history().getEpoch();
     List<Certificate> obsolete = listObsoleteCertificates(head);
     chain
-        .runOnCore(_ -> storeCertificate(epoch, certificate, obsolete))
+        .runOnCore(_ -> storeCertificate(epoch, certificate, presenter, obsolete))
         .exceptionally(
             _ ->
                 unstoredCertificates.size() < LateCertificates.MAXIMUM_COUNT
@@ -152,7 +167,7 @@ public final class BranchRegistry {
 
   /**
    * A certificate of a closed epoch is obsolete if its block is committed or another one covers it.
-   * One whose blocks are missing is dropped only when the document is full.
+   * One whose blocks are missing is dropped only when the shared half is full.
    */
   private synchronized List<Certificate> listObsoleteCertificates(ChainHead head) {
     ChainStore store = chain.getStore();
@@ -162,7 +177,7 @@ public final class BranchRegistry {
     List<DisplacedBranch> branches =
         listBranches(head).views().stream().map(BranchView::getBranch).toList();
     List<Certificate> stored = loadLateCertificates(store);
-    boolean isFull = stored.size() >= LateCertificates.MAXIMUM_COUNT;
+    boolean isFull = stored.size() >= SHARED_COUNT;
     List<Certificate> obsolete = new ArrayList<>();
     for (Certificate certificate : stored) {
       BlockId id = certificate.getBlockId();
@@ -183,17 +198,27 @@ public final class BranchRegistry {
   }
 
   /** Core thread. It reads the document again, because another write can have come first. */
-  private void storeCertificate(int epoch, Certificate certificate, List<Certificate> obsolete) {
+  private void storeCertificate(
+      int epoch, Certificate certificate, int presenter, List<Certificate> obsolete) {
     ChainStore store = chain.getStore();
     List<Certificate> certificates = new ArrayList<>(LateCertificates.load(store::getDocument));
     certificates.removeAll(obsolete);
     long openEpochCount =
         certificates.stream().filter(stored -> stored.statement().epoch() == epoch).count();
-    if (certificates.size() < LateCertificates.MAXIMUM_COUNT
+    presenters.keySet().removeAll(obsolete);
+    boolean isShared = certificates.size() < SHARED_COUNT;
+    boolean hasOwnSpace =
+        presenter != LateCertificates.ANONYMOUS
+            && certificates.size() < LateCertificates.MAXIMUM_COUNT
+            && Collections.frequency(presenters.values(), presenter) < PRESENTER_COUNT;
+    if ((isShared || hasOwnSpace)
         && (certificate.statement().epoch() != epoch || openEpochCount < MAXIMUM_OPEN_EPOCH_COUNT)
         && certificates.stream()
             .noneMatch(stored -> stored.getBlockId().equals(certificate.getBlockId()))) {
       certificates.add(certificate);
+      if (!isShared) {
+        presenters.put(certificate, presenter);
+      }
       store.putDocument(
           LateCertificates.DOCUMENT_NAME, LateCertificates.encodeDocument(certificates));
     }

@@ -2,6 +2,7 @@ package org.zinnia.history.branch;
 
 import java.util.concurrent.Executor;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.protocol.chain.Certificate;
 
@@ -25,10 +26,10 @@ public final class LateCertificateRecorder implements ReplicaListener {
   public void onHeadChanged(ChainHead head) {
     Certificate certificate = lastHead.commitCertificate();
     if (certificate != null && head.history().getEpoch() > lastHead.history().getEpoch()) {
-      executor.execute(() -> branches.addCertificate(head, certificate));
+      executor.execute(() -> branches.addCertificate(head, certificate, LateCertificates.OPERATOR));
     }
     for (Certificate unstored : branches.takeUnstoredCertificates()) {
-      executor.execute(() -> branches.addCertificate(head, unstored));
+      executor.execute(() -> branches.addCertificate(head, unstored, LateCertificates.ANONYMOUS));
     }
     lastHead = head;
   }
@@ -36,6 +37,6 @@ public final class LateCertificateRecorder implements ReplicaListener {
   @Override
   public void onDisplacedCommit(Certificate certificate) {
     ChainHead head = lastHead;
-    executor.execute(() -> branches.addCertificate(head, certificate));
+    executor.execute(() -> branches.addCertificate(head, certificate, LateCertificates.ANONYMOUS));
   }
 }

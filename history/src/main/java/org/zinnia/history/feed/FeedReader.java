@@ -142,7 +142,7 @@ public final class FeedReader {
     if (proof != null && presentedEpoch != epoch) {
       if (branches.isEvidence(head, proof.certificate())) {
         head.history().verifyBlockProof(proof);
-        branches.presentCertificate(head, proof.certificate());
+        branches.presentCertificate(head, proof.certificate(), filter.bank());
       }
       presentedEpoch = epoch;
     }

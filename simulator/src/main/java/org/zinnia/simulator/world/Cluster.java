@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
@@ -106,7 +107,7 @@ public final class Cluster {
     Certificate certificate = receipt.blockProof().certificate();
     if (receipt.getEpoch() <= head.history().getEpoch()
         && host.getBranches().isEvidence(head, certificate)) {
-      host.getBranches().presentCertificate(head, certificate);
+      host.getBranches().presentCertificate(head, certificate, LateCertificates.OPERATOR);
     }
   }
 

@@ -153,7 +153,7 @@ public final class Host {
     return getRunningProcess().openFeed(filter, cursor);
   }
 
-  BranchRegistry getBranches() {
+  public BranchRegistry getBranches() {
     return getRunningProcess().getBranches();
   }
 

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +20,7 @@ import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.Governor;
@@ -35,6 +40,84 @@ class RetiredKeyTest {
           ScriptedCluster.createOptions(7, BankSet.of(SENDER)), Trace.Level.MESSAGES);
   private final Simulation simulation = script.simulation;
   private final RetiredKeyAttacker attacker = retireKeys();
+
+  /** One invented chain is longer than the budget that all certificates share. */
+  @Test
+  void fetchesAPresentedBranchAfterInventedOnesHaveUsedUpTheSharedLimits() {
+    FullBlock presented = attacker.inventDisplacedBlock();
+    BlockId id = presented.getHeader().computeId();
+    Certificate certificate = attacker.signCommit(presented.getHeader());
+    Host host = script.getHost(0);
+    script.getHost(1).getDisk().putBlock(id, presented);
+    Map<BlockId, BlockHeader> headers = new HashMap<>();
+    BlockHeader tip = presented.getHeader();
+    for (int count = 0; count < 140_000; count++) {
+      tip = createChildHeader(tip);
+      headers.put(tip.computeId(), tip);
+    }
+    int[] servedCount = {0};
+    script.dropMessages(
+        (sender, _, message) -> {
+          if (message instanceof SyncMessage.HeaderRequest request
+              && headers.containsKey(request.tip())) {
+            List<BlockHeader> answer =
+                Stream.iterate(
+                        headers.get(request.tip()),
+                        Objects::nonNull,
+                        header -> headers.get(header.getParentId()))
+                    .limit(request.count())
+                    .toList();
+            servedCount[0] += answer.size();
+            script.injectMessage(
+                SENDER,
+                BankSet.of(sender.getBank()),
+                new SyncMessage.HeaderResponse(request.tip(), answer));
+            return true;
+          }
+          return false;
+        });
+    script.injectMessage(
+        SENDER,
+        BankSet.of(0),
+        ScriptedCluster.createStatus(0, List.of(attacker.signCommit(tip)), List.of()));
+    script.runUntil(() -> servedCount[0] >= 131_072);
+    simulation.runFor(1_000);
+    script.injectMessage(
+        SENDER, BankSet.of(0), ScriptedCluster.createStatus(0, List.of(certificate), List.of()));
+    simulation.runFor(10_000);
+    assertThat(host.getDisk().hasBlock(id)).isFalse();
+
+    host.getBranches().presentCertificate(script.getHead(0), certificate, 2);
+
+    script.runUntil(() -> host.getDisk().hasWholeBlock(id));
+  }
+
+  @Test
+  void keepsSpaceForEachPresenterAmongTheStoredCertificates() {
+    Host host = script.getHost(0);
+    Certificate presented = attacker.signCommit(attacker.inventDisplacedBlock().getHeader());
+    List<Certificate> invented = new ArrayList<>();
+    for (int index = 0; index < LateCertificates.MAXIMUM_COUNT; index++) {
+      FullBlock block = attacker.inventDisplacedBlock();
+      BlockHeader header =
+          Records.replaceComponent(block.getHeader(), "timestampMillis", index + 1L);
+      host.getDisk()
+          .putBlock(
+              header.computeId(),
+              new FullBlock(
+                  Records.replaceComponent(block.block(), "header", header), block.batches()));
+      invented.add(attacker.signCommit(header));
+      host.getBranches().presentCertificate(script.getHead(0), invented.getLast(), SENDER);
+      simulation.runFor(1);
+    }
+
+    host.getBranches().presentCertificate(script.getHead(0), presented, 2);
+    simulation.runFor(10);
+
+    assertThat(LateCertificates.load(host.getDisk()::getDocument))
+        .contains(invented.get(100), presented)
+        .doesNotContain(invented.getLast());
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -204,6 +287,26 @@ class RetiredKeyTest {
         script.cluster.getGenesisHistory().appendRecord(attacker.createSecondSuccessor()));
 
     assertThatThrownBy(host::startReplica).hasMessageContaining("another successor of epoch 0");
+  }
+
+  private static BlockHeader createChildHeader(BlockHeader parent) {
+    return new BlockHeader(
+        parent.chainId(),
+        parent.epoch(),
+        parent.instance(),
+        parent.view(),
+        parent.height() + 1,
+        parent.computeId().hash(),
+        parent.justifyRank(),
+        parent.justifyHash(),
+        parent.payloadDigest(),
+        parent.resultsRoot(),
+        0,
+        parent.historyRoot(),
+        parent.entryCount(),
+        0,
+        parent.flags(),
+        0);
   }
 
   private RetiredKeyAttacker retireKeys() {

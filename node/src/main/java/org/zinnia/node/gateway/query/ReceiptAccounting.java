@@ -8,12 +8,14 @@ import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.history.receipt.Disclosure;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.Caller;
 import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
@@ -115,7 +117,9 @@ public final class ReceiptAccounting {
       receipt.verify(head.history());
     }
     if (isEvidence) {
-      branches.presentCertificate(head, certificate).join();
+      Principal principal = caller.principal();
+      int presenter = principal == null ? LateCertificates.ANONYMOUS : principal.getBank();
+      branches.presentCertificate(head, certificate, presenter).join();
     }
     Wire.SubmitReceiptResponse.Builder response = Wire.SubmitReceiptResponse.newBuilder();
     if (request.getEvidenceOnly()) {
