@@ -1,5 +1,7 @@
 package org.zinnia.history.branch;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -19,6 +21,8 @@ import org.zinnia.protocol.entry.Disposition;
  */
 public record DisplacedEntry(
     int epoch, ResultReader.Result previous, ResultReader.@Nullable Result current) {
+  private static final int RECENT_BLOCK_COUNT = 8;
+
   /**
    * Passes the selected entries of one displaced block to {@code consumer}, in log order, with
    * constant memory. The replay must be finished. Throws {@link DataUnavailableException} if a
@@ -59,6 +63,7 @@ public record DisplacedEntry(
           "the displaced block at height " + id.height() + " is not stored");
     }
     int leafCount = block.getBlock().getHeader().resultCount();
+    Deque<BlockResults> currentBlocks = new ArrayDeque<>();
     for (int leafIndex = Math.max(0, firstLeafIndex); leafIndex < leafCount; leafIndex++) {
       Batch batch = block.getBatch(leafIndex);
       int index = block.getBatchIndex(leafIndex);
@@ -67,12 +72,34 @@ public record DisplacedEntry(
               new DisplacedEntry(
                   epoch,
                   new ResultReader.Result(block, leafIndex),
-                  reader.requireCommittedResult(
-                      batch.getGatewayId(index), batch.getSequence(index))))) {
+                  findCurrentResult(
+                      reader, currentBlocks, batch.getGatewayId(index), batch.getSequence(index))))) {
         return leafIndex + 1;
       }
     }
     return -1;
+  }
+
+  /**
+   * The entries of one displaced block are in few committed blocks, and a search of those costs a
+   * hundredth of an index lookup. {@code recentBlocks} has the last ones, newest first.
+   */
+  private static ResultReader.@Nullable Result findCurrentResult(
+      ResultReader reader, Deque<BlockResults> recentBlocks, int gatewayId, long sequence) {
+    for (BlockResults block : recentBlocks) {
+      int leafIndex = block.findLeafIndex(gatewayId, sequence);
+      if (leafIndex >= 0) {
+        return new ResultReader.Result(block, leafIndex);
+      }
+    }
+    ResultReader.Result result = reader.requireCommittedResult(gatewayId, sequence);
+    if (result != null) {
+      recentBlocks.addFirst(result.block());
+      if (recentBlocks.size() > RECENT_BLOCK_COUNT) {
+        recentBlocks.removeLast();
+      }
+    }
+    return result;
   }
 
   /** An entry whose sequence number is unused has no effect, so it is {@code REVERTED}. */

@@ -83,11 +83,16 @@ public final class BlockResults {
   /** Builds the results tree on first use. */
   public List<Digest> getPath(int leafIndex) {
     MerkleTree results = tree;
+    return (results == null ? buildTree() : results).getPath(leafIndex);
+  }
+
+  private synchronized MerkleTree buildTree() {
+    MerkleTree results = tree;
     if (results == null) {
       results = ResultsTree.build(block.batches(), block.getOutcomes());
       tree = results;
     }
-    return results.getPath(leafIndex);
+    return results;
   }
 
   private int findSlot(int gatewayId, long sequence) {

@@ -1,5 +1,6 @@
 package org.zinnia.history.receipt;
 
+import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.DataUnavailableException;
@@ -19,6 +20,8 @@ public final class ResultReader {
 
   /** The header, certificate and tables of a block weigh about as much as this many entries. */
   private static final int BLOCK_WEIGHT = 32;
+
+  private static final int MAXIMUM_REFERENCE_COUNT = 16_384;
 
   /** The index of the committed chain by identity. */
   @FunctionalInterface
@@ -50,6 +53,13 @@ public final class ResultReader {
   private final EntryLocator locator;
   private final BoundedCache<BlockId, BlockResults> cache =
       new BoundedCache<>(MAXIMUM_CACHE_WEIGHT, ResultReader::computeWeight);
+
+  /**
+   * Every block that was read, until the collector frees it. The feeds and lookups after a recovery
+   * scan the same blocks at about the same time, and so share their results trees.
+   */
+  private final BoundedCache<BlockId, WeakReference<BlockResults>> references =
+      new BoundedCache<>(MAXIMUM_REFERENCE_COUNT, _ -> 1);
 
   public ResultReader(BlockSource blocks, EntryLocator locator) {
     this.blocks = blocks;
@@ -102,8 +112,16 @@ public final class ResultReader {
 
   private @Nullable BlockResults readWithoutCaching(BlockId id) {
     BlockResults cached = cache.getValue(id);
+    WeakReference<BlockResults> reference = cached == null ? references.getValue(id) : null;
+    cached = reference == null ? cached : reference.get();
     FullBlock block = cached == null ? blocks.getBlock(id) : null;
-    return block == null ? cached : new BlockResults(block);
+    if (block == null) {
+      return cached;
+    }
+    BlockResults results = new BlockResults(block);
+    references.removeValue(id);
+    references.putValue(id, new WeakReference<>(results));
+    return results;
   }
 
   private static int computeWeight(BlockResults block) {
