@@ -132,6 +132,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     } else {
       selector.searchBetter(current.bank, current.receiptHeight, nowMillis);
     }
+    spreadLoad(nowMillis);
   }
 
   @Override
@@ -159,6 +160,13 @@ final class EntrySender implements ReplicaSelector.Handler {
     if (stream == null && state != Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED) {
       lastState = state;
       recordError(bank, cause);
+    }
+  }
+
+  private void spreadLoad(long nowMillis) {
+    SubmitStream current = stream;
+    if (current != null && current.isOverCapacity) {
+      selector.searchSpareCapacity(current, nowMillis);
     }
   }
 
@@ -262,7 +270,9 @@ final class EntrySender implements ReplicaSelector.Handler {
     response.getRefusalsList().forEach(refusal -> handleRefusal(current, refusal, nowMillis));
     followEpoch();
     if (stream == current) {
+      current.isOverCapacity = response.getOverCapacity();
       followState(current, response.getView(), nowMillis);
+      spreadLoad(nowMillis);
       flushIfUnsent();
     }
   }

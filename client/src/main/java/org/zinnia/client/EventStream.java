@@ -43,6 +43,7 @@ final class EventStream implements AutoCloseable {
                 .setIncludeSaved(includeSaved)
                 .setIncludeAllKinds(true)
                 .setWithWinnerPaths(true)
+.setWithSharedPaths(true)
                 .build());
   }
 

@@ -292,10 +292,7 @@ final class FeedVerifier {
   }
 
   private static List<Receipt> verifyReceipts(Wire.BlockReceipts block, BlockProof proof) {
-    List<Receipt> receipts =
-        block.getResultsList().stream()
-            .map(result -> WireCodec.decodeResult(result, proof))
-            .toList();
+    List<Receipt> receipts = WireCodec.decodeResults(block, proof);
     receipts.forEach(Receipt::verifyInclusion);
     return receipts;
   }

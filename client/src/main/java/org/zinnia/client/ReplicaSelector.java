@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -57,6 +58,11 @@ final class ReplicaSelector {
   private static final long COMPARISON_INTERVAL_MILLIS = 500;
   private static final long COMPARISON_MARGIN_MILLIS = 300;
 
+  /** A farther link that loses packets carries less than a replica over its capacity does. */
+  private static final long MAXIMUM_SPREAD_ROUND_TRIP_MILLIS = 100;
+
+  private static final long FIRST_SPREAD_INTERVAL_MILLIS = 400;
+
   /** Receives the results of probes, on the client's loop. */
   interface Handler {
     void onReplicaFound(int bank);
@@ -75,7 +81,10 @@ final class ReplicaSelector {
   private final int preferredCount;
   private @Nullable ProbeRound round;
   private @Nullable ProbeRound previousRound;
+  private @Nullable ProbeRound spreadRound;
   private int cursor;
+  private long nextSpreadMillis;
+  private long spreadIntervalMillis = FIRST_SPREAD_INTERVAL_MILLIS;
   private long nextSearchMillis;
   private long nextReturnMillis;
   private long nextComparisonMillis;
@@ -168,14 +177,50 @@ final class ReplicaSelector {
             .toList();
     Consumer<ProbeRound> selectBetter =
         probes ->
-            probes.listAnswers(this::isUsable).stream()
-                .filter(
-                    answer ->
-                        answer.response().getView().getHeight()
-                            >= receiptHeight - MAXIMUM_LAG_BLOCK_COUNT)
+            probes.listAnswers(answer -> isCaughtUp(answer, receiptHeight)).stream()
+                .filter(this::hasCapacity)
                 .findFirst()
                 .ifPresent(answer -> handler.onReplicaFound(answer.bank()));
     startRound(better, selectBetter).probeBest(PARALLEL_PROBE_COUNT);
+  }
+
+  /**
+   * Leaves a replica that is over its capacity for a near one that is not. This also happens during
+   * an epoch change, when nothing is in flight. A move restarts the timeouts, so it suspends the
+   * replica as a timeout would: faulty replicas cannot pass a client back and forth.
+   */
+  void searchSpareCapacity(SubmitStream current, long nowMillis) {
+    if (isPreferred(current.bank) || nowMillis < nextSpreadMillis) {
+      return;
+    }
+    boolean hasPaused = nextSpreadMillis == 0 || nowMillis - nextSpreadMillis > RETURN_INTERVAL_MILLIS;
+    spreadIntervalMillis =
+        hasPaused
+            ? FIRST_SPREAD_INTERVAL_MILLIS
+            : Math.min(2 * spreadIntervalMillis, RETURN_INTERVAL_MILLIS);
+    nextSpreadMillis = nowMillis + addJitter(spreadIntervalMillis);
+    List<Integer> near = listOthers(current.bank, nowMillis).stream().filter(this::isNear).toList();
+    Predicate<ProbeRound.Answer> isEquallyReady =
+        answer ->
+            isCaughtUp(answer, current.receiptHeight)
+                || (!current.isWritable
+                    && isCurrent(answer)
+                    && isChangingEpoch(answer.response().getView().getState()));
+    Consumer<ProbeRound> selectSpare =
+        probes ->
+            probes.listAnswers(isEquallyReady).stream()
+                .filter(this::hasCapacity)
+                .findFirst()
+                .ifPresent(
+                    answer -> {
+                      recordFault(current.bank, caller.getLoop().getNowMillis());
+                      connectReplica(answer);
+                    });
+    if (spreadRound != null) {
+      spreadRound.stop();
+    }
+    spreadRound = new ProbeRound(caller, near, selectSpare, (bank, failure) -> {});
+    spreadRound.probeBest(COMPARISON_PROBE_COUNT);
   }
 
   /**
@@ -193,7 +238,7 @@ final class ReplicaSelector {
               probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
           if (faster.size() >= FASTER_REPLICA_COUNT) {
             recordFault(currentBank, caller.getLoop().getNowMillis());
-            handler.onReplicaFound(faster.getFirst().bank());
+            connectReplica(selectAnswer(faster));
           }
         };
     startRound(listOthers(currentBank, nowMillis), selectFaster).probeBest(COMPARISON_PROBE_COUNT);
@@ -211,9 +256,10 @@ final class ReplicaSelector {
 
   /** Ignores the probes that are outstanding. */
   void stopSearch(long nowMillis) {
-    Stream.of(round, previousRound).filter(Objects::nonNull).forEach(ProbeRound::stop);
+    Stream.of(round, previousRound, spreadRound).filter(Objects::nonNull).forEach(ProbeRound::stop);
     round = null;
     previousRound = null;
+    spreadRound = null;
     standbyDeadlineMillis = -1;
     redirectingBank = -1;
     nextReturnMillis = nowMillis + addJitter(returnIntervalMillis);
@@ -251,6 +297,7 @@ final class ReplicaSelector {
     Arrays.fill(suspendedUntilMillis, 0);
     Arrays.fill(faultCounts, (byte) 0);
     nextSearchMillis = 0;
+    nextSpreadMillis = 0;
     backoffMillis = MINIMUM_BACKOFF_MILLIS;
     returnIntervalMillis = FIRST_RETURN_INTERVAL_MILLIS;
   }
@@ -266,7 +313,7 @@ final class ReplicaSelector {
     Map<Boolean, List<Integer>> byPreference =
         (available.isEmpty() ? seated : available)
             .stream()
-                .collect(Collectors.partitioningBy(order.subList(0, preferredCount)::contains));
+                .collect(Collectors.partitioningBy(this::isPreferred));
     return Stream.concat(
             byPreference.getOrDefault(true, List.of()).stream().map(List::of),
             caller
@@ -311,7 +358,27 @@ final class ReplicaSelector {
       standbyDeadlineMillis = nowMillis + STANDBY_GRACE_MILLIS;
       nextSearchMillis = standbyDeadlineMillis;
     } else if (!isStandby || nowMillis >= standbyDeadlineMillis) {
-      handler.onReplicaFound(usable.getFirst().bank());
+      ProbeRound.Answer selected = selectAnswer(usable);
+      if (hasCapacity(selected) || !probes.isAwaitingAnswers()) {
+        connectReplica(selected);
+      }
+    }
+  }
+
+  /** Returns the best answer, unless that replica lacks capacity and a near one has some. */
+  private ProbeRound.Answer selectAnswer(List<ProbeRound.Answer> answers) {
+    ProbeRound.Answer best = answers.getFirst();
+    return answers.stream()
+        .filter(answer -> hasCapacity(answer) && (answer == best || isNear(answer.bank())))
+        .findFirst()
+        .orElse(best);
+  }
+
+  private void connectReplica(ProbeRound.Answer answer) {
+    if (answer.response().getWritable()) {
+      handler.onReplicaFound(answer.bank());
+    } else {
+      handler.onStandbyFound(answer.bank(), answer.response().getView().getState());
     }
   }
 
@@ -333,6 +400,24 @@ final class ReplicaSelector {
     return isUsable(answer)
         && latencyMillis > 0
         && waitMillis - latencyMillis * 3 / 2 - COMPARISON_MARGIN_MILLIS > roundTripMillis;
+  }
+
+  private boolean isCaughtUp(ProbeRound.Answer answer, long receiptHeight) {
+    return isUsable(answer)
+        && answer.response().getView().getHeight() >= receiptHeight - MAXIMUM_LAG_BLOCK_COUNT;
+  }
+
+  private boolean hasCapacity(ProbeRound.Answer answer) {
+    return !answer.response().getAtCapacity() || isPreferred(answer.bank());
+  }
+
+  private boolean isPreferred(int bank) {
+    return order.subList(0, preferredCount).contains(bank);
+  }
+
+  private boolean isNear(int bank) {
+    return caller.getRuntime().getDistances().getRoundTripMillis(caller, bank)
+        <= MAXIMUM_SPREAD_ROUND_TRIP_MILLIS;
   }
 
   private boolean isUsable(ProbeRound.Answer answer) {

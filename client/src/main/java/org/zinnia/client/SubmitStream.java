@@ -31,6 +31,9 @@ final class SubmitStream {
   /** What the replica reported last; unverified. */
   boolean isFinalityDelayed;
 
+  /** Whether the replica claims to serve more than its share of the gateways. */
+  boolean isOverCapacity;
+
   /** The height of the last verified receipt of an entry. */
   long receiptHeight;
 

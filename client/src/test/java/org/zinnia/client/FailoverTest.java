@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createTransfer;
 
@@ -58,6 +59,84 @@ class FailoverTest {
     assertThat(banks).containsOnly(1, 2);
     assertThat(banks.stream().filter(bank -> bank == 1).count()).isBetween(12L, 28L);
     clients.forEach(GatewayClient::close);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLICA_STATE_ACTIVE", "REPLICA_STATE_RECOVERING"})
+  void leavesAReplicaOverItsCapacityForANearOneAndDoesNotReturn(Wire.ReplicaState state) {
+    delayMillis[2] = 20;
+    delayMillis[3] = FAR_MILLIS;
+    var client = openClient();
+    IntStream.range(1, 4).forEach(bank -> setState(bank, state));
+    setState(0, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
+    process.runUntil(() -> client.getStatus().bank() == 1);
+
+    exceedCapacity(1);
+    process.runFor(1_000);
+    assertThat(client.getStatus().bank()).isEqualTo(2);
+
+    process.runFor(60_000);
+    assertThat(client.getStatus().bank()).isEqualTo(2);
+    assertThat(cluster.replicas.get(1).streamCount).hasValue(1);
+  }
+
+  @Test
+  void staysOverCapacityIfTheOthersAreFullOrFar() {
+    delayMillis[3] = FAR_MILLIS;
+    var client = openClient();
+    cluster.replicas.get(2).isAtCapacity = true;
+    exceedCapacity(1);
+    setState(0, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
+    process.runFor(30_000);
+
+    process.awaitSaved(client.submit(createTransfer(1)));
+
+    assertThat(client.getStatus().bank()).isIn(1, 2);
+    assertThat(cluster.replicas.get(3).streamCount).hasValue(0);
+  }
+
+  @Test
+  void staysAtItsOwnReplicaAlthoughThatClaimsToBeOverCapacity() {
+    var client = openClient();
+
+    exceedCapacity(0);
+    process.runFor(5_000);
+
+    assertThat(client.getStatus().bank()).isZero();
+  }
+
+  @Test
+  void savesTransfersWhileTwoReplicasPassItBackAndForth() {
+    delayMillis[3] = FAR_MILLIS;
+    var client = openClient();
+    List<MockReplica> liars = cluster.replicas.subList(1, 3);
+    liars.forEach(replica -> replica.isOverCapacity = true);
+    setState(0, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
+
+    var submissions = new ArrayList<Submission>();
+    for (int second = 0; second < 60; second++) {
+      submissions.add(client.submit(createTransfer(1)));
+      process.runFor(1_000);
+    }
+
+    assertThat(submissions).allMatch(submission -> submission.getSaved().isDone());
+    assertThat(liars.stream().mapToInt(replica -> replica.streamCount.get()).sum())
+        .isBetween(3, 15);
+  }
+
+  @Test
+  void leavesSilentReplicasThatPassItBackAndForth() {
+    delayMillis[3] = FAR_MILLIS;
+    var client = openClient();
+    cluster.replicas.subList(1, 3).forEach(replica -> replica.isOverCapacity = true);
+    cluster.replicas.subList(1, 3).forEach(replica -> replica.omittedSequence = 0);
+    setState(0, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
+
+    var submission = client.submit(createTransfer(1));
+    process.runFor(8_000);
+
+    assertThat(submission.getSaved()).isDone();
+    assertThat(client.getStatus().bank()).isEqualTo(3);
   }
 
   @Test
@@ -236,6 +315,13 @@ class FailoverTest {
     cluster.shaper = (_, bank, _) -> delayMillis[bank];
     process = new SimulatedProcess(cluster);
     return process.openClient(builder -> builder);
+  }
+
+  private void exceedCapacity(int bank) {
+    MockReplica replica = cluster.replicas.get(bank);
+    replica.isAtCapacity = true;
+    replica.isOverCapacity = true;
+    replica.sendState(replica.state);
   }
 
   private void setState(int bank, Wire.ReplicaState state) {

@@ -1,5 +1,6 @@
 package org.zinnia.client.grpc;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.HashMap;
@@ -133,14 +134,58 @@ public final class WireCodec {
         .setResultsPath(encodePath(resultsPath));
   }
 
-  /** Returns the receipt of {@code result} without verifying it. */
+  /**
+   * Returns {@code receipts}, which are of one block. If {@code sharesPaths}, each path omits the
+   * upper hashes that it has in common with the previous one.
+   */
+  public static List<Wire.EntryResult> encodeResults(List<Receipt> receipts, boolean sharesPaths) {
+    List<Wire.EntryResult> results = new ArrayList<>(receipts.size());
+    List<Digest> previous = List.of();
+    for (Receipt receipt : receipts) {
+      List<Digest> path = receipt.resultsPath();
+      int sharedCount = 0;
+      while (sharedCount < Math.min(path.size(), previous.size())
+          && path.get(path.size() - 1 - sharedCount)
+              .equals(previous.get(previous.size() - 1 - sharedCount))) {
+        sharedCount++;
+      }
+      results.add(
+          encodeResult(
+                  encodeValue(receipt.content()),
+                  receipt.outcome(),
+                  receipt.leafIndex(),
+                  path.subList(0, path.size() - sharedCount))
+              .setSharedPathLength(sharedCount * Digest.LENGTH)
+              .build());
+      previous = sharesPaths ? path : previous;
+    }
+    return results;
+  }
+
+  /** Returns the receipts of {@code block}, which may share paths, without verifying them. */
+  public static List<Receipt> decodeResults(Wire.BlockReceipts block, BlockProof proof) {
+    List<Receipt> receipts = new ArrayList<>(block.getResultsCount());
+    byte[] previous = {};
+    for (Wire.EntryResult result : block.getResultsList()) {
+      int sharedLength = result.getSharedPathLength();
+      if (sharedLength < 0 || sharedLength > previous.length) {
+        throw new InvalidDataException(
+            "shared_path_length=%s exceeds the previous path of %d bytes"
+                .formatted(Integer.toUnsignedString(sharedLength), previous.length));
+      }
+      int ownLength = result.getResultsPath().size();
+      byte[] hashes = new byte[ownLength + sharedLength];
+      result.getResultsPath().copyTo(hashes, 0);
+      System.arraycopy(previous, previous.length - sharedLength, hashes, ownLength, sharedLength);
+      receipts.add(createReceipt(result, new PackedPath(hashes), proof));
+      previous = hashes;
+    }
+    return receipts;
+  }
+
+  /** Returns the receipt of {@code result}, which has its whole path, without verifying it. */
   public static Receipt decodeResult(Wire.EntryResult result, BlockProof proof) {
-    return new Receipt(
-        decodeValue(result.getContent(), EntryContent::read),
-        decodeOutcome(result),
-        result.getLeafIndex(),
-        decodePath(result.getResultsPath()),
-        proof);
+    return createReceipt(result, decodePath(result.getResultsPath()), proof);
   }
 
   public static Wire.Outcome encodeOutcome(@Nullable Outcome outcome) {
@@ -165,6 +210,16 @@ public final class WireCodec {
 
   public static Wire.Disposition encodeDisposition(Disposition disposition) {
     return Wire.Disposition.valueOf("DISPOSITION_" + disposition);
+  }
+
+  private static Receipt createReceipt(
+      Wire.EntryResult result, List<Digest> path, BlockProof proof) {
+    return new Receipt(
+        decodeValue(result.getContent(), EntryContent::read),
+        decodeOutcome(result),
+        result.getLeafIndex(),
+        path,
+        proof);
   }
 
   private static Outcome decodeOutcome(Wire.EntryResult result) {

@@ -47,6 +47,18 @@ public final class GatewayKeys {
     return keys.get(gatewayId);
   }
 
+  /** Returns the number of valid keys of each bank, by its number. */
+  public int[] countKeysByBank() {
+    int[] counts = new int[bankCount];
+    for (int gatewayId : keys.keySet()) {
+      int bank = Ids.getGatewayBank(gatewayId);
+      if (bank < counts.length) {
+        counts[bank]++;
+      }
+    }
+    return counts;
+  }
+
   /**
    * Builds the verifier's tables for the current keys, within each bank's quota. Execution does
    * that for the keys that it installs, and the host calls this after loading a state.

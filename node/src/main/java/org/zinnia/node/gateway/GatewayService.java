@@ -167,6 +167,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
         () ->
             queries.getStatus(request).toBuilder()
                 .setReceiptLatencyMillis(intake.getLatencyMillis())
+                .setAtCapacity(intake.isAtCapacity())
                 .build());
   }
 

@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway.feed;
 
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
@@ -22,7 +23,7 @@ import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /** Converts a feed's cursors and batches to and from their messages. */
-record FeedCodec(Digest chainId, int bank, ProofFormat format) {
+record FeedCodec(Digest chainId, int bank, ProofFormat format, boolean sharesPaths) {
 
   /** Throws {@link InvalidDataException} for a cursor that is malformed or of another feed. */
   FeedCursor decodeCursor(Wire.WatchEventsRequest request) {
@@ -119,21 +120,20 @@ record FeedCodec(Digest chainId, int bank, ProofFormat format) {
 
   /** Returns one element for each block, in ascending order. */
   private List<Wire.BlockReceipts> encodeReceipts(List<Receipt> receipts) {
-    Map<Long, Wire.BlockReceipts.Builder> blocks = new TreeMap<>();
+    Map<Long, List<Receipt>> blocks = new TreeMap<>();
     for (Receipt receipt : receipts) {
-      BlockProof proof = receipt.blockProof();
       blocks
-          .computeIfAbsent(
-              proof.header().height(),
-              _ -> WireCodec.encodeBlockProof(format.convertProof(proof)).toBuilder())
-          .addResults(
-              WireCodec.encodeResult(
-                  WireCodec.encodeValue(receipt.content()),
-                  receipt.outcome(),
-                  receipt.leafIndex(),
-                  receipt.resultsPath()));
+          .computeIfAbsent(receipt.blockProof().header().height(), _ -> new ArrayList<>())
+          .add(receipt);
     }
-    return blocks.values().stream().map(Wire.BlockReceipts.Builder::build).toList();
+    return blocks.values().stream().map(this::encodeBlock).toList();
+  }
+
+  private Wire.BlockReceipts encodeBlock(List<Receipt> receipts) {
+    return WireCodec.encodeBlockProof(format.convertProof(receipts.getFirst().blockProof()))
+        .toBuilder()
+        .addAllResults(WireCodec.encodeResults(receipts, sharesPaths))
+        .build();
   }
 
   private static ByteString encodeOptional(@Nullable Encodable value) {

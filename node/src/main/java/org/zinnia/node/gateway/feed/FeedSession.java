@@ -51,7 +51,8 @@ public final class FeedSession {
         new FeedCodec(
             source.host.getHead().history().getChainId(),
             principal.getBank(),
-            ProofFormat.of(request.getWithWinnerPaths()));
+            ProofFormat.of(request.getWithWinnerPaths()),
+request.getWithSharedPaths());
     FeedFilter filter =
         new FeedFilter(
             principal.getBank(), request.getIncludeSaved(), request.getIncludeAllKinds());

@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway.submit;
 
+import java.util.Objects;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
@@ -129,6 +130,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   /** Returns the recent time from an entry's arrival to its receipt, or 0. Any thread. */
   public int getLatencyMillis() {
     return responder.getLatency().getLatencyMillis(getTimeMillis());
+  }
+
+  /** Returns whether the replica serves its share of the gateways already. Any thread. */
+  public boolean isAtCapacity() {
+    return sessions.isAtCapacity();
   }
 
   /** Any thread. */
@@ -343,6 +349,9 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     pending.removeAnsweredEntries();
     sessions.closeFinishedSessions();
     sessions.closeSlowSessions();
+    sessions.updateCapacity(
+        Objects.requireNonNullElse(host.findLocalSeat(host.getStatus()), -1),
+        SessionTable.computeCapacity(host.getGatewayKeys().countKeysByBank()));
   }
 
   static long getTimeMillis() {

@@ -1,8 +1,10 @@
 package org.zinnia.node.gateway.submit;
 
+import org.zinnia.protocol.entry.Ids;
 import io.grpc.Status;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +31,22 @@ final class SessionTable {
   private static final long MAXIMUM_TOTAL_UNREAD_BYTES =
       Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
 
+  private static final int MINIMUM_CAPACITY = 64;
+
+  /** With 14 of 31 seats excluded, each remaining replica serves the gateways of 1.8 banks. */
+  private static final int CAPACITY_BANK_COUNT = 2;
+
   private final ReplicaViews views;
   private final Set<SubmitSession> sessions = new LinkedHashSet<>();
-  private final Map<Integer, List<SubmitSession>> sessionsByGateway = new HashMap<>();
+
+  /** In order of arrival. */
+  private final Map<Integer, List<SubmitSession>> sessionsByGateway = new LinkedHashMap<>();
+
   private final List<SubmitSession> answeredSessions = new ArrayList<>();
   private long uncheckedBytes;
+  private int localBank = -1;
+  private int capacity = Integer.MAX_VALUE;
+  private volatile boolean isAtCapacity;
 
   SessionTable(ReplicaViews views) {
     this.views = views;
@@ -41,6 +54,39 @@ final class SessionTable {
 
   int getSessionCount() {
     return sessions.size();
+  }
+
+  /**
+   * Returns how many gateways are one replica's share. It follows the median bank, which no
+   * minority of banks controls.
+   */
+  static int computeCapacity(int[] keyCountsByBank) {
+    int[] sorted = Arrays.stream(keyCountsByBank).sorted().toArray();
+    return Math.max(MINIMUM_CAPACITY, CAPACITY_BANK_COUNT * sorted[sorted.length / 2]);
+  }
+
+  /** Any thread. */
+  boolean isAtCapacity() {
+    return isAtCapacity;
+  }
+
+  /**
+   * Marks the streams beyond {@code newCapacity} gateways. Those of {@code newLocalBank} count
+   * first and are never marked, and the other gateways count in their order of arrival.
+   */
+  void updateCapacity(int newLocalBank, int newCapacity) {
+    localBank = newLocalBank;
+    capacity = newCapacity;
+    isAtCapacity = sessionsByGateway.size() >= capacity;
+    long gatewayCount = sessionsByGateway.keySet().stream().filter(this::isLocal).count();
+    for (Map.Entry<Integer, List<SubmitSession>> gateway : sessionsByGateway.entrySet()) {
+      boolean isOverCapacity = !isLocal(gateway.getKey()) && ++gatewayCount > capacity;
+      for (SubmitSession session : gateway.getValue()) {
+        if (session.isOverCapacity() != isOverCapacity) {
+          beginResponse(session).setOverCapacity(isOverCapacity);
+        }
+      }
+    }
   }
 
   void addSession(SubmitSession session) {
@@ -55,6 +101,9 @@ final class SessionTable {
         sessionsByGateway.computeIfAbsent(
             session.getPrincipal().gatewayId(), _ -> new ArrayList<>());
     siblings.add(session);
+    isAtCapacity = sessionsByGateway.size() >= capacity;
+    session.setOverCapacity(
+        sessionsByGateway.size() > capacity && !isLocal(session.getPrincipal().gatewayId()));
     if (siblings.size() > MAXIMUM_SESSIONS_PER_GATEWAY) {
       closeSession(
           siblings.getFirst(),
@@ -128,6 +177,10 @@ final class SessionTable {
                 backlog.getValue() + " response bytes are unread"));
       }
     }
+  }
+
+  private boolean isLocal(int gatewayId) {
+    return Ids.getGatewayBank(gatewayId) == localBank;
   }
 
   /** One stream's failure, such as a lack of direct memory, must not cost another its answer. */

@@ -44,6 +44,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private Wire.Refusal.@Nullable Reason roundRefusal;
 
   private boolean isRedirected;
+  private boolean isOverCapacity;
   private boolean withWinnerPaths;
   private boolean withFinalProofs;
   private long unreadBytes;
@@ -134,6 +135,14 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     isRedirected = true;
   }
 
+  boolean isOverCapacity() {
+    return isOverCapacity;
+  }
+
+  void setOverCapacity(boolean value) {
+    isOverCapacity = value;
+  }
+
   void recordEndOfInput() {
     isInputEnded = true;
   }
@@ -207,7 +216,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   /** Sends what has been collected as one message, and returns its size. */
   int sendResponse(Wire.ReplicaView view, EpochHistory history, ReplicaViews views) {
     finishBlock();
-    Wire.SubmitResponse.Builder builder = getResponse().setView(view);
+    Wire.SubmitResponse.Builder builder = getResponse().setView(view).setOverCapacity(isOverCapacity);
     response = null;
     if (isClosed || !hasStarted()) {
       return 0;

@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway.submit;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
@@ -66,9 +67,54 @@ class SessionTableTest {
     assertThat(stream.status.isOk()).isTrue();
   }
 
+  @Test
+  void marksTheLatestGatewaysOfOtherBanksAsOverCapacity() {
+    table.updateCapacity(0, 2);
+    var first = openSession(new TestStream(), 1, 1);
+    var firstAgain = openSession(new TestStream(), 1, 1);
+    var second = openSession(new TestStream(), 2, 1);
+    var third = openSession(new TestStream(), 1, 2);
+    var local = openSession(new TestStream(), 0, 1);
+    var sessions = List.of(first, firstAgain, second, third, local);
+    assertThat(sessions).filteredOn(SubmitSession::isOverCapacity).containsExactly(third);
+    assertThat(table.isAtCapacity()).isTrue();
+
+    table.updateCapacity(0, 2);
+
+    assertThat(sessions).filteredOn(SubmitSession::isOverCapacity).containsExactly(second, third);
+  }
+
+  @Test
+  void tellsAStreamWhenItIsNoLongerOverCapacity() {
+    table.updateCapacity(0, 1);
+    var first = openSession(new TestStream(), 1, 1);
+    var stream = new TestStream();
+    openSession(stream, 1, 2);
+    table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE, false);
+    assertThat(stream.lastResponse.getOverCapacity()).isTrue();
+
+    table.closeSession(first, Status.OK);
+    table.updateCapacity(0, 1);
+    table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE, false);
+
+    assertThat(stream.lastResponse.getOverCapacity()).isFalse();
+  }
+
+  @Test
+  void derivesTheCapacityFromTheMedianBank() {
+    assertThat(SessionTable.computeCapacity(new int[] {130, 9_000, 1, 130, 9_000, 130, 0}))
+        .isEqualTo(260);
+    assertThat(SessionTable.computeCapacity(cluster.getHost(0).getGatewayKeys().countKeysByBank()))
+        .isEqualTo(64);
+  }
+
   private SubmitSession openSession(TestStream stream) {
+    return openSession(stream, 0, 1);
+  }
+
+  private SubmitSession openSession(TestStream stream, int bank, int gatewayIndex) {
     var key = cluster.network.banks().getFirst().gatewayKey().getPublicKey();
-    var session = new SubmitSession(new Principal(Ids.createGatewayId(0, 1), key), stream, null);
+    var session = new SubmitSession(new Principal(Ids.createGatewayId(bank, gatewayIndex), key), stream, null);
     table.addSession(session);
     session.recordRequest(Wire.SubmitRequest.getDefaultInstance());
     return table.beginResponse(session);
@@ -78,6 +124,7 @@ class SessionTableTest {
     boolean isReady = true;
     boolean isOutOfMemory;
     int responseCount;
+    Wire.SubmitResponse lastResponse;
     Status status;
 
     @Override
@@ -94,6 +141,7 @@ class SessionTableTest {
         throw new OutOfMemoryError("no direct memory");
       }
       responseCount++;
+lastResponse = response;
     }
 
     @Override
