@@ -35,6 +35,10 @@ final class AttackContext {
   private final AdversaryHost host;
   private final PrepareTracker prepareTracker = new PrepareTracker();
   private @Nullable ViewTracker viewTracker;
+
+  /** Present while the wrapped replica runs an epoch change. */
+  private @Nullable ViewTracker epochChangeTracker;
+
   private @Nullable Seating seating;
   private long clockOffsetMillis;
 
@@ -51,6 +55,14 @@ final class AttackContext {
   void observeOwnMessage(Message message) {
     if (message instanceof Heartbeat heartbeat) {
       clockOffsetMillis = heartbeat.wallClockMillis() - getTimeMillis();
+      if (heartbeat.state().instance() != Instance.EPOCH_CHANGE) {
+        epochChangeTracker = null;
+      } else if (epochChangeTracker == null) {
+        epochChangeTracker = new ViewTracker(getCommittee(), Instance.EPOCH_CHANGE);
+      }
+    }
+    if (epochChangeTracker != null) {
+      epochChangeTracker.observeMessage(message);
     }
     getViewTracker().observeMessage(message);
     observePrepareVotes(message);
@@ -67,6 +79,11 @@ final class AttackContext {
   /** Returns the main-chain view of the wrapped replica, as far as its messages show it. */
   long getView() {
     return getViewTracker().getView();
+  }
+
+  /** Returns the leader of the instance that the wrapped replica runs. */
+  int getCurrentLeader() {
+    return getLeader(epochChangeTracker == null ? getView() : epochChangeTracker.getView());
   }
 
   ReplicaConfig getConfig() {

@@ -47,7 +47,7 @@ final class LeadingLimit extends Misbehavior {
   }
 
   private boolean pollIsActive() {
-    int currentLeader = context.getLeader(context.getView());
+    int currentLeader = context.getCurrentLeader();
     if (currentLeader != leader && leaderCount <= command.leadingCount()) {
       leader = currentLeader;
       if (command.accomplices().contains(leader)) {

@@ -9,14 +9,20 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.Committee;
 
-/** Infers the main-chain view of honest replicas from their messages, without verifying them. */
+/** Infers the view of honest replicas in one instance from their messages, without verifying them. */
 final class ViewTracker {
   private final int epoch;
+  private final Instance instance;
   private final int seatCount;
   private long view = 1;
   private @Nullable Certificate timeoutCertificate;
 
   ViewTracker(Committee committee) {
+    this(committee, Instance.MAIN);
+  }
+
+  ViewTracker(Committee committee, Instance instance) {
+    this.instance = instance;
     epoch = committee.getEpoch();
     seatCount = committee.getSize();
   }
@@ -43,7 +49,7 @@ final class ViewTracker {
 
   void observeMessage(Message message) {
     Vote vote = Messages.findVote(message);
-    if (vote != null && isMainChain(vote.statement())) {
+    if (vote != null && isTracked(vote.statement())) {
       Statement statement = vote.statement();
       // A commit vote implies a prepare certificate, which can end the view.
       view =
@@ -58,11 +64,15 @@ final class ViewTracker {
 
   void observeCertificate(Certificate certificate) {
     Statement statement = certificate.statement();
-    if (isMainChain(statement) && statement.getProvenView(seatCount) >= view) {
+    if (isTracked(statement) && statement.getProvenView(seatCount) >= view) {
       view = statement.getProvenView(seatCount);
       if (statement.kind() == StatementKind.TIMEOUT) {
         timeoutCertificate = certificate;
       }
     }
+  }
+
+  private boolean isTracked(Statement statement) {
+    return statement.epoch() == epoch && statement.instance() == instance;
   }
 }

@@ -1,9 +1,11 @@
 package org.zinnia.testbed.check;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.testbed.record.ChainExport;
@@ -18,17 +20,19 @@ final class FeedCheck {
   /** How much later than the feed of saved events the final feed may deliver a reversal. */
   private static final long REVERSAL_DELAY_MICROS = 10_000_000;
 
+  private static final int SEQUENCE_BIT_COUNT = 40;
+
   private final int bank;
   private final boolean isFinalFeed;
-  private final Map<EventKey, GatewayRecord.FeedEvent> reversals = new HashMap<>();
+  private final Map<BlockId, BlockEvents> blocks = new HashMap<>();
   private int highestEpoch;
   private long lastBatchMicros;
-  private final Set<EventKey> events = new HashSet<>();
   private final Map<BlockId, Long> deliveryMicrosByBlock = new HashMap<>();
   private long deliveredHeight;
   private long lastReversalMicros;
 
-  private record EventKey(int gateway, long sequence, BlockId block) {}
+  /** Both collections hold transfer keys, because a run at the peak has 15 million events. */
+  private record BlockEvents(int epoch, LongSet events, Long2LongMap reversalMicros) {}
 
   FeedCheck(int bank, boolean isFinalFeed) {
     this.isFinalFeed = isFinalFeed;
@@ -36,16 +40,26 @@ final class FeedCheck {
   }
 
   void addEvent(GatewayRecord.FeedEvent event) {
-    EventKey key = new EventKey(event.gateway(), event.sequence(), event.block().id());
+    long key = createKey(event.gateway(), event.sequence());
+    BlockEvents block =
+        blocks.computeIfAbsent(
+            event.block().id(),
+            _ ->
+                new BlockEvents(
+                    event.block().epoch(), new LongOpenHashSet(), new Long2LongOpenHashMap(0)));
     if (event.isReversal()) {
-      events.remove(key);
-      reversals.put(key, event);
+      block.events.remove(key);
+      block.reversalMicros.put(key, event.timeMicros());
       lastReversalMicros = event.timeMicros();
     } else {
-      events.add(key);
-      deliveryMicrosByBlock.put(key.block, event.timeMicros());
+      block.events.add(key);
+      deliveryMicrosByBlock.put(event.block().id(), event.timeMicros());
       highestEpoch = Math.max(highestEpoch, event.block().epoch());
     }
+  }
+
+  int getBank() {
+    return bank;
   }
 
   boolean isFinalFeed() {
@@ -67,18 +81,23 @@ final class FeedCheck {
 
   /** A bank that books only final events must still learn that a saved transfer was reverted. */
   void checkReversals(FeedCheck savedFeed, TransferTable transfers, Verdicts verdicts) {
-    savedFeed.reversals.forEach(
-        (key, reversal) -> {
-          TransferTable.Row transfer = transfers.findTransfer(key.gateway, key.sequence);
-          if (transfer != null
-              && transfer.hasFlag(TransferTable.Flag.HAS_REVERSAL_PROOF)
-              && reversal.block().epoch() < highestEpoch
-              && reversal.timeMicros() + REVERSAL_DELAY_MICROS < lastBatchMicros) {
-            verdicts.checkCase(
-                Promise.FEED_MATCHES_HISTORY,
-                reversals.containsKey(key),
-                () ->
-                    "the final feed of bank %d lacks the reversal of %s".formatted(bank, transfer));
+    savedFeed.blocks.forEach(
+        (id, savedBlock) -> {
+          BlockEvents block = blocks.get(id);
+          for (Long2LongMap.Entry reversal : savedBlock.reversalMicros.long2LongEntrySet()) {
+            long key = reversal.getLongKey();
+            TransferTable.Row transfer = transfers.findTransfer(getGateway(key), getSequence(key));
+            if (transfer != null
+                && transfer.hasFlag(TransferTable.Flag.HAS_REVERSAL_PROOF)
+                && savedBlock.epoch < highestEpoch
+                && reversal.getLongValue() + REVERSAL_DELAY_MICROS < lastBatchMicros) {
+              verdicts.checkCase(
+                  Promise.FEED_MATCHES_HISTORY,
+                  block != null && block.reversalMicros.containsKey(key),
+                  () ->
+                      "the final feed of bank %d lacks the reversal of %s"
+                          .formatted(bank, transfer));
+            }
           }
         });
   }
@@ -94,8 +113,10 @@ final class FeedCheck {
                   || (transfer.gateway() == bank && !isFinalFeed);
           if (transfer.getOutcome() == Outcome.APPLIED && transfer.involvesBank(shape, bank)) {
             BlockId block = chain.links().get((int) transfer.getHeight()).id();
+            BlockEvents delivered = blocks.get(block);
             boolean isDelivered =
-                events.remove(new EventKey(transfer.gateway(), transfer.sequence(), block));
+                delivered != null
+                    && delivered.events.remove(createKey(transfer.gateway(), transfer.sequence()));
             verdicts.checkCase(
                 Promise.FEED_MATCHES_HISTORY,
                 isDelivered || !isDue,
@@ -104,11 +125,27 @@ final class FeedCheck {
                         .formatted(bank, deliveredHeight, transfer, block.height()));
           }
         });
-    for (EventKey event : events) {
-      verdicts.addViolation(
-          Promise.FEED_MATCHES_HISTORY,
-          "the feed of bank %d never withdrew %s, which is not applied in the history"
-              .formatted(bank, event));
-    }
+    blocks.forEach(
+        (id, block) -> {
+          for (long key : block.events.toLongArray()) {
+            verdicts.addViolation(
+                Promise.FEED_MATCHES_HISTORY,
+                ("the feed of bank %d never withdrew transfer %d of gateway %d in block %s, which"
+                        + " is not applied in the history")
+                    .formatted(bank, getSequence(key), getGateway(key), id));
+          }
+        });
+  }
+
+  private static long createKey(int gateway, long sequence) {
+    return (long) gateway << SEQUENCE_BIT_COUNT | sequence;
+  }
+
+  private static int getGateway(long key) {
+    return (int) (key >>> SEQUENCE_BIT_COUNT);
+  }
+
+  private static long getSequence(long key) {
+    return key & ((1L << SEQUENCE_BIT_COUNT) - 1);
   }
 }

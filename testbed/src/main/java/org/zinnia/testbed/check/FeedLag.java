@@ -1,5 +1,8 @@
 package org.zinnia.testbed.check;
 
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +15,8 @@ final class FeedLag {
   /** A feed that delivers a new block this soon after its first receipt has caught up. */
   private static final long FEED_LAG_MICROS = 2_000_000;
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final Map<BlockId, Long> firstReceiptMicros = new HashMap<>();
 
   void addReceipt(GatewayRecord.Saved saved) {
@@ -21,26 +26,26 @@ final class FeedLag {
   }
 
   /**
-   * Returns when every feed had its reversals, and every feed of saved events was current. Returns
-   * null if one never was, or there is none.
+   * Returns, by bank, when its feeds had their reversals and that of saved events was current. A
+   * value is null if that never happened.
    */
-  @Nullable Long findFeedsCurrentMicros(List<FeedCheck> feeds) {
-    long latestMicros = 0;
-    for (FeedCheck feed : feeds) {
-      long reversedMicros = feed.getLastReversalMicros();
-      latestMicros =
-          Math.max(
-              latestMicros,
-              feed.isFinalFeed()
-                  ? reversedMicros
-                  : feed.getDeliveryMicrosByBlock().entrySet().stream()
-                      .filter(delivery -> isPrompt(delivery.getKey(), delivery.getValue()))
-                      .mapToLong(Map.Entry::getValue)
-                      .filter(timeMicros -> timeMicros >= reversedMicros)
-                      .min()
-                      .orElse(Long.MAX_VALUE));
-    }
-    return latestMicros == 0 || latestMicros == Long.MAX_VALUE ? null : latestMicros;
+  NavigableMap<Integer, @Nullable Long> findCurrentMicros(List<FeedCheck> feeds) {
+    NavigableMap<Integer, @Nullable Long> microsByBank = new TreeMap<>();
+    feeds.forEach(feed -> microsByBank.merge(feed.getBank(), findCurrentMicros(feed), Math::max));
+    microsByBank.replaceAll((_, micros) -> Objects.equals(micros, NEVER) ? null : micros);
+    return microsByBank;
+  }
+
+  private long findCurrentMicros(FeedCheck feed) {
+    long reversedMicros = feed.getLastReversalMicros();
+    return feed.isFinalFeed()
+        ? reversedMicros
+        : feed.getDeliveryMicrosByBlock().entrySet().stream()
+            .filter(delivery -> isPrompt(delivery.getKey(), delivery.getValue()))
+            .mapToLong(Map.Entry::getValue)
+            .filter(timeMicros -> timeMicros >= reversedMicros)
+            .min()
+            .orElse(NEVER);
   }
 
   private boolean isPrompt(BlockId block, long deliveryMicros) {

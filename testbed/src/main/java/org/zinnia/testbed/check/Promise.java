@@ -23,6 +23,8 @@ public enum Promise {
   STALL_IS_VISIBLE("A replica that commits nothing for 15 s does not report ACTIVE."),
   EVERY_TRANSFER_IS_SAVED("After the drain, no transfer is pending."),
   HONEST_REPLICAS_RECOVER("After the drain, every running honest member accepts writes and signs."),
+  AUDIT_PASSES(
+      "The signatures are backfilled, and the log and each incident's bundle verify offline."),
   ATTACKS_HAPPENED("Every attack of the scenario really happened."),
   RECORDS_ARE_COMPLETE("Every load shard and every replica ran and left its records.");
 

@@ -1,5 +1,6 @@
 package org.zinnia.testbed.check;
 
+import org.zinnia.testbed.record.AuditStep;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.record.StatusSample;
 
 /** Runs every check over the records of one run. */
@@ -85,12 +87,10 @@ public final class PromiseChecker {
     if (input.scenario() != null) {
       new AttackCheck(input, window, timelines, exclusions, receipts, sameViews, verdicts)
           .checkEvents(input.scenario().events());
-      for (int bank : input.scenario().getFeedBanks().intersect(running).toArray()) {
-        FeedCheck savedFeed = log.getFeed(bank, false);
-        FeedCheck finalFeed = log.getFeed(bank, true);
-        savedFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
-        finalFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
-        finalFeed.checkReversals(savedFeed, log.getTransfers(), verdicts);
+      // The feed of an excluded bank continues at another bank's replica.
+      checkFeeds(input.scenario(), running.union(exclusions.getExcludedReplicas()), chain);
+      if (input.scenario().isAudited()) {
+        checkAudit(running);
       }
     }
     if (bounds.isBeyondFinalityBound(histories.findEpochWithTwoSuccessors())) {
@@ -111,7 +111,7 @@ public final class PromiseChecker {
             traffic,
             resumeMicrosByEpoch,
             receipts.getLastReplacementMicros(),
-            feedLag.findFeedsCurrentMicros(log.listFeeds())),
+            feedLag.findCurrentMicros(log.listFeeds())),
         finality,
         CatchUpFigures.compute(input, window, timelines, divergence),
         seatChanges.listPauseSeconds(resumeMicrosByEpoch),
@@ -144,6 +144,33 @@ public final class PromiseChecker {
       case GatewayRecord.Finalized finalized -> traffic.addFinalReceipt(finalized);
       case GatewayRecord.FinalityStatus status -> finality.addStatus(status);
       default -> {}
+    }
+  }
+
+  private void checkAudit(BankSet running) throws IOException {
+    for (int replica : running.toArray()) {
+      verdicts.checkCase(
+          Promise.AUDIT_PASSES,
+          !timelines.get(replica).getSamples().getLast().hasSignatureGap(),
+          () -> "replica " + replica + " ends without the signatures of some entries");
+    }
+    List<AuditStep> steps = AuditStep.readFile(input.records().getAuditFile());
+    verdicts.checkCase(Promise.AUDIT_PASSES, !steps.isEmpty(), () -> "no log was audited");
+    for (AuditStep step : steps) {
+      verdicts.checkCase(
+          Promise.AUDIT_PASSES, step.isPassed(), () -> step.command() + ": " + step.output());
+    }
+  }
+
+  private void checkFeeds(Scenario scenario, BankSet servedBanks, ChainExport chain) {
+    for (int bank : scenario.getSavedFeedBanks().intersect(servedBanks).toArray()) {
+      FeedCheck savedFeed = log.getFeed(bank, false);
+      savedFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+      if (scenario.getFinalFeedBanks().contains(bank)) {
+        FeedCheck finalFeed = log.getFeed(bank, true);
+        finalFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+        finalFeed.checkReversals(savedFeed, log.getTransfers(), verdicts);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package org.zinnia.testbed.check;
 
+import java.util.TreeMap;
+import java.util.Objects;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,9 @@ import org.zinnia.testbed.scenario.Scenario;
  * Seconds from the event that exposes the first fork: {@code reveal} for a hidden certificate, and
  * {@code heal} otherwise. A figure is null if there was no such event or its end was not reached.
  *
+ * @param longestWaitSeconds the longest time to a receipt of a transfer sent from that event on
+ * @param feedCurrentSecondsByBank when the recorded feeds of each bank had caught up
+ * @param signaturesBackfilledSeconds when the last honest replica had closed its signature gap
  * @param isDetectedEarly whether an honest replica froze before that event
  * @param resyncBytes the most bytes that one honest replica fetched from that event, or from the
  *     start of the load, to the end
@@ -24,9 +29,18 @@ public record RecoveryFigures(
     @Nullable Double recoverySeconds,
     @Nullable Double backlogClearedSeconds,
     @Nullable Double receiptsReplacedSeconds,
-    @Nullable Double feedsCurrentSeconds,
+    @Nullable Double longestWaitSeconds,
+    NavigableMap<Integer, @Nullable Double> feedCurrentSecondsByBank,
+    @Nullable Double signaturesBackfilledSeconds,
     boolean isDetectedEarly,
     long resyncBytes) {
+
+  /** Returns when the last feed had caught up, or null if one never had. */
+  public @Nullable Double findFeedsCurrentSeconds() {
+    return feedCurrentSecondsByBank.isEmpty() || feedCurrentSecondsByBank.containsValue(null)
+        ? null
+        : feedCurrentSecondsByBank.values().stream().mapToDouble(Objects::requireNonNull).max().orElseThrow();
+  }
 
   /** {@code resumeMicrosByEpoch} has the time of each epoch's first receipt for a new transfer. */
   static RecoveryFigures compute(
@@ -36,7 +50,7 @@ public record RecoveryFigures(
       TrafficFigures traffic,
       NavigableMap<Integer, Long> resumeMicrosByEpoch,
       @Nullable Long lastReplacementMicros,
-      @Nullable Long feedsCurrentMicros) {
+      Map<Integer, @Nullable Long> feedCurrentMicrosByBank) {
     Scenario.TimedEvent exposure =
         input.scenario() == null ? null : findExposure(input.scenario().events());
     long originMicros = exposure == null ? window.startMicros() : window.toMicros(exposure);
@@ -48,7 +62,7 @@ public record RecoveryFigures(
             .max()
             .orElse(0);
     if (exposure == null) {
-      return new RecoveryFigures(null, null, null, null, null, false, resyncBytes);
+      return new RecoveryFigures(null, null, null, null, null, new TreeMap<>(), null, false, resyncBytes);
     }
     Long detectionMicros =
         honestTimelines.stream()
@@ -63,12 +77,17 @@ public record RecoveryFigures(
             .orElse(null);
     Long backlogEndMicros =
         resumeMicros == null ? null : traffic.findBacklogEndMicros(resumeMicros);
+    NavigableMap<Integer, @Nullable Double> feedSeconds = new TreeMap<>();
+    feedCurrentMicrosByBank.forEach(
+        (bank, micros) -> feedSeconds.put(bank, toSeconds(micros, originMicros)));
     return new RecoveryFigures(
         toSeconds(detectionMicros, originMicros),
         toSeconds(resumeMicros, originMicros),
         toSeconds(backlogEndMicros, originMicros),
         toSeconds(lastReplacementMicros, originMicros),
-        toSeconds(feedsCurrentMicros, originMicros),
+        traffic.findLongestWaitSeconds(originMicros),
+        feedSeconds,
+        toSeconds(findBackfillEndMicros(honestTimelines, window), originMicros),
         honestTimelines.stream()
             .flatMap(timeline -> timeline.getSamples().stream())
             .anyMatch(sample -> sample.isFrozen() && sample.timeMicros() < originMicros),
@@ -86,6 +105,23 @@ public record RecoveryFigures(
       }
     }
     return null;
+  }
+
+  /** Returns null if no running replica had a gap, or one still has it. */
+  private static @Nullable Long findBackfillEndMicros(
+      List<StatusTimeline> timelines, RunWindow window) {
+    List<StatusTimeline> running =
+        timelines.stream()
+            .filter(timeline -> !timeline.listSamplesFrom(window.finishMicros()).isEmpty())
+            .toList();
+    return running.stream().anyMatch(timeline -> timeline.getSamples().getLast().hasSignatureGap())
+        ? null
+        : running.stream()
+            .flatMap(timeline -> timeline.getSamples().stream())
+            .filter(StatusSample::hasSignatureGap)
+            .map(StatusSample::timeMicros)
+            .max(Comparator.naturalOrder())
+            .orElse(null);
   }
 
   /** Considers only the process that ran at {@code originMicros}. */

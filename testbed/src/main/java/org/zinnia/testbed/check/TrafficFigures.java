@@ -132,6 +132,18 @@ public final class TrafficFigures {
     return longestMillis / 1e3;
   }
 
+  /** Covers the transfers sent from {@code fromMicros} on. Returns null if one is pending. */
+  @Nullable Double findLongestWaitSeconds(long fromMicros) {
+    int longestMillis = 0;
+    for (int millis = toMillis(fromMicros); millis < latestSaveBySentMillis.length; millis++) {
+      if (latestSaveBySentMillis[millis] == Integer.MAX_VALUE) {
+        return null;
+      }
+      longestMillis = Math.max(longestMillis, latestSaveBySentMillis[millis] - millis);
+    }
+    return longestMillis / 1e3;
+  }
+
   /** Returns the first time from {@code fromMicros} on without a backlog, or null. */
   @Nullable Long findBacklogEndMicros(long fromMicros) {
     int latestSaveMillis = 0;

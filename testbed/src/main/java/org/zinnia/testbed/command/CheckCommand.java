@@ -1,5 +1,6 @@
 package org.zinnia.testbed.command;
 
+import org.zinnia.testbed.cluster.LogAudit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,9 @@ public final class CheckCommand extends ReportingCommand {
           .exportHistories(input.getHonestReplicas(), true);
     }
     printProgress("Checking every promise.");
+    if (input.scenario() != null) {
+      new LogAudit(cluster).auditExportedReplica(input.scenario());
+    }
     CheckResult result = PromiseChecker.checkRun(input);
     ReportWriter.writeFiles(result, cluster.directory());
     return printReport(result, cluster.directory());

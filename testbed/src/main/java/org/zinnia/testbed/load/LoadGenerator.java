@@ -159,15 +159,18 @@ public final class LoadGenerator implements Closeable {
     startTask(() -> new ReadProbe(scenario.shape(), pool, recorder).runReads(readIntervalMillis));
     startTask(new FinalityProbe(Map.copyOf(clients), recorder)::recordStatuses);
     // Gateway number b is the first gateway of bank b.
-    for (int bank : scenario.getFeedBanks().filter(clients::containsKey).toArray()) {
+    for (int bank : scenario.getSavedFeedBanks().filter(clients::containsKey).toArray()) {
       long startHeight = scenario.shape().getHistoryHeight();
       FeedProbe savedFeed =
           new FeedProbe(bank, false, startHeight, pool.createQueryClient(bank), recorder);
       // The drain does not wait for the final feed, which stops without a supermajority.
       feeds.add(savedFeed.getProgress());
       startTask(savedFeed::runFeed);
-      startTask(
-          new FeedProbe(bank, true, startHeight, pool.createQueryClient(bank), recorder)::runFeed);
+      if (scenario.getFinalFeedBanks().contains(bank)) {
+        startTask(
+            new FeedProbe(bank, true, startHeight, pool.createQueryClient(bank), recorder)
+                ::runFeed);
+      }
     }
   }
 

@@ -30,6 +30,10 @@ public record RecordDirectory(Path directory) {
     return directory.resolve("replica-" + replica + ".blocks");
   }
 
+  public Path getAuditFile() {
+    return directory.resolve("audit.json");
+  }
+
   public List<Path> listGatewayFiles() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.filter(file -> file.toString().endsWith(".records")).sorted().toList();

@@ -142,7 +142,9 @@ public final class JsonReport {
         .put("recovery_s", roundFigure(recovery.recoverySeconds()))
         .put("backlog_cleared_s", roundFigure(recovery.backlogClearedSeconds()))
         .put("receipts_replaced_s", roundFigure(recovery.receiptsReplacedSeconds()))
-        .put("feeds_current_s", roundFigure(recovery.feedsCurrentSeconds()))
+        .put("longest_wait_s", roundFigure(recovery.longestWaitSeconds()))
+        .put("feeds_current_s", roundFigure(recovery.findFeedsCurrentSeconds()))
+        .put("signatures_backfilled_s", roundFigure(recovery.signaturesBackfilledSeconds()))
         .put(
             "replica_finality_report_s",
             roundFigure(result.finality().findReplicaReportSeconds(result.timelines())))
@@ -155,6 +157,10 @@ public final class JsonReport {
         .put("backfill_s", roundFigure(result.catchUp().backfillSeconds()))
         .put("epoch", result.history().getEpoch())
         .put("height", result.tipHeight());
+    ObjectNode feeds = json.putObject("feed_current_s_by_bank");
+    recovery
+        .feedCurrentSecondsByBank()
+        .forEach((bank, seconds) -> feeds.put(bank.toString(), roundFigure(seconds)));
   }
 
   private static @Nullable Double roundFigure(@Nullable Double value) {

@@ -115,6 +115,13 @@ public final class TextReport {
                   formatSeconds(json.path("detection_s")),
                   formatSeconds(json.path("recovery_s")),
                   formatSeconds(json.path("backlog_cleared_s"))));
+      lines.add(
+          "Catch-up:  longest wait %s; receipts replaced after %s, %d banks' feeds current after %s"
+              .formatted(
+                  formatSeconds(json.path("longest_wait_s")),
+                  formatSeconds(json.path("receipts_replaced_s")),
+                  json.path("feed_current_s_by_bank").size(),
+                  formatSeconds(json.path("feeds_current_s"))));
     }
   }
 

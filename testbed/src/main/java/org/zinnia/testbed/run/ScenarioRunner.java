@@ -1,5 +1,6 @@
 package org.zinnia.testbed.run;
 
+import org.zinnia.testbed.cluster.LogAudit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -81,6 +82,7 @@ public final class ScenarioRunner {
       replicas.close();
       observer.onPhase("Exporting the histories and checking every promise");
       new HistoryExporter(cluster, scenario.shape()).exportHistories(running, true);
+      new LogAudit(cluster).auditExportedReplica(scenario);
     } finally {
       removeCluster(replicas);
       Runtime.getRuntime().removeShutdownHook(cleanup);

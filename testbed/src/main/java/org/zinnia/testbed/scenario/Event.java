@@ -44,8 +44,11 @@ public sealed interface Event {
   /** Starts a part of the run that the report has separate figures for. */
   record Phase(String name) implements Event {}
 
-  /** {@code sides} are the two groups of honest replicas. */
-  record Fork(ForkMode mode, BankSet malicious, List<BankSet> sides, BankSet oneSideOnly)
+  /**
+   * @param sides the two groups of honest replicas
+   * @param isDisjoint whether no gateway reaches a malicious replica, whose batches go to both sides
+   */
+  record Fork(ForkMode mode, BankSet malicious, List<BankSet> sides, BankSet oneSideOnly, boolean isDisjoint)
       implements Event {}
 
   enum SeatAction {

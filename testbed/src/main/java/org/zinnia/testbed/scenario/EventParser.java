@@ -142,7 +142,7 @@ record EventParser(ClusterShape shape) {
   }
 
   private Event readFork(JsonFields field) {
-    field.requireKeys("at_s", "action", "mode", "malicious", "sides", "one_side_only");
+    field.requireKeys("at_s", "action", "mode", "malicious", "sides", "one_side_only", "disjoint");
     BankSet malicious = readReplicas(field.getField("malicious"));
     BankSet oneSideOnly = field.readOptional("one_side_only", BankSet.EMPTY, this::readReplicas);
     List<BankSet> sides = readSides(field);
@@ -159,7 +159,8 @@ record EventParser(ClusterShape shape) {
         honest.size() + malicious.size() == shape.replicaCount(),
         "must list each replica in malicious or in sides");
     return new Event.Fork(
-        field.getField("mode").readEnum(ForkMode.values()), malicious, sides, oneSideOnly);
+        field.getField("mode").readEnum(ForkMode.values()), malicious, sides, oneSideOnly,
+ field.readOptional("disjoint", false, JsonFields::readBoolean));
   }
 
   private List<BankSet> readSides(JsonFields event) {

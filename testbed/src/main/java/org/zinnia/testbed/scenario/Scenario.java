@@ -9,6 +9,7 @@ import org.zinnia.protocol.committee.BankSet;
  * One run. Times inside a run count from the start of the load, warm-up included.
  *
  * @param timingScale multiplies the block and batch intervals, for small machines
+ * @param isAudited whether one replica's log and incident bundles are verified after the run
  * @param events in ascending order of time
  */
 public record Scenario(
@@ -17,6 +18,7 @@ public record Scenario(
     double timingScale,
     LoadProfile load,
     double drainSeconds,
+    boolean isAudited,
     List<TimedEvent> events) {
 
   /** {@code atSeconds} counts from the end of the warm-up. */
@@ -46,11 +48,16 @@ public record Scenario(
         .toList();
   }
 
+  /** Returns the banks whose feed of saved events is recorded: every bank, if there is a fork. */
+  public BankSet getSavedFeedBanks() {
+    return listForks().isEmpty() ? getFinalFeedBanks() : shape.getAllBanks();
+  }
+
   /**
-   * Returns the banks whose event feed is recorded: the first honest one, and the first of each
-   * side of a fork. A run without events records none.
+   * Returns the banks whose feed of final events is recorded: the first honest one, and the first
+   * of each side of a fork. A run without events records none.
    */
-  public BankSet getFeedBanks() {
+  public BankSet getFinalFeedBanks() {
     BankSet honest = shape.getAllBanks().subtract(getMaliciousReplicas());
     return events.isEmpty()
         ? BankSet.EMPTY

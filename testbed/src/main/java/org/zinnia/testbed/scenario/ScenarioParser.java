@@ -35,6 +35,7 @@ public final class ScenarioParser {
         "timing_scale",
         "load",
         "drain_s",
+        "audit",
         "events");
     ClusterShape shape =
         new ClusterShape(
@@ -50,6 +51,7 @@ public final class ScenarioParser {
         root.readOptional("timing_scale", 1.0, field -> field.readDouble(1, 100)),
         load.hasField("trace") ? readTraceLoad(load, directory, shape) : readGeneratedLoad(load),
         root.readOptional("drain_s", DEFAULT_DRAIN_SECONDS, ScenarioParser::readSeconds),
+        root.readOptional("audit", false, JsonFields::readBoolean),
         root.readOptional("events", List.of(), new EventParser(shape)::readEvents));
   }
 

@@ -71,9 +71,11 @@ public record NetworkState(
     return others;
   }
 
-  /** During a fork, the malicious replicas serve only the gateways of the first side. */
+  /** During a fork, the malicious replicas serve at most the gateways of the first side. */
   public boolean isGatewayConnected(int gatewayId, int replica) {
-    return fork == null || isOnSecondSide(fork, gatewayId) == fork.sides().get(1).contains(replica);
+    return fork == null
+        || (isOnSecondSide(fork, gatewayId) == fork.sides().get(1).contains(replica)
+            && !(fork.isDisjoint() && fork.malicious().contains(replica)));
   }
 
   /**

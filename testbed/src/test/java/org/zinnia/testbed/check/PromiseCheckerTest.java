@@ -1,5 +1,6 @@
 package org.zinnia.testbed.check;
 
+import org.zinnia.testbed.record.AuditStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -31,7 +32,7 @@ import org.zinnia.testbed.scenario.ScenarioParser;
 class PromiseCheckerTest {
   private static final String SCENARIO =
       """
-      {"replicas": 4, "gateways": 16, "accounts": 40, "opening_balance": 2000, "wan": "reference", "timing_scale": 2,
+      {"replicas": 4, "gateways": 16, "accounts": 40, "opening_balance": 2000, "wan": "reference", "timing_scale": 2, "audit": true,
        "load": {"rate": 100, "duration_s": 24, "warmup_s": 4},
        "events": [
          {"at_s": 1, "action": "fork", "mode": "same-view", "malicious": [1, 3], "sides": [[0], [2]]},
@@ -99,6 +100,30 @@ class PromiseCheckerTest {
     assertThat(runDirectory.resolve("reversals")).isNotEmptyDirectory();
     assertThat(new OfflineVerification(runDirectory, _ -> {}).verifyFiles()).isTrue();
     assertThat(runDirectory.resolve("replicas")).doesNotExist();
+  }
+
+  @Test
+  void timesTheCatchUpOfEveryBank() {
+    var report = JsonReport.createJson(run);
+
+    assertThat(report.path("feed_current_s_by_bank").propertyNames())
+        .containsExactly("0", "1", "2", "3");
+    assertThat(report.path("longest_wait_s").asDouble())
+        .isPositive()
+        .isLessThanOrEqualTo(report.path("latency_ms").path("max").asDouble() / 1000 * 1.01);
+  }
+
+  @Test
+  void requiresEveryStepOfTheAudit() throws IOException {
+    var file = editor.records().getAuditFile();
+    assertThat(AuditStep.readFile(file))
+        .extracting(step -> step.command().split(" ")[1])
+        .containsExactly("log", "incident", "verify");
+
+    AuditStep.writeFile(file, List.of(new AuditStep("zinnia log verify", false, "INVALID")));
+    assertViolation(Promise.AUDIT_PASSES, "zinnia log verify: INVALID");
+    Files.delete(file);
+    assertViolation(Promise.AUDIT_PASSES, "no log was audited");
   }
 
   @Test

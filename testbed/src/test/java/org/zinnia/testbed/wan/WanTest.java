@@ -66,6 +66,20 @@ class WanTest {
   }
 
   @Test
+  void cutsEveryGatewayOffFromTheMaliciousReplicasOfADisjointFork() {
+    var sides = List.of(BankSet.of(0), BankSet.of(2));
+    var network =
+        NetworkState.INITIAL.applyEvent(
+            new Event.Fork(
+                ForkMode.SAME_VIEW, BankSet.of(1, 3), sides, BankSet.EMPTY, /* isDisjoint= */ true));
+
+    assertThat(
+            BankSet.of(0, 1, 2, 3)
+                .filter(replica -> network.isGatewayConnected(Ids.createGatewayId(3, 2), replica)))
+        .isEqualTo(BankSet.of(0));
+  }
+
+  @Test
   void keepsEachGatewayOnOneSideOfAFork() {
     var network =
         NetworkState.INITIAL.applyEvent(
@@ -73,7 +87,8 @@ class WanTest {
                 ForkMode.SAME_VIEW,
                 BankSet.of(1, 3),
                 List.of(BankSet.of(0), BankSet.of(2)),
-                BankSet.EMPTY));
+                BankSet.EMPTY,
+                /* isDisjoint= */ false));
     var all = BankSet.of(0, 1, 2, 3);
     assertThat(
             all.filter(replica -> network.isGatewayConnected(Ids.createGatewayId(0, 1), replica)))
