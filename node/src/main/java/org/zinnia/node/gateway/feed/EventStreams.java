@@ -21,7 +21,10 @@ import org.zinnia.protocol.entry.Ids;
 
 /** Serves the WatchEvents streams while their callers read. The banks take turns of one batch. */
 public final class EventStreams implements AutoCloseable {
-  private static final int THREAD_COUNT = 2;
+  /** After an exclusion, one replica can serve the feeds of several banks that all catch up. */
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+
   private static final int MAXIMUM_STREAMS_PER_BANK = 16;
   private static final long POLL_INTERVAL_MILLIS = 50;
 
@@ -29,6 +32,12 @@ public final class EventStreams implements AutoCloseable {
   private static final long DEFERRED_INTERVAL_MILLIS = 500;
 
   private static final long MAXIMUM_BANK_UNREAD_BYTES = 16 << 20;
+
+  /**
+   * A stream stays ready below this many unwritten bytes, so that it reads the next batch while the
+   * last ones are written. They add to the limit on a bank's unread bytes.
+   */
+  private static final int READY_THRESHOLD_BYTES = 512 << 10;
 
   private final FeedSession.Source source;
   private final BacklogPhase backlog;
@@ -61,6 +70,7 @@ public final class EventStreams implements AutoCloseable {
           .asRuntimeException();
     }
     EventStream stream = new EventStream(session, principal, responses);
+    responses.setOnReadyThreshold(READY_THRESHOLD_BYTES);
     // With a handler, a write to a cancelled call is dropped instead of throwing.
     responses.setOnCancelHandler(stream::resumeSending);
     responses.setOnReadyHandler(stream::resumeSending);
@@ -102,11 +112,7 @@ public final class EventStreams implements AutoCloseable {
         if (!responses.isCancelled()) {
           if (responses.isReady()) {
             setUnreadBytes(0);
-            long delayMillis = sendBatch() ? 0 : POLL_INTERVAL_MILLIS;
-            threads.schedule(
-                this::queueTurn,
-                backlog.isDeferringReads() ? DEFERRED_INTERVAL_MILLIS : delayMillis,
-                TimeUnit.MILLISECONDS);
+            scheduleTurn(sendBatch());
           } else {
             suspendSending();
           }
@@ -119,8 +125,18 @@ public final class EventStreams implements AutoCloseable {
       streamCounts.decrementAndGet(principal.getBank());
     }
 
+    private void scheduleTurn(boolean hasAdvanced) {
+      if (backlog.isDeferringReads()) {
+        threads.schedule(this::queueTurn, DEFERRED_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      } else if (hasAdvanced) {
+        queueTurn();
+      } else {
+        threads.schedule(this::queueTurn, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    }
+
     /**
-     * A batch of 32 KiB or more clears {@code isReady} until it is written. Polling for that would
+     * A large batch clears {@code isReady} until it is written. Polling for that would
      * limit a backlog to one batch per poll interval, which is less than the block rate.
      */
     private void suspendSending() {

@@ -29,6 +29,12 @@ final class PendingTable {
   /** The rest of the table stays free for the gateways that are below their share. */
   private static final int BACKLOG_QUEUE_LIMIT = MAXIMUM_ENTRY_COUNT / 2;
 
+  /**
+   * The commit rate before an outage says nothing about the rate at which its backlog can drain, so
+   * the batch budget alone paces that. This is within the pool's default quota for own batches.
+   */
+  private static final int BACKLOG_ENTRY_LIMIT = 24_576;
+
   private static final int MAXIMUM_LOOKUP_COUNT = 262_144;
   private static final int MINIMUM_GATEWAY_SHARE = 1;
 
@@ -85,7 +91,7 @@ final class PendingTable {
    * Begins a batch interval.
    *
    * @param batchBudget the most entries that become batched in it
-   * @param acceptsBacklog whether the queues may grow to hold the backlog of an outage
+   * @param acceptsBacklog whether the queues and the batches may grow to drain the backlog of an outage
    */
   void startInterval(int batchBudget, boolean acceptsBacklog) {
     this.batchBudget = batchBudget;
@@ -108,7 +114,7 @@ final class PendingTable {
     boolean isBelowShare = queuedCount + batchedCount < share;
     if (batchBudget > 0
         && queuedCount == 0
-        && (isBelowShare || (!hasQueuedEntries() && getCount(Stage.BATCHED) < entryLimit))) {
+        && (isBelowShare || (!hasQueuedEntries() && hasBatchCapacity()))) {
       return Stage.BATCHED;
     }
     int queueLimit =
@@ -121,7 +127,7 @@ final class PendingTable {
    * is none or no capacity.
    */
   @Nullable PendingEntry promoteQueuedEntry(long nowMillis) {
-    while (batchBudget > 0 && getCount(Stage.BATCHED) < entryLimit && !turns.isEmpty()) {
+    while (batchBudget > 0 && hasBatchCapacity() && !turns.isEmpty()) {
       GatewayEntries entries = turns.remove();
       PendingEntry entry = entries.queue.poll();
       while (entry != null && !isPending(entry)) {
@@ -210,6 +216,10 @@ final class PendingTable {
     if (hasAny != hasEntries) {
       hasEntries = hasAny;
     }
+  }
+
+  private boolean hasBatchCapacity() {
+    return getCount(Stage.BATCHED) < Math.max(entryLimit, acceptsBacklog ? BACKLOG_ENTRY_LIMIT : 0);
   }
 
   private int getCount(Stage stage) {

@@ -140,6 +140,9 @@ class EventStreamsTest {
     }
 
     @Override
+    public void setOnReadyThreshold(int byteCount) {}
+
+    @Override
     public void setOnCancelHandler(Runnable handler) {
       onCancelHandler = handler;
     }

@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway.submit;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -54,6 +55,17 @@ class PendingTableTest {
 
     assertThat(Stream.generate(() -> table.promoteQueuedEntry(0)).limit(4))
         .containsExactly(first.get(0), second.get(0), first.get(1), null);
+  }
+
+  @Test
+  void batchesABacklogBeyondTheLimitThatTheCommitRateSet() {
+    table.startInterval(0, true);
+    IntStream.rangeClosed(1, 4).forEach(this::fillTable);
+    table.startInterval(Integer.MAX_VALUE, true);
+
+    assertThat(Stream.generate(() -> table.promoteQueuedEntry(0)).takeWhile(Objects::nonNull))
+        .hasSize(24_576);
+    assertThat(table.hasQueuedEntries()).isTrue();
   }
 
   @Test
