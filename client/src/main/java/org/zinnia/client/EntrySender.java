@@ -37,13 +37,11 @@ final class EntrySender implements ReplicaSelector.Handler {
   /** With more entries in flight, a long wait may be the client's own queue. */
   private static final int LIGHT_LOAD_ENTRY_COUNT = 256;
 
-  /** For this long after an outage, a replica that delivers slowly is admitting a backlog. */
-  private static final long BACKLOG_MILLIS = 15_000;
-
   private final Caller caller;
   private final Outbox outbox;
   private final GatewayListener listener;
   private final ReplicaSelector selector;
+  private final OutageBacklog backlog = new OutageBacklog();
   private final long timeoutMillis;
   private EpochHistory history;
   private @Nullable SubmitStream stream;
@@ -52,7 +50,6 @@ final class EntrySender implements ReplicaSelector.Handler {
   private int consecutiveTimeoutCount;
 
   private long surveyStartMillis;
-  private long backlogEndMillis;
   private boolean isFlushScheduled;
   private boolean isClosed;
   private Wire.ReplicaState lastState = Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED;
@@ -108,6 +105,11 @@ final class EntrySender implements ReplicaSelector.Handler {
     return stream != null && stream.isFinalityDelayed;
   }
 
+  /** Returns whether other work should wait for the entries of the last epoch change's outage. */
+  boolean isDrainingBacklog(long nowMillis) {
+    return backlog.pollDraining(outbox.entries, stream != null && stream.isWritable, nowMillis);
+  }
+
   void runTasks(long nowMillis) {
     followEpoch();
     if (nowMillis >= surveyStartMillis) {
@@ -129,8 +131,11 @@ final class EntrySender implements ReplicaSelector.Handler {
       abandonReplica(current, "it keeps refusing entries while others wait");
     } else if (getSlowWaitMillis(current) > SLOW_WAIT_MILLIS) {
       selector.searchFaster(current.bank, () -> getSlowWaitMillis(current), nowMillis);
-    } else {
+    } else if (!isDrainingBacklog(nowMillis)) {
       selector.searchBetter(current.bank, current.receiptHeight, nowMillis);
+    }
+    if (outbox.lookups.hasUnsent()) {
+      scheduleFlush();
     }
     spreadLoad(nowMillis);
   }
@@ -141,6 +146,7 @@ final class EntrySender implements ReplicaSelector.Handler {
       closeStream();
       selector.stopSearch(caller.getLoop().getNowMillis());
       outbox.window.restartGrowth();
+      backlog.recordFailover(caller.getLoop().getNowMillis());
       stream = new SubmitStream(caller, bank, this::handleResponse, this::handleClose);
       scheduleFlush();
     }
@@ -185,7 +191,7 @@ final class EntrySender implements ReplicaSelector.Handler {
       try {
         request =
             outbox.createRequest(
-                current, history.getEpoch(), nowMillis < backlogEndMillis, nowMillis);
+                current, history.getEpoch(), isDrainingBacklog(nowMillis), nowMillis);
       } catch (KeyUnavailableException exception) {
         lastError = String.valueOf(exception.getMessage());
         restartSending();
@@ -211,7 +217,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     long nowMillis = caller.getLoop().getNowMillis();
     long waitMillis = outbox.entries.getWaitMillis(nowMillis);
     boolean hasBacklog =
-        nowMillis < backlogEndMillis
+        backlog.isRecent(nowMillis)
             || outbox.entries.hasUnsent()
             || outbox.entries.getInFlightCount() > LIGHT_LOAD_ENTRY_COUNT;
     return hasBacklog ? Math.min(waitMillis, nowMillis - current.lastReceiptMillis) : waitMillis;
@@ -236,7 +242,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     if (newest.getEpoch() != history.getEpoch()) {
       history = newest;
       selector.clearSuspensions();
-      backlogEndMillis = caller.getLoop().getNowMillis() + BACKLOG_MILLIS;
+      backlog.recordEpochChange(caller.getLoop().getNowMillis());
       restartSending();
       if (stream != null
           && !stream.replica.equals(newest.getCommittee().getSeats().get(stream.bank))) {
@@ -294,7 +300,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     current.isWritable = isWritable;
     current.holdsEntries = holdsEntries;
     if (isWritable && !wasWritable) {
-      backlogEndMillis = nowMillis + BACKLOG_MILLIS;
+      backlog.recordWritable(nowMillis);
       outbox.entries.restartWaits(nowMillis);
       selector.stopSearch(nowMillis);
     } else if (isInterrupted && ++current.interruptionCount > MAXIMUM_INTERRUPTION_COUNT) {

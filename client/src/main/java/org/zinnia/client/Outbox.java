@@ -62,7 +62,7 @@ final class Outbox {
   /**
    * Returns null if there is nothing to send within the windows.
    *
-   * @param defersLookups whether lookups wait until every entry has been sent
+   * @param defersLookups whether to send only entries
    */
   Wire.@Nullable SubmitRequest createRequest(
       SubmitStream stream, int epoch, boolean defersLookups, long nowMillis) {
@@ -71,7 +71,7 @@ final class Outbox {
     // Large groups of lookups share their block reads at the replica.
     boolean sendsLookups =
         stream.isWritable
-            && !(defersLookups && entries.hasUnsent())
+            && !defersLookups
             && nowMillis >= stream.nextLookupMillis
             && lookups.hasUnsent()
             && lookups.getInFlightCount() <= LOOKUP_WINDOW / 2;

@@ -398,7 +398,7 @@ final class SubmissionTracker
     long nowMillis = caller.getLoop().getNowMillis();
     caller.getLoop().scheduleAt(nowMillis + TICK_MILLIS, this::runTasks);
     sender.runTasks(nowMillis);
-    if (check == null || check.hasSurveyed()) {
+    if ((check == null || check.hasSurveyed()) && !sender.isDrainingBacklog(nowMillis)) {
       auditor.runTasks(nowMillis, sender.getBank());
       finalAuditor.runTasks(nowMillis, sender.getBank());
     }

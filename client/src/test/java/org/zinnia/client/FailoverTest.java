@@ -311,6 +311,45 @@ class FailoverTest {
         () -> cluster.replicas.stream().anyMatch(replica -> replica.lookupCount.get() > 0));
   }
 
+  @Test
+  void auditsItsReceiptsOnlyAfterItsBacklogHasReceipts() {
+    var client = openClient();
+    process.awaitSaved(client.submit(createTransfer(1)));
+    cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+    var backlog = submitTransfers(client, 10);
+    cluster.chain.recoverFromFork(0);
+    process.runUntil(() -> client.getStatus().epoch() == 1);
+    process.runFor(500);
+    cluster.replicas.forEach(replica -> replica.queryCount.set(0));
+
+    process.runFor(5_000);
+    assertThat(cluster.replicas).allMatch(replica -> replica.queryCount.get() == 0);
+    assertThat(cluster.replicas).allMatch(replica -> replica.lookupCount.get() == 0);
+
+    cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
+    process.awaitSaved(backlog.getLast());
+    process.runFor(2_000);
+    assertThat(process.reversals).hasSize(1);
+  }
+
+  @Test
+  void auditsItsReceiptsAlthoughReplicasKeepItsBacklogWaiting() {
+    var client = openClient();
+    process.awaitSaved(client.submit(createTransfer(1)));
+    cluster.replicas.forEach(replica -> replica.omittedSequence = 1);
+    var omitted = client.submit(createTransfer(1));
+    cluster.chain.recoverFromFork(0);
+
+    for (int second = 0; second < 35; second++) {
+      process.runFor(1_000);
+      IntStream.range(0, 4).forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_RECOVERING));
+      IntStream.range(0, 4).forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_ACTIVE));
+    }
+
+    assertThat(omitted.getSaved()).isNotDone();
+    assertThat(process.reversals).hasSize(1);
+  }
+
   private GatewayClient openClient() {
     cluster.shaper = (_, bank, _) -> delayMillis[bank];
     process = new SimulatedProcess(cluster);
