@@ -43,7 +43,7 @@ final class EventStream implements AutoCloseable {
                 .setIncludeSaved(includeSaved)
                 .setIncludeAllKinds(true)
                 .setWithWinnerPaths(true)
-.setWithSharedPaths(true)
+                .setWithSharedPaths(true)
                 .build());
   }
 

@@ -1,6 +1,5 @@
 package org.zinnia.client;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -193,7 +193,8 @@ final class ReplicaSelector {
     if (isPreferred(current.bank) || nowMillis < nextSpreadMillis) {
       return;
     }
-    boolean hasPaused = nextSpreadMillis == 0 || nowMillis - nextSpreadMillis > RETURN_INTERVAL_MILLIS;
+    boolean hasPaused =
+        nextSpreadMillis == 0 || nowMillis - nextSpreadMillis > RETURN_INTERVAL_MILLIS;
     spreadIntervalMillis =
         hasPaused
             ? FIRST_SPREAD_INTERVAL_MILLIS
@@ -312,8 +313,7 @@ final class ReplicaSelector {
             .toList();
     Map<Boolean, List<Integer>> byPreference =
         (available.isEmpty() ? seated : available)
-            .stream()
-                .collect(Collectors.partitioningBy(this::isPreferred));
+            .stream().collect(Collectors.partitioningBy(this::isPreferred));
     return Stream.concat(
             byPreference.getOrDefault(true, List.of()).stream().map(List::of),
             caller

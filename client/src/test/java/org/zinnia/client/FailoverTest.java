@@ -1,6 +1,5 @@
 package org.zinnia.client;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createTransfer;
 
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.entry.Ids;
@@ -342,7 +342,8 @@ class FailoverTest {
 
     for (int second = 0; second < 35; second++) {
       process.runFor(1_000);
-      IntStream.range(0, 4).forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_RECOVERING));
+      IntStream.range(0, 4)
+          .forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_RECOVERING));
       IntStream.range(0, 4).forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_ACTIVE));
     }
 

@@ -73,7 +73,8 @@ class SharedPathTest {
     return IntStream.iterate(0, index -> index < LEAF_COUNT, index -> index + 15)
         .mapToObj(
             index ->
-                new Receipt(contents.get(index), Outcome.APPLIED, index, tree.getPath(index), PROOF))
+                new Receipt(
+                    contents.get(index), Outcome.APPLIED, index, tree.getPath(index), PROOF))
         .toList();
   }
 }

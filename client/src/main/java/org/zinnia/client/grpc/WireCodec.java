@@ -1,8 +1,8 @@
 package org.zinnia.client.grpc;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

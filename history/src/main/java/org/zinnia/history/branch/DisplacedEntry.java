@@ -1,7 +1,7 @@
 package org.zinnia.history.branch;
 
-import java.util.Deque;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -73,7 +73,10 @@ public record DisplacedEntry(
                   epoch,
                   new ResultReader.Result(block, leafIndex),
                   findCurrentResult(
-                      reader, currentBlocks, batch.getGatewayId(index), batch.getSequence(index))))) {
+                      reader,
+                      currentBlocks,
+                      batch.getGatewayId(index),
+                      batch.getSequence(index))))) {
         return leafIndex + 1;
       }
     }

@@ -9,7 +9,9 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.Committee;
 
-/** Infers the view of honest replicas in one instance from their messages, without verifying them. */
+/**
+ * Infers the view of honest replicas in one instance from their messages, without verifying them.
+ */
 final class ViewTracker {
   private final int epoch;
   private final Instance instance;

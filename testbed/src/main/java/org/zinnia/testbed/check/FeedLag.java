@@ -1,11 +1,11 @@
 package org.zinnia.testbed.check;
 
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.testbed.record.GatewayRecord;

@@ -1,6 +1,5 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.testbed.record.AuditStep;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,11 +13,12 @@ import java.util.TreeMap;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.testbed.record.AuditStep;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.GatewayRecord;
-import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.scenario.Scenario;
 
 /** Runs every check over the records of one run. */
 public final class PromiseChecker {

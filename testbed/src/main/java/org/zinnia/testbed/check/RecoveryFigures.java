@@ -1,12 +1,12 @@
 package org.zinnia.testbed.check;
 
-import java.util.TreeMap;
-import java.util.Objects;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.testbed.record.StatusSample;
@@ -39,7 +39,10 @@ public record RecoveryFigures(
   public @Nullable Double findFeedsCurrentSeconds() {
     return feedCurrentSecondsByBank.isEmpty() || feedCurrentSecondsByBank.containsValue(null)
         ? null
-        : feedCurrentSecondsByBank.values().stream().mapToDouble(Objects::requireNonNull).max().orElseThrow();
+        : feedCurrentSecondsByBank.values().stream()
+            .mapToDouble(Objects::requireNonNull)
+            .max()
+            .orElseThrow();
   }
 
   /** {@code resumeMicrosByEpoch} has the time of each epoch's first receipt for a new transfer. */
@@ -62,7 +65,8 @@ public record RecoveryFigures(
             .max()
             .orElse(0);
     if (exposure == null) {
-      return new RecoveryFigures(null, null, null, null, null, new TreeMap<>(), null, false, resyncBytes);
+      return new RecoveryFigures(
+          null, null, null, null, null, new TreeMap<>(), null, false, resyncBytes);
     }
     Long detectionMicros =
         honestTimelines.stream()

@@ -34,7 +34,8 @@ public record LogAudit(ClusterDirectory cluster) {
       return;
     }
     RecordDirectory records = cluster.getRecords();
-    for (int replica : scenario.getMachines().getCurrent(scenario.shape().getAllBanks()).toArray()) {
+    for (int replica :
+        scenario.getMachines().getCurrent(scenario.shape().getAllBanks()).toArray()) {
       Path config = cluster.getConfigFile(replica);
       if (Files.exists(records.getBlockFile(replica))
           && Files.exists(config)
@@ -59,7 +60,12 @@ public record LogAudit(ClusterDirectory cluster) {
       try {
         steps.add(
             runCommand(
-                _ -> true, "incident", "export", String.valueOf(id), bundle.toString(), configOption));
+                _ -> true,
+                "incident",
+                "export",
+                String.valueOf(id),
+                bundle.toString(),
+                configOption));
         steps.add(
             runCommand(
                 _ -> true, "verify", bundle.toString(), "--genesis=" + cluster.getGenesisFile()));
@@ -76,7 +82,8 @@ public record LogAudit(ClusterDirectory cluster) {
         CommandRunner.createCommandLine(new ZinniaCommand())
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(new StringWriter()))
-            .execute(Stream.concat(Arrays.stream(words), Stream.of("--json")).toArray(String[]::new));
+            .execute(
+                Stream.concat(Arrays.stream(words), Stream.of("--json")).toArray(String[]::new));
     String text = output.toString().strip();
     return new AuditStep(
         "zinnia " + String.join(" ", words),

@@ -1,6 +1,5 @@
 package org.zinnia.testbed.command;
 
-import org.zinnia.testbed.cluster.LogAudit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import org.zinnia.testbed.check.CheckInput;
 import org.zinnia.testbed.check.CheckResult;
 import org.zinnia.testbed.check.PromiseChecker;
 import org.zinnia.testbed.cluster.HistoryExporter;
+import org.zinnia.testbed.cluster.LogAudit;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.report.ReportWriter;

@@ -120,7 +120,7 @@ public final class LoadCommand extends BaseCommand {
         1,
         profile,
         ScenarioParser.DEFAULT_DRAIN_SECONDS,
-/* isAudited= */ false,
+        /* isAudited= */ false,
         List.of());
   }
 

@@ -45,10 +45,12 @@ public final class DemoScenario {
         LoadProfile.createSteady(
             rate, healSeconds + Math.rint(15 + 10 * pace), Math.rint(15 + 5 * pace)),
         ScenarioParser.DEFAULT_DRAIN_SECONDS * pace,
-/* isAudited= */ false,
+        /* isAudited= */ false,
         List.of(
             new Scenario.TimedEvent(
-                forkSeconds, new Event.Fork(ForkMode.SAME_VIEW, MALICIOUS, SIDES, BankSet.EMPTY, /* isDisjoint= */ false)),
+                forkSeconds,
+                new Event.Fork(
+                    ForkMode.SAME_VIEW, MALICIOUS, SIDES, BankSet.EMPTY, /* isDisjoint= */ false)),
             new Scenario.TimedEvent(healSeconds, new Event.Heal()),
             new Scenario.TimedEvent(
                 healSeconds, new Event.Misbehave(MisbehaviorMode.SILENT, MALICIOUS, 0))));

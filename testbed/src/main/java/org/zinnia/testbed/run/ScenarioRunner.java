@@ -1,6 +1,5 @@
 package org.zinnia.testbed.run;
 
-import org.zinnia.testbed.cluster.LogAudit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import org.zinnia.testbed.check.PromiseChecker;
 import org.zinnia.testbed.cluster.ClusterInitializer;
 import org.zinnia.testbed.cluster.HistoryExporter;
 import org.zinnia.testbed.cluster.HistoryGenerator;
+import org.zinnia.testbed.cluster.LogAudit;
 import org.zinnia.testbed.cluster.ReplicaGroup;
 import org.zinnia.testbed.cluster.ReplicaLauncher;
 import org.zinnia.testbed.layout.ClusterDirectory;

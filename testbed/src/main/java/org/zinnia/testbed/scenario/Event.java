@@ -46,9 +46,15 @@ public sealed interface Event {
 
   /**
    * @param sides the two groups of honest replicas
-   * @param isDisjoint whether no gateway reaches a malicious replica, whose batches go to both sides
+   * @param isDisjoint whether no gateway reaches a malicious replica, whose batches go to both
+   *     sides
    */
-  record Fork(ForkMode mode, BankSet malicious, List<BankSet> sides, BankSet oneSideOnly, boolean isDisjoint)
+  record Fork(
+      ForkMode mode,
+      BankSet malicious,
+      List<BankSet> sides,
+      BankSet oneSideOnly,
+      boolean isDisjoint)
       implements Event {}
 
   enum SeatAction {

@@ -159,8 +159,11 @@ record EventParser(ClusterShape shape) {
         honest.size() + malicious.size() == shape.replicaCount(),
         "must list each replica in malicious or in sides");
     return new Event.Fork(
-        field.getField("mode").readEnum(ForkMode.values()), malicious, sides, oneSideOnly,
- field.readOptional("disjoint", false, JsonFields::readBoolean));
+        field.getField("mode").readEnum(ForkMode.values()),
+        malicious,
+        sides,
+        oneSideOnly,
+        field.readOptional("disjoint", false, JsonFields::readBoolean));
   }
 
   private List<BankSet> readSides(JsonFields event) {

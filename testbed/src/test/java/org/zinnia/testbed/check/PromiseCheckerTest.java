@@ -1,6 +1,5 @@
 package org.zinnia.testbed.check;
 
-import org.zinnia.testbed.record.AuditStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.testbed.demo.OfflineVerification;
+import org.zinnia.testbed.record.AuditStep;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.GatewayRecord;

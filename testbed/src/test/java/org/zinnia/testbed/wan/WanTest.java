@@ -71,7 +71,11 @@ class WanTest {
     var network =
         NetworkState.INITIAL.applyEvent(
             new Event.Fork(
-                ForkMode.SAME_VIEW, BankSet.of(1, 3), sides, BankSet.EMPTY, /* isDisjoint= */ true));
+                ForkMode.SAME_VIEW,
+                BankSet.of(1, 3),
+                sides,
+                BankSet.EMPTY,
+                /* isDisjoint= */ true));
 
     assertThat(
             BankSet.of(0, 1, 2, 3)

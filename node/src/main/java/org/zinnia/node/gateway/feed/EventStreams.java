@@ -136,8 +136,8 @@ public final class EventStreams implements AutoCloseable {
     }
 
     /**
-     * A large batch clears {@code isReady} until it is written. Polling for that would
-     * limit a backlog to one batch per poll interval, which is less than the block rate.
+     * A large batch clears {@code isReady} until it is written. Polling for that would limit a
+     * backlog to one batch per poll interval, which is less than the block rate.
      */
     private void suspendSending() {
       isSuspended.set(true);

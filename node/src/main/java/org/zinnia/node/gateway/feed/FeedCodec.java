@@ -1,8 +1,8 @@
 package org.zinnia.node.gateway.feed;
 
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -52,7 +52,7 @@ public final class FeedSession {
             source.host.getHead().history().getChainId(),
             principal.getBank(),
             ProofFormat.of(request.getWithWinnerPaths()),
-request.getWithSharedPaths());
+            request.getWithSharedPaths());
     FeedFilter filter =
         new FeedFilter(
             principal.getBank(), request.getIncludeSaved(), request.getIncludeAllKinds());

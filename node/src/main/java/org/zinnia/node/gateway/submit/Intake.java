@@ -1,12 +1,12 @@
 package org.zinnia.node.gateway.submit;
 
-import java.util.Objects;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;

@@ -91,7 +91,8 @@ final class PendingTable {
    * Begins a batch interval.
    *
    * @param batchBudget the most entries that become batched in it
-   * @param acceptsBacklog whether the queues and the batches may grow to drain the backlog of an outage
+   * @param acceptsBacklog whether the queues and the batches may grow to drain the backlog of an
+   *     outage
    */
   void startInterval(int batchBudget, boolean acceptsBacklog) {
     this.batchBudget = batchBudget;

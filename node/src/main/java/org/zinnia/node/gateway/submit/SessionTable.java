@@ -1,6 +1,5 @@
 package org.zinnia.node.gateway.submit;
 
-import org.zinnia.protocol.entry.Ids;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.protocol.entry.Ids;
 
 /**
  * The open submit streams, and the responses that are being collected for them. Intake thread only.

@@ -216,7 +216,8 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   /** Sends what has been collected as one message, and returns its size. */
   int sendResponse(Wire.ReplicaView view, EpochHistory history, ReplicaViews views) {
     finishBlock();
-    Wire.SubmitResponse.Builder builder = getResponse().setView(view).setOverCapacity(isOverCapacity);
+    Wire.SubmitResponse.Builder builder =
+        getResponse().setView(view).setOverCapacity(isOverCapacity);
     response = null;
     if (isClosed || !hasStarted()) {
       return 0;

@@ -1,11 +1,11 @@
 package org.zinnia.node.gateway.submit;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,7 +114,9 @@ class SessionTableTest {
 
   private SubmitSession openSession(TestStream stream, int bank, int gatewayIndex) {
     var key = cluster.network.banks().getFirst().gatewayKey().getPublicKey();
-    var session = new SubmitSession(new Principal(Ids.createGatewayId(bank, gatewayIndex), key), stream, null);
+    var session =
+        new SubmitSession(
+            new Principal(Ids.createGatewayId(bank, gatewayIndex), key), stream, null);
     table.addSession(session);
     session.recordRequest(Wire.SubmitRequest.getDefaultInstance());
     return table.beginResponse(session);
@@ -141,7 +143,7 @@ class SessionTableTest {
         throw new OutOfMemoryError("no direct memory");
       }
       responseCount++;
-lastResponse = response;
+      lastResponse = response;
     }
 
     @Override
