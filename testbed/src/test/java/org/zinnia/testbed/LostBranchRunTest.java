@@ -20,21 +20,16 @@ class LostBranchRunTest {
         {"at_s": 7, "action": "wipe", "replicas": [4, 6], "keep_signer_state": true},
         {"at_s": 7, "action": "kill", "replicas": [1, 3, 5]},
         {"at_s": 7, "action": "heal"},
-        {"at_s": 7, "action": "replace", "replicas": [4, 6]}
+        {"at_s": 7, "action": "start", "replicas": [4, 6]}
         """;
 
-    // The checker reports that nobody can withdraw the lost branch's feed events.
+    // The run itself gives a fresh seat to the bank that the status names.
     var report =
-        runCommand(1, "run", "--output-dir=" + directory, writeScenario(directory, 7, events));
+        runCommand(0, "run", "--output-dir=" + directory, writeScenario(directory, 7, events));
 
     assertThat(report.path("epoch").asInt()).isOne();
     assertThat(report.path("excluded").toString()).isEqualTo("[1,3,5]");
     assertThat(report.path("pending_count").asInt()).isZero();
-    assertThat(report.path("violations").findValuesAsString("check"))
-        .doesNotContain(
-            "reversal_has_proof",
-            "exclusion_has_proof",
-            "history_is_identical",
-            "honest_replicas_recover");
+    assertThat(directory.resolve("logs/ceremony.log")).content().contains("--fresh");
   }
 }

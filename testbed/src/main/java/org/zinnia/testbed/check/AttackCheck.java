@@ -25,6 +25,7 @@ record AttackCheck(
     ExclusionCheck exclusions,
     ReceiptCheck receipts,
     SameViewDetector sameViews,
+    FaultBounds bounds,
     Verdicts verdicts) {
 
   void checkEvents(List<Scenario.TimedEvent> events) {
@@ -62,7 +63,11 @@ record AttackCheck(
             .mapToLong(window::toMicros)
             .findFirst()
             .orElse(0);
-    return streamSamples(input.getHonestReplicas())
+    return findRevealEpoch(forkEpoch, revealMicros, streamSamples(input.getHonestReplicas()));
+  }
+
+  static int findRevealEpoch(int forkEpoch, long revealMicros, Stream<StatusSample> samples) {
+    return samples
         .filter(sample -> sample.timeMicros() < revealMicros && sample.provenFaulty().isEmpty())
         .mapToInt(StatusSample::epoch)
         .reduce(forkEpoch, Math::max);
@@ -93,7 +98,12 @@ record AttackCheck(
             .map(Map.Entry::getValue)
             .toList();
     switch (fork.mode()) {
-      case SAME_VIEW -> checkAttack(fork, hasForkedView, "no view has a block on both branches");
+      // No replica can export the blocks of a lost branch.
+      case SAME_VIEW ->
+          checkAttack(
+              fork,
+              hasForkedView || bounds.hasLostBranch(epoch),
+              "no view has a block on both branches");
       case CROSS_VIEW ->
           checkAttack(
               fork,

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.testbed.record.ExportedBlock;
@@ -76,9 +75,5 @@ public record CheckInput(
         block.results().stream()
             .filter(result -> result.gateway() >= 0 || !origins.contains(result.origin()))
             .toList());
-  }
-
-  int getFaultBound() {
-    return Thresholds.getFaultBound(shape.replicaCount());
   }
 }

@@ -68,6 +68,10 @@ final class LedgerReplay {
               segment ->
                   getDisplacedHeights(record.getClosedEpoch())
                       .add(Range.openClosed(segment.forkHeight(), segment.tip().height())));
+      if (bounds.hasLostBranch(record.getClosedEpoch())) {
+        getDisplacedHeights(record.getClosedEpoch())
+            .add(Range.greaterThan(record.decision().findAttestedHeight()));
+      }
     }
     height = shape.getHistoryHeight() - 1;
     balances = new long[shape.accountCount()];

@@ -74,8 +74,7 @@ public final class PromiseChecker {
     log.visitRecords(this::noteRecordTime);
     FaultBounds bounds = new FaultBounds(input, exclusions.getHistory(), window, timelines);
     replayHistory(histories, bounds);
-    ReceiptCheck receipts =
-        new ReceiptCheck(input, log, chain, exclusions.getHistory(), bounds, verdicts);
+    ReceiptCheck receipts = new ReceiptCheck(log, chain, exclusions.getHistory(), bounds, verdicts);
     log.visitReceipts(receipts::checkReceipt);
     receipts.checkAccounting(
         log.getUnaccountedCount(),
@@ -85,10 +84,10 @@ public final class PromiseChecker {
         new SeatChangeCheck(input, exclusions.getHistory(), timelines, verdicts);
     seatChanges.checkChanges();
     if (input.scenario() != null) {
-      new AttackCheck(input, window, timelines, exclusions, receipts, sameViews, verdicts)
+      new AttackCheck(input, window, timelines, exclusions, receipts, sameViews, bounds, verdicts)
           .checkEvents(input.scenario().events());
       // The feed of an excluded bank continues at another bank's replica.
-      checkFeeds(input.scenario(), running.union(exclusions.getExcludedReplicas()), chain);
+      checkFeeds(input.scenario(), running.union(exclusions.getExcludedReplicas()), chain, bounds);
       if (input.scenario().isAudited()) {
         checkAudit(running);
       }
@@ -162,10 +161,14 @@ public final class PromiseChecker {
     }
   }
 
-  private void checkFeeds(Scenario scenario, BankSet servedBanks, ChainExport chain) {
+  private void checkFeeds(
+      Scenario scenario, BankSet servedBanks, ChainExport chain, FaultBounds bounds) {
     for (int bank : scenario.getSavedFeedBanks().intersect(servedBanks).toArray()) {
       FeedCheck savedFeed = log.getFeed(bank, false);
-      savedFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+      // Such a feed stops, because no replica can withdraw its events.
+      if (!bounds.wasOnLostBranch(bank)) {
+        savedFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+      }
       if (scenario.getFinalFeedBanks().contains(bank)) {
         FeedCheck finalFeed = log.getFeed(bank, true);
         finalFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);

@@ -15,20 +15,17 @@ import org.zinnia.testbed.record.GatewayRecord;
  * Accounts for every receipt: it is in the history, or it is kept, replayed or reverted with proof.
  */
 final class ReceiptCheck {
-  private final CheckInput input;
   private final TransferTable transfers;
   private final ChainExport chain;
   private final EpochHistory history;
   private final FaultBounds bounds;
   private final Verdicts verdicts;
-  private final boolean isBeyondFaultBound;
   private final Map<Disposition, Long> dispositionCounts = new EnumMap<>(Disposition.class);
   private final Map<Integer, Long> lowestDisplacedHeightByEpoch = new HashMap<>();
   private final Map<Integer, Long> highestSurvivingHeightByEpoch = new HashMap<>();
   private long lastReplacementMicros;
 
   ReceiptCheck(
-      CheckInput input,
       GatewayLog log,
       ChainExport chain,
       EpochHistory history,
@@ -36,11 +33,9 @@ final class ReceiptCheck {
       Verdicts verdicts) {
     this.history = history;
     this.bounds = bounds;
-    this.input = input;
     this.transfers = log.getTransfers();
     this.chain = chain;
     this.verdicts = verdicts;
-    isBeyondFaultBound = input.getMaliciousReplicas().size() > input.getFaultBound();
     log.getReversals().forEach(this::checkReversal);
   }
 
@@ -117,9 +112,9 @@ final class ReceiptCheck {
   private void checkDisplacedReceipt(TransferTable.Row transfer, GatewayRecord.Saved saved) {
     verdicts.checkCase(
         Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
-        isBeyondFaultBound
-            && (!saved.block().isFinal() || bounds.isBeyondFinalityBound(saved.block().epoch()))
-            && saved.block().epoch() < chain.epochRecords().size(),
+        saved.block().isFinal()
+            ? bounds.isBeyondFinalityBound(saved.block().epoch())
+            : bounds.mayDisplaceSavedBlock(saved.block().epoch()),
         () -> "the history lacks the block of a receipt: " + describeChange(transfer, saved));
     Disposition disposition = findDisposition(transfer, saved);
     if (bounds.mayMissBranch(saved.block().epoch())) {
@@ -160,17 +155,11 @@ final class ReceiptCheck {
   }
 
   private void checkReversal(GatewayRecord.Reversed reversed) {
-    boolean isProven =
-        reversed.culprits().size() > input.getFaultBound()
-            && input.getMaliciousReplicas().containsAll(reversed.culprits());
+    boolean isProven = bounds.provesFork(reversed.culprits());
     verdicts.checkUnconditionalCase(
         Promise.REVERSAL_HAS_PROOF,
         isProven,
-        () ->
-            reversed
-                + " must name more than "
-                + input.getFaultBound()
-                + " replicas, all of them malicious");
+        () -> reversed + " must name more than f seats of one epoch, all of them malicious");
     TransferTable.Row transfer = transfers.findTransfer(reversed.gateway(), reversed.sequence());
     if (isProven && transfer != null) {
       transfer.setFlag(TransferTable.Flag.HAS_REVERSAL_PROOF);

@@ -21,6 +21,11 @@ public record LoadSupervisor(Scenario scenario, LoadGenerator load, RunObserver 
       return List.of();
     }
 
+    /** Takes the steps that a replica's status asks for. Returns when the last one ended, or 0. */
+    default long playOperatorSteps() throws IOException, InterruptedException, ExecutionException {
+      return 0;
+    }
+
     /**
      * Returns whether the events are over and the replicas have converged; throws if an event
      * failed.
@@ -53,6 +58,10 @@ public record LoadSupervisor(Scenario scenario, LoadGenerator load, RunObserver 
               load.findCommonError()));
       previousMicros = nowMicros;
       previousSavedCount = counts.savedCount();
+      deadlineMicros =
+          Math.max(
+              deadlineMicros,
+              cluster.playOperatorSteps() + Math.round(scenario.drainSeconds() * 1e6));
       boolean isDrained = load.isDrained();
       isDone = cluster.isSettled() && isDrained;
     }

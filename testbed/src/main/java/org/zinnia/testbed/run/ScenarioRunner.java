@@ -28,6 +28,7 @@ import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.report.ReportWriter;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.EventPlayer;
 import org.zinnia.testbed.scenario.Scenario;
 
@@ -41,10 +42,12 @@ public final class ScenarioRunner {
 
   private static final long START_DELAY_MICROS = 1_000_000;
 
-  private final Scenario scenario;
   private final ClusterDirectory cluster;
   private final Options options;
   private final RunObserver observer;
+
+  /** It includes the steps that {@link LostBranchOperator} has added so far. */
+  private Scenario scenario;
 
   /**
    * {@code loadThreadCount} 0 derives the count from the rate. {@code nodeOptions} are keys of
@@ -138,7 +141,7 @@ public final class ScenarioRunner {
                 replicas.applyEvent(event);
               })) {
         new LoadSupervisor(scenario, load, observer)
-            .runLoad(startMicros, new LocalView(replicas, player, load));
+            .runLoad(startMicros, new LocalView(replicas, player, load, startMicros));
       }
     }
   }
@@ -199,12 +202,15 @@ public final class ScenarioRunner {
     }
   }
 
-  private static final class LocalView implements LoadSupervisor.ClusterView {
+  private final class LocalView implements LoadSupervisor.ClusterView {
     private final ReplicaGroup replicas;
     private final EventPlayer player;
     private final LoadGenerator load;
+    private final long startMicros;
+    private long lastStepMicros;
 
-    LocalView(ReplicaGroup replicas, EventPlayer player, LoadGenerator load) {
+    LocalView(ReplicaGroup replicas, EventPlayer player, LoadGenerator load, long startMicros) {
+      this.startMicros = startMicros;
       this.replicas = replicas;
       this.player = player;
       this.load = load;
@@ -213,6 +219,24 @@ public final class ScenarioRunner {
     @Override
     public List<StatusSample> readStatuses() throws IOException {
       return replicas.readStatuses(replicas.getRunningHonestReplicas());
+    }
+
+    @Override
+    public long playOperatorSteps() throws IOException, InterruptedException, ExecutionException {
+      if (lastStepMicros == 0 && player.isFinished()) {
+        for (Event event :
+            new LostBranchOperator(cluster, replicas, scenario.getReplicasWithLostDisk())
+                .readAdvisedEvents()) {
+          double atSeconds =
+              (double) (WallClock.getMicros() - startMicros) / 1e6
+                  - scenario.load().warmupSeconds();
+          scenario = scenario.appendEvents(List.of(new Scenario.TimedEvent(atSeconds, event)));
+          observer.onEvent(event);
+          replicas.applyEvent(event);
+          lastStepMicros = WallClock.getMicros();
+        }
+      }
+      return lastStepMicros;
     }
 
     @Override

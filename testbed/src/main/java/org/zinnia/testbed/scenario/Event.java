@@ -22,7 +22,11 @@ public sealed interface Event {
 
   /** {@code replicas} is null for the replica that leads the view when the event is played. */
   record ProcessFault(ProcessAction action, @Nullable BankSet replicas, boolean keepsSignerState)
-      implements Event {}
+      implements Event {
+    public boolean losesDisk() {
+      return action == ProcessAction.WIPE || action == ProcessAction.RESTORE_DISK;
+    }
+  }
 
   /** If {@code isOneWay}, only what a side sends to a later side is lost. */
   record Partition(List<BankSet> sides, boolean isOneWay) implements Event {}

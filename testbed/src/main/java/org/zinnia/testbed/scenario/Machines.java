@@ -16,9 +16,12 @@ public record Machines(ClusterShape shape, BankSet started) {
   }
 
   public Machines applyEvent(Event event) {
-    return event instanceof Event.ChangeSeats change
-        ? new Machines(shape, started.union(getNext(change.replicas())))
-        : this;
+    return event instanceof Event.ChangeSeats change ? addMachines(change.replicas()) : this;
+  }
+
+  /** Gives each of {@code banks} its next machine. */
+  public Machines addMachines(BankSet banks) {
+    return new Machines(shape, started.union(getNext(banks)));
   }
 
   /** Returns the machines of {@code bank}, the oldest first. */

@@ -72,17 +72,24 @@ public record Scenario(
   public BankSet getReplicasWithLostDisk() {
     BankSet replicas = BankSet.EMPTY;
     for (TimedEvent timed : events) {
-      if (timed.event() instanceof Event.ProcessFault fault
-          && (fault.action() == Event.ProcessAction.WIPE
-              || fault.action() == Event.ProcessAction.RESTORE_DISK)) {
+      if (timed.event() instanceof Event.ProcessFault fault && fault.losesDisk()) {
         replicas =
             replicas.union(fault.replicas() == null ? shape.getAllBanks() : fault.replicas());
-      } else if (timed.event() instanceof Event.ChangeSeats change
-          && change.action() == Event.SeatAction.REPLACE) {
-        replicas = replicas.union(change.replicas());
       }
     }
     return replicas;
+  }
+
+  /** {@code laterEvents} follow all events of this scenario. */
+  public Scenario appendEvents(List<TimedEvent> laterEvents) {
+    return new Scenario(
+        shape,
+        wan,
+        timingScale,
+        load,
+        drainSeconds,
+        isAudited,
+        Stream.concat(events.stream(), laterEvents.stream()).toList());
   }
 
   /** Returns the machines after the last event. */

@@ -26,6 +26,7 @@ import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.report.JsonReport;
 import org.zinnia.testbed.run.ProgressPrinter;
 import org.zinnia.testbed.run.ScenarioRunner;
+import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.scenario.ScenarioParser;
 
 /** Runs one real fork, then plants one fault at a time in its records. */
@@ -61,6 +62,30 @@ class PromiseCheckerTest {
   @BeforeEach
   void copyRecords(@TempDir Path directory) throws IOException {
     editor = RecordEditor.copyRecords(run.input().records(), directory);
+  }
+
+  /** The same records, for a scenario whose fork comes only after the first epoch has closed. */
+  @Test
+  void findsADisplacedReceiptInAnEpochBeforeTheFaults() throws IOException {
+    Scenario scenario = run.input().scenario();
+    Scenario late =
+        new Scenario(
+            scenario.shape(),
+            scenario.wan(),
+            scenario.timingScale(),
+            scenario.load(),
+            scenario.drainSeconds(),
+            scenario.isAudited(),
+            scenario.events().stream()
+                .map(timed -> new Scenario.TimedEvent(timed.atSeconds() + 1_000, timed.event()))
+                .toList());
+
+    var result =
+        PromiseChecker.checkRun(
+            new CheckInput(late.shape(), run.input().genesisHistory(), late, editor.records()));
+
+    assertThat(result.verdicts().getViolations())
+        .anyMatch(violation -> violation.message().contains("the history lacks the block"));
   }
 
   @Test
@@ -275,7 +300,7 @@ class PromiseCheckerTest {
                 ? new GatewayRecord.Reversed(
                     reversed.timeMicros(), reversed.gateway(), reversed.sequence(), BankSet.of(1))
                 : record);
-    assertViolation(Promise.REVERSAL_HAS_PROOF, "must name more than 1 replicas");
+    assertViolation(Promise.REVERSAL_HAS_PROOF, "must name more than f seats");
   }
 
   @Test
