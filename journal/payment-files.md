@@ -12,9 +12,18 @@ retried one can pay twice. The log's transfer has no currency, BIC or text ident
 - **`RJCT` needs a final receipt.** A saved rejection is not enough. In the fork that produced
   `verifier-ts/test/fork/reversal.json`, one branch rejected a transfer and the surviving one applied it.
 - **Idempotency key.** A hash of the file would pay twice after any edit. `InstrId` alone is often a
-  counter, so a later payment would be reported as settled without being made. Cover payments reuse a
-  UETR. The key covers the message type and the four identifiers, and `MsgId` if neither `TxId` nor
+  counter, so a later payment would be reported as settled without being made. The key covers the message type and the four identifiers, and `MsgId` if neither `TxId` nor
   `UETR` is present.
+- **Only `CLRG` settles.** The first version paid every pacs.008. With the cover method, the payer sends a pacs.008 with `COVE` to the
+  creditor's bank and a pacs.009 that moves the money, and a bank that submitted both paid twice: their keys differ by the message type. Treating the pacs.008
+  as a duplicate by its UETR would depend on which file came first, and could debit the customer's account instead of the settlement account.
+  `INDA` and `INGA` settle on the agents' own books, so paying them in the log is a second payment too. Skipping such a message would
+  look like success, so the whole file is refused.
+- **A UETR is sent once.** A sender that repeats a transaction often gives it a new `InstrId` or `TxId`, which made a new key and a second payment.
+  Using the UETR alone as the key would report a changed transaction with the first one's outcome, or refuse the whole file for one row. So that
+  transaction alone gets `AM05`. This also holds after a rejection: otherwise the second run of a file would pay the row that its first run
+  refused. The cost is that a retry needs a new UETR. The rule at first read the journal as it was, so during an outage a standby
+  accepted UETRs that the other host had paid. Such a row now stays `PDNG` and unsent until the journal is complete.
 - **Prowide, one transaction at a time.** Its classes differ by version, and JAXB skips unknown
   elements, keeps the last of two equal ones and reads `1E3` as an amount. So JAXB runs strictly over a
   StAX reader that refuses a DOCTYPE, and that reader keeps the text of the fields. Prowide also writes

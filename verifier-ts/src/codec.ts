@@ -67,6 +67,21 @@ export function defineFixedBytes(byteCount: number): Codec<Hex> {
   };
 }
 
+export function defineSizedBytes(maxByteCount: number): Codec<Hex> {
+  return {
+    parse(json, path) {
+      const hex = matchString(json, path, /^[0-9a-f]*$/, "lowercase hexadecimal digits");
+      checkRule(
+        hex.length % 2 === 0 && hex.length <= 2 * maxByteCount,
+        `${path} must be at most ${maxByteCount} whole bytes`,
+      );
+      return hex;
+    },
+    encode: (value) => encodeInteger(value.length / 2, 4) + value,
+    read: (reader) => reader.readHex(Number(reader.readUnsigned(4))),
+  };
+}
+
 function encodeUtf8(text: string): Hex {
   return formatHex(new TextEncoder().encode(text));
 }

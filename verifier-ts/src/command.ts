@@ -7,7 +7,8 @@ import { createInvalidVerdict, createVerdict } from "./verdict.js";
 
 const USAGE = `Usage: zinnia-verify FILE --genesis FILE [--json]
 
-Verifies a receipt, evidence or a reversal proof offline, trusting only the genesis file or trust anchor.
+Verifies a receipt, evidence, a reversal proof or a proof of an unused number offline,
+trusting only the genesis file or trust anchor.
 Exit code: 0 valid, 1 invalid, 2 usage error, unreadable file or another type of document.
 
 Example: zinnia-verify receipt.json --genesis genesis.json`;

@@ -7,6 +7,7 @@ import { listCulprits, type VerifiedProof, verifyProofs } from "./proofs.js";
 import { type VerifiedReceipt, verifyReceipt } from "./receipts.js";
 import { type VerifiedReversal, verifyReversal } from "./reversals.js";
 import { type Culprit, DOCUMENTS, EPOCH_RECORD, RECEIPT } from "./structures.js";
+import { type VerifiedUnusedSequence, verifyUnusedSequence } from "./unused-sequences.js";
 
 export interface Attribution {
   readonly culprits: readonly Culprit[];
@@ -18,9 +19,10 @@ export type VerifiedDocument = { readonly newestEpoch: number } & (
   | ({ type: "receipt" } & VerifiedReceipt)
   | ({ type: "evidence"; proofs: readonly VerifiedProof[] } & Attribution)
   | ({ type: "reversal" } & VerifiedReversal & Attribution)
+  | ({ type: "unused_sequence" } & VerifiedUnusedSequence)
 );
 
-const DOCUMENT_TYPE = defineEnumeration(["receipt", "evidence", "reversal"]);
+const DOCUMENT_TYPE = defineEnumeration(["receipt", "evidence", "reversal", "unused_sequence"]);
 const UNSUPPORTED_TYPES: unknown[] = ["genesis", "trust_anchor", "member", "seat", "proposal"];
 const BUNDLE_HEADER = "zinnia-incident-bundle ";
 
@@ -69,7 +71,7 @@ export function formatReceiptDocument(
 }
 
 /**
- * Verifies a receipt, evidence or reversal document against the result of `verifyGenesis`. Throws
+ * Verifies a document of a type in `DOCUMENTS` against the result of `verifyGenesis`. Throws
  * `InvalidDocumentError` with the first violated rule.
  */
 export async function verifyDocument(
@@ -92,6 +94,8 @@ export async function verifyDocument(
   switch (document.type) {
     case "receipt":
       return { type: "receipt", newestEpoch, ...(await verifyReceipt(chain, document.receipt)) };
+    case "unused_sequence":
+      return { type: document.type, newestEpoch, ...(await verifyUnusedSequence(chain, document)) };
     case "evidence": {
       const proofs = await verifyProofs(chain, document.proofs);
       checkCulprits(ownChain, document.culprits, proofs);

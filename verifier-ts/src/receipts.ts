@@ -19,13 +19,16 @@ import {
   STATEMENT,
 } from "./structures.js";
 
-export interface VerifiedReceipt {
-  readonly receipt: Receipt;
+export interface VerifiedBlock {
   readonly epoch: number;
   readonly seatCount: number;
   readonly finality: "SAVED" | "FINAL" | "CERTIFIED_IN_CLOSED_EPOCH";
   /** The signers whose keys the trusted file does not tie to them. */
   readonly unconfirmedSigners: readonly number[];
+}
+
+export interface VerifiedReceipt extends VerifiedBlock {
+  readonly receipt: Receipt;
 }
 
 /** Checks the hashes only. The caller checks the certificate's signatures. */
@@ -78,7 +81,7 @@ export async function verifyCertificateSignatures(
 async function determineFinality(
   chain: Chain,
   { header, certificate: { statement }, winner_path }: BlockProof,
-): Promise<VerifiedReceipt["finality"]> {
+): Promise<VerifiedBlock["finality"]> {
   const winner = chain.winners[statement.epoch];
   if (winner === undefined) {
     checkRule(
@@ -104,9 +107,7 @@ export function encodeResult(receipt: Receipt): Hex {
 }
 
 export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<VerifiedReceipt> {
-  const { header, certificate } = receipt.block_proof;
-  const { kind, instance, epoch } = certificate.statement;
-  const committee = getCommittee(chain, epoch);
+  const { header } = receipt.block_proof;
   checkRule(
     await hasLeaf(
       { root: header.results_root, size: BigInt(header.result_count) },
@@ -115,7 +116,17 @@ export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<Ver
     ),
     "the entry and its outcome are not among the results of the block",
   );
-  await verifyBlockProof(receipt.block_proof);
+  return { receipt, ...(await verifyCommittedBlock(chain, receipt.block_proof)) };
+}
+
+export async function verifyCommittedBlock(
+  chain: Chain,
+  proof: BlockProof,
+): Promise<VerifiedBlock> {
+  const { certificate } = proof;
+  const { kind, instance, epoch } = certificate.statement;
+  const committee = getCommittee(chain, epoch);
+  await verifyBlockProof(proof);
   checkRule(
     instance === "MAIN" && (kind === "COMMIT" || kind === "CONFIRM"),
     `the certificate is a ${kind} of ${instance}; expected a COMMIT or CONFIRM of MAIN`,
@@ -135,10 +146,9 @@ export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<Ver
     )
     .map(([bank]) => bank);
   return {
-    receipt,
     epoch,
     seatCount,
-    finality: await determineFinality(chain, receipt.block_proof),
+    finality: await determineFinality(chain, proof),
     unconfirmedSigners,
   };
 }

@@ -14,6 +14,7 @@ import {
   defineEnumeration,
   defineInteger,
   defineOptional,
+  defineSizedBytes,
   defineString,
   defineStructure,
   EPOCH,
@@ -211,6 +212,18 @@ const REVERSAL_PROOF = defineStructure({
   current: defineOptional(RECEIPT),
 });
 
+export const FRAGMENT_LENGTH = 65536;
+export const REGISTRY_FRAGMENT = defineStructure({
+  bank: U8,
+  bytes: defineSizedBytes(FRAGMENT_LENGTH),
+});
+const REGISTRY_PROOF = defineStructure({
+  first_chunk_index: defineInteger(4, 0, 2 ** 31 - 1025),
+  chunk_count: defineInteger(4, 0, 2 ** 31 - 1),
+  fragments: defineArray(REGISTRY_FRAGMENT, 1024),
+  paths: defineArray(MERKLE_PATH, 1024),
+});
+
 const ADMIN_SIGNATURE = defineStructure({ bank: BANK, signature: SIGNATURE });
 const OCCUPANT = defineStructure({
   identity: REPLICA_IDENTITY,
@@ -307,6 +320,15 @@ export const DOCUMENTS = {
     reversal: REVERSAL_PROOF,
     epoch_records: defineArray(EPOCH_RECORD),
   }),
+  unused_sequence: defineStructure({
+    ...defineEnvelope("unused_sequence"),
+    gateway_id: GATEWAY,
+    sequence: I64,
+    header: BLOCK_HEADER,
+    checkpoint: CERTIFICATE,
+    registry: REGISTRY_PROOF,
+    epoch_records: defineArray(EPOCH_RECORD),
+  }),
 };
 
 export type AdminSignature = Value<typeof ADMIN_SIGNATURE>;
@@ -324,4 +346,5 @@ export type Receipt = Value<typeof RECEIPT>;
 export type ReplicaIdentity = Value<typeof REPLICA_IDENTITY>;
 export type ReversalProof = Value<typeof REVERSAL_PROOF>;
 export type Statement = Value<typeof STATEMENT>;
+export type UnusedSequence = Value<typeof DOCUMENTS.unused_sequence>;
 export type Waiver = Value<typeof WAIVER>;

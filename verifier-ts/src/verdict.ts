@@ -2,17 +2,19 @@
 
 import { verifyGenesis } from "./anchors.js";
 import type { Chain } from "./chain.js";
+import { ACCOUNT } from "./codec.js";
 import { type Attribution, type VerifiedDocument, verifyDocument } from "./documents.js";
 import { InvalidDocumentError, UnsupportedDocumentError, verifyInContext } from "./errors.js";
 import type { Operation } from "./operation.js";
 import type { VerifiedProof } from "./proofs.js";
-import type { VerifiedReceipt } from "./receipts.js";
-import type { Statement } from "./structures.js";
+import type { VerifiedBlock, VerifiedReceipt } from "./receipts.js";
+import type { Certificate, Genesis, Receipt, Statement } from "./structures.js";
+import type { VerifiedUnusedSequence } from "./unused-sequences.js";
 
 export interface Verdict {
   readonly verdict: "valid" | "invalid" | "unsupported";
   readonly headline: string;
-  /** Set if the document is valid, but does not show that its receipt is in the history. */
+  /** Set if the document is valid, but does not prove its receipt's outcome, or a non-payment. */
   readonly isUnconfirmed?: boolean;
   /** One paragraph each, without control characters. */
   readonly details: readonly string[];
@@ -30,6 +32,13 @@ const DISPOSITION_DESCRIPTIONS = {
   KEPT: "KEPT: the surviving history has the same entry with the same outcome.",
   REPLAYED: "REPLAYED: the entry executed again after the recovery, with the same outcome.",
   REVERTED: "REVERTED: the displaced outcome no longer holds.",
+};
+const STATUS_DESCRIPTIONS = {
+  UNUSABLE: "The gateway is revoked, so no transfer can ever be applied under that number.",
+  STILL_USABLE:
+    "The number can still be used, also by a transfer whose deadline has passed. This is no proof of non-payment.",
+  UNCONFIRMED:
+    "That epoch is closed, and its keys can confirm any state. Run 'zinnia transfer prove-unused' again.",
 };
 const OFFENSE_DESCRIPTIONS = {
   EQUIVOCATION: "The two votes are for conflicting blocks in one view.",
@@ -60,22 +69,66 @@ function describeTime(timestampMillis: bigint): string {
   return Number.isNaN(time.getTime()) ? "" : `, dated ${time.toISOString()}`;
 }
 
-function describeReceipt({
-  receipt,
-  epoch,
-  seatCount,
-  unconfirmedSigners,
-}: VerifiedReceipt): string {
-  const { content, outcome, block_proof } = receipt;
-  const { signers } = block_proof.certificate;
+function describeCertificate(
+  { signers }: Certificate,
+  { epoch, seatCount, unconfirmedSigners }: VerifiedBlock,
+): string {
   return (
-    `Sequence number ${content.sequence} of gateway ${content.gateway_id} is ${describeOperation(content.operation)}. ` +
-    `Its outcome is ${outcome}, in block ${block_proof.header.height}${describeTime(block_proof.header.timestamp_millis)}. ` +
     `The keys of ${signers.length} of the ${seatCount} seats of epoch ${epoch} certified it: banks ${signers.join(", ")}.` +
     (unconfirmedSigners.length > 0
       ? ` Unconfirmed: the trusted file does not tie the keys of banks ${unconfirmedSigners.join(", ")} to them.`
       : "")
   );
+}
+
+function describeReceipt(verified: VerifiedReceipt): string {
+  const { content, outcome, block_proof } = verified.receipt;
+  return (
+    `Sequence number ${content.sequence} of gateway ${content.gateway_id} is ${describeOperation(content.operation)}. ` +
+    `Its outcome is ${outcome}, in block ${block_proof.header.height}${describeTime(block_proof.header.timestamp_millis)}. ` +
+    describeCertificate(block_proof.certificate, verified)
+  );
+}
+
+function describeCurrency(
+  { content: { operation }, outcome }: Receipt,
+  genesis: Genesis,
+): string[] {
+  if (operation.kind !== "transfer") {
+    return [];
+  }
+  // An applied transfer is between accounts of one currency.
+  const accounts = [operation.debit_account];
+  if (outcome === "APPLIED") {
+    accounts.push(operation.credit_account);
+  }
+  const toNumber = (account: string) => BigInt(`0x${ACCOUNT.encode(account)}`);
+  const range = genesis.accounts.find(({ first_account_id, count }) =>
+    accounts
+      .map((account) => toNumber(account) - toNumber(first_account_id))
+      .some((offset) => offset >= 0n && offset < count),
+  );
+  return [
+    range
+      ? `The amount is ${operation.amount} minor units of ${range.currency}.`
+      : "The file does not show the currency, because the account was opened after the genesis or does not exist.",
+  ];
+}
+
+function describeUnusedSequence(verified: VerifiedUnusedSequence): Omit<Verdict, "verdict"> {
+  const { unused, status } = verified;
+  const subject =
+    status === "UNCONFIRMED" ? "Unconfirmed: the file states that sequence" : "Sequence";
+  return {
+    headline: `Valid proof of an unused sequence number: ${status}`,
+    isUnconfirmed: status !== "UNUSABLE",
+    details: [
+      `${subject} number ${unused.sequence} of gateway ${unused.gateway_id} is unused in block ${unused.header.height}${describeTime(unused.header.timestamp_millis)}.`,
+      describeCertificate(unused.checkpoint, verified),
+      STATUS_DESCRIPTIONS[status],
+    ],
+    result: { status },
+  };
 }
 
 function describeStatement({ kind, rank, block_hash, justify_rank }: Statement): string {
@@ -114,7 +167,7 @@ function describeProofs(
   ];
 }
 
-function describeDocument(document: VerifiedDocument): Omit<Verdict, "verdict"> {
+function describeDocument(document: VerifiedDocument, genesis: Genesis): Omit<Verdict, "verdict"> {
   switch (document.type) {
     case "receipt":
       return {
@@ -123,9 +176,15 @@ function describeDocument(document: VerifiedDocument): Omit<Verdict, "verdict"> 
             ? `Valid receipt, only certified in epoch ${document.epoch}`
             : `Valid receipt: ${document.receipt.outcome}, ${document.finality}`,
         isUnconfirmed: document.finality === "CERTIFIED_IN_CLOSED_EPOCH",
-        details: [describeReceipt(document), FINALITY_DESCRIPTIONS[document.finality]],
+        details: [
+          describeReceipt(document),
+          ...describeCurrency(document.receipt, genesis),
+          FINALITY_DESCRIPTIONS[document.finality],
+        ],
         result: { outcome: document.receipt.outcome, finality: document.finality },
       };
+    case "unused_sequence":
+      return describeUnusedSequence(document);
     case "evidence":
       return {
         headline: "Valid evidence of contradictory signatures",
@@ -184,7 +243,7 @@ export async function createVerdict(
   try {
     const chain = await verifyInContext("the genesis file", () => verifyGenesis(genesisBytes));
     const document = await verifyDocument(chain, documentBytes);
-    const description = describeDocument(document);
+    const description = describeDocument(document, chain.genesis);
     const details = [
       ...description.details,
       describeTrust(chain, document),
@@ -203,7 +262,7 @@ export function createInvalidVerdict(error: unknown): Verdict {
       verdict: "unsupported",
       headline: `No verdict: this is ${error.message}`,
       details: [
-        "This verifier reads receipts, evidence and reversal proofs. Check this file with 'zinnia verify'.",
+        "This verifier reads receipts, evidence, reversal proofs and proofs of an unused number. Check this file with 'zinnia verify'.",
       ],
     };
   }

@@ -19,6 +19,14 @@ function listClaims(document: VerifiedDocument): object {
       culprits: { confirmed: [], unconfirmed: [] },
     };
   }
+  if (document.type === "unused_sequence") {
+    return {
+      finality: null,
+      disposition: null,
+      culprits: { confirmed: [], unconfirmed: [] },
+      sequence_status: document.status,
+    };
+  }
   const isReversal = document.type === "reversal";
   return {
     finality: isReversal ? (document.current?.finality ?? null) : null,
@@ -43,7 +51,16 @@ test("both verifiers make the same claims about forged documents", async (contex
     results.push(JSON.stringify(claims));
   }
   assert.equal(results.length, 2 * COUNT_PER_CLASS);
-  for (const claim of ['"FINAL"', '"SAVED"', "CLOSED_EPOCH", "REVERTED", '"unconfirmed":[{']) {
+  for (const claim of [
+    '"FINAL"',
+    '"SAVED"',
+    "CLOSED_EPOCH",
+    "REVERTED",
+    "UNUSABLE",
+    "STILL_USABLE",
+    "UNCONFIRMED",
+    '"unconfirmed":[{',
+  ]) {
     assert.ok(
       results.some((result) => result.includes(claim)),
       claim,

@@ -6,7 +6,7 @@ const ENUMERATIONS = [
   ["PREPARE", "COMMIT", "TIMEOUT", "ATTEST", "CONFIRM", "REPORT"],
   ["MAIN", "EPOCH_CHANGE"],
   ["APPLIED", "CANCELLED", "REJECTED_INSUFFICIENT_FUNDS", "SKIPPED_DEFERRED"],
-  ["receipt", "evidence", "reversal"],
+  ["receipt", "evidence", "reversal", "unused_sequence"],
 ];
 
 /** Many documents share an epoch record, which is verified independently of the rest. */

@@ -52,3 +52,11 @@ test("rejects a trust anchor with a changed address or an invalid approval", asy
     assert.match(details.join(), /addresses differs|admin signature of bank 0/);
   }
 });
+
+test("a receipt's verdict has its currency and its time", async () => {
+  const { details } = await createVerdict(
+    readVector("genesis.json"),
+    readVector("valid/receipt-final.json"),
+  );
+  assert.match(details.join("\n"), /dated \d{4}-.*The amount is \d+ minor units of [A-Z]{3}\./s);
+});

@@ -151,6 +151,22 @@ class BusinessDayTest {
   }
 
   @Test
+  void takesTheCurrencyOfAReceiptFromTheOpeningOfItsAccount() {
+    banks.runJson(
+        0,
+        "account create 2:7 --currency EUR --admin-key @bank2/admin.key" + TestConsortium.GENESIS);
+    banks.runJson(0, "transfer get 0 --sender 2:0 --receipt @opening.json" + formatCaller(2));
+    submitTransfer(2, "--from 2:1 --to 2:7 --amount 125 --receipt @credit.json");
+
+    assertThat(
+            banks
+                .runJson(0, "verify @credit.json @opening.json" + TestConsortium.GENESIS)
+                .get("findings")
+                .toString())
+        .contains("125 minor units of EUR (1.25 EUR), as", "opening.json shows");
+  }
+
+  @Test
   void findsATransferForItsPayerAndPayeeOnly() {
     String find = "transfer find " + REFERENCE;
 

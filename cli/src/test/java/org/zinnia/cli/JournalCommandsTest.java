@@ -82,6 +82,9 @@ class JournalCommandsTest {
     banks.runJson(0, SUBMIT_ONE + "paid");
     leaveFilePending();
     banks.runJson(3, "transfer get 1" + asAdmin);
+    banks.runJson(0, "transfer prove-unused 1 --output @early.json" + CALLER);
+    assertThat(banks.runJson(0, "verify @early.json" + GENESIS).get("status").asString())
+        .isEqualTo("STILL_USABLE");
     banks.runJson(0, "gateway revoke 0:1" + ADMIN);
 
     for (String command :
@@ -89,6 +92,7 @@ class JournalCommandsTest {
             SUBMIT_ONE + "paid",
             SUBMIT_FILE,
             "transfer get 0" + CALLER,
+            "transfer prove-unused 1 --output @unused.json" + CALLER,
             "transfer cancel 1" + CALLER)) {
       banks.assertError(3, command, "--sender");
     }
@@ -101,6 +105,12 @@ class JournalCommandsTest {
         () -> CommandRun.execute(directory, "transfer get 1" + asAdmin).exitCode() == 1);
     assertThat(banks.runJson(1, "transfer get 3" + asAdmin).get("reason").asString())
         .isEqualTo("GATEWAY_REVOKED");
+    String prove = "transfer prove-unused --output @unused.json" + asAdmin;
+    banks.assertError(1, prove + " 0", "is used, with the outcome APPLIED");
+    assertThat(banks.runJson(0, prove + " 3").get("status").asString()).isEqualTo("UNUSABLE");
+    assertThat(CommandRun.execute(directory, "verify @unused.json" + GENESIS).output())
+        .startsWith("VALID unused_sequence: UNUSABLE")
+        .contains("Sequence number 3 of gateway 0:1 is unused");
     banks.assertError(1, "gateway revoke 0:7" + ADMIN, "no replica knows gateway 0:7");
   }
 

@@ -93,6 +93,33 @@ class VerifyCommandTest {
   }
 
   @Test
+  void comparesAProofOfAnUnusedNumberWithItsReceipt() throws IOException {
+    var reversal =
+        Documents.read(
+            VECTORS.resolve("valid/closed-current-with-winner-path.json"), ReversalDocument.class);
+    Receipt later = reversal.reversal().displacedReceipt();
+    Documents.write(
+        directory.resolve("vectors/later.json"),
+        new ReceiptDocument(reversal.chainId(), later, List.of()));
+    String unused = Files.readString(VECTORS.resolve("valid/unused-active-gateway.json"));
+    for (long sequence : List.of(2L, later.content().sequence())) {
+      Files.writeString(
+          directory.resolve("vectors/unused" + (sequence == 2 ? "-earlier" : "-later") + ".json"),
+          unused.replace("\"sequence\": \"5\"", "\"sequence\": \"" + sequence + '"'));
+    }
+
+    assertThat(verifyCase(0, "unused-later", "later").get("findings").toString())
+        .contains("was used after its checkpoint");
+    assertThat(verifyCase(1, "valid/receipt-final", "unused-earlier").get("findings").toString())
+        .contains("excludes the entry");
+    assertThat(
+            verifyCase(0, "valid/unused-revoked-gateway", "valid/reversal-kept")
+                .at("/files/0/status")
+                .asString())
+        .isEqualTo("UNCONFIRMED");
+  }
+
+  @Test
   void reportsReceiptsThatDisagree() throws IOException {
     for (String name : List.of("displaced", "surviving")) {
       var reversal =

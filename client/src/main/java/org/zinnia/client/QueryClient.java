@@ -51,10 +51,11 @@ public final class QueryClient {
   public record ProvenAccount(AccountProof proof, Certificate checkpoint, boolean isStale) {}
 
   /**
-   * The proof that an entry has not executed and never can: at {@code checkpoint}, which is of the
-   * newest epoch, its gateway is revoked and its number unused.
+   * The proof that a sequence number is unused at {@code checkpoint}, which is of the newest epoch.
+   *
+   * @param isPermanent whether the gateway is revoked, so that the number can never be used
    */
-  public record UnusedProof(RegistryProof registry, Certificate checkpoint) {}
+  public record UnusedProof(RegistryProof registry, Certificate checkpoint, boolean isPermanent) {}
 
   /** Exactly one component is set: the receipt with a newer block proof, or its reversal proof. */
   public record ReceiptStatus(@Nullable Receipt inHistory, @Nullable ReversalProof reversal) {}
@@ -187,33 +188,16 @@ public final class QueryClient {
    * caller's bank is unused. The payment may then be made again.
    */
   public @Nullable UnusedProof proveUnused(int gatewayId, long sequence) {
-    refreshEpochs();
-    Wire.GetGatewayRequest request =
-        Wire.GetGatewayRequest.newBuilder()
-            .setKnownEpoch(getEpoch())
-            .setGatewayId(gatewayId)
-            .setWithProof(true)
-            .build();
-    return createFanOut(
-            GatewayServiceGrpc.getGetGatewayMethod(), request, Wire.GetGatewayResponse::getView)
-        .findAnswer(
-            response -> {
-              EpochHistory history = runtime.getHistory();
-              Certificate checkpoint =
-                  AccountReading.verifyCheckpoint(response.getCheckpoint(), history);
-              RegistryProof registry =
-                  WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read);
-              RegistryProof.Gateway gateway =
-                  registry.verifyGateway(
-                      checkpoint.statement().dataDigest(),
-                      gatewayId,
-                      history.getCommittee(0).getAdminKeys().get(Ids.getGatewayBank(gatewayId)));
-              return checkpoint.statement().epoch() == history.getEpoch()
-                      && gateway != null
-                      && gateway.excludesSequence(sequence)
-                  ? new UnusedProof(registry, checkpoint)
-                  : null;
-            });
+    return findUnusedProof(gatewayId, sequence, true);
+  }
+
+  /**
+   * Like {@link #proveUnused}, but otherwise returns a proof that the number was unused at some
+   * checkpoint. That is <b>no proof of non-payment</b>, since an entry can use it afterwards.
+   */
+  public @Nullable UnusedProof proveUnusedAtCheckpoint(int gatewayId, long sequence) {
+    UnusedProof permanent = proveUnused(gatewayId, sequence);
+    return permanent == null ? findUnusedProof(gatewayId, sequence, false) : permanent;
   }
 
   /** Returns one replica's claim about a gateway, or null if no replica knows it. */
@@ -422,6 +406,35 @@ public final class QueryClient {
         this::listFeedBanks,
         tracker,
         includeSaved);
+  }
+
+  private @Nullable UnusedProof findUnusedProof(
+      int gatewayId, long sequence, boolean requiresRevocation) {
+    refreshEpochs();
+    Wire.GetGatewayRequest request =
+        Wire.GetGatewayRequest.newBuilder()
+            .setKnownEpoch(getEpoch())
+            .setGatewayId(gatewayId)
+            .setWithProof(true)
+            .build();
+    return createFanOut(
+            GatewayServiceGrpc.getGetGatewayMethod(), request, Wire.GetGatewayResponse::getView)
+        .findAnswer(
+            response -> {
+              EpochHistory history = runtime.getHistory();
+              Certificate checkpoint =
+                  AccountReading.verifyCheckpoint(response.getCheckpoint(), history);
+              RegistryProof registry =
+                  WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read);
+              RegistryProof.Gateway gateway =
+                  registry.verifyGateway(checkpoint.statement().dataDigest(), gatewayId, history);
+              return checkpoint.statement().epoch() == history.getEpoch()
+                      && gateway != null
+                      && !gateway.hasUsedSequence(sequence)
+                      && (gateway.isRevoked() || !requiresRevocation)
+                  ? new UnusedProof(registry, checkpoint, gateway.isRevoked())
+                  : null;
+            });
   }
 
   private Wire.GetGatewayResponse readGateways(@Nullable Integer gatewayId) {

@@ -33,12 +33,15 @@ record FileVerdict(ObjectNode json, List<String> lines) {
         document instanceof ReceiptDocument stored
                 && verdict.finality() == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH
             ? ", only certified in epoch " + stored.receipt().getEpoch()
-            : "";
+            : verdict.sequenceStatus() == null ? "" : ": " + verdict.sequenceStatus();
     FileVerdict result =
         createValid(
             Documents.getTypeName(document.getClass()), qualifier, verdict.findings(), anchor);
     if (verdict.finality() != null) {
       result.json.put("finality", verdict.finality().name());
+    }
+    if (verdict.sequenceStatus() != null) {
+      result.json.put("status", verdict.sequenceStatus().name());
     }
     if (verdict.disposition() != null) {
       result.json.put("disposition", verdict.disposition().name());

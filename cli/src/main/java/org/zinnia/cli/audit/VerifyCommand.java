@@ -28,7 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "verify",
     description = {
-      "Verify a receipt, evidence, a reversal proof or an incident bundle offline, and say which key signed what.",
+      "Verify a receipt, evidence, a reversal proof, an unused sequence number or an incident bundle offline, and say which key signed what.",
       "Several files are one case: each is judged against the newest epoch record in any of them.",
       "Exit code 0: valid. 1: invalid, or the files disagree."
     },
@@ -86,6 +86,8 @@ public final class VerifyCommand extends BaseCommand {
     }
     List<String> findings = new ArrayList<>(audit.getDisagreements());
     findings.addAll(audit.describeClosedReceipts());
+    findings.addAll(audit.describeLaterUses());
+    findings.addAll(audit.describeCurrencies());
     if (!audit.listMissingIncidents().isEmpty()) {
       findings.add(
           "The case has no valid bundle for the incidents %s."

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       TransferFindCommand.class,
       TransferPendingCommand.class,
       TransferCancelCommand.class,
+      TransferProveUnusedCommand.class,
       TransferReversalsCommand.class
     },
     footer = "  zinnia transfer get 0 --genesis genesis.json --gateway 0:1 --key gateway.key")

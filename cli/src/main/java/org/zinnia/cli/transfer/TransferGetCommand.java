@@ -106,7 +106,7 @@ final class TransferGetCommand extends ResultCommand {
             .put("height", checkpoint.getHeight());
     printResult(json, FieldTable.formatFields(json));
     printProgress(
-        "At this checkpoint the gateway is revoked and the number unused, so it can never execute. It has no receipt.");
+        "At this checkpoint the gateway is revoked and the number unused, so it can never execute. It has no receipt; 'zinnia transfer prove-unused' writes the proof.");
     return ExitCodes.INVALID;
   }
 

@@ -1,16 +1,23 @@
 package org.zinnia.history.audit;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.zinnia.history.incident.IncidentSummary;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.document.Document;
+import org.zinnia.protocol.document.Findings;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.ReversalDocument;
+import org.zinnia.protocol.document.UnusedSequenceDocument;
+import org.zinnia.protocol.document.UnusedSequenceDocument.Status;
 import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
@@ -25,7 +32,17 @@ public final class CaseAudit {
 
   private record NamedSummary(String name, IncidentSummary summary) {}
 
+  private record UnusedSequence(String name, UnusedSequenceDocument document, Status status) {
+    /** Returns whether the proof and {@code receipt} cannot be of one history. */
+    boolean contradicts(Receipt receipt) {
+      return receipt.blockProof().header().height() <= document.header().height()
+          || (status == Status.UNUSABLE && receipt.outcome() == Outcome.APPLIED);
+    }
+  }
+
   private final EpochHistory history;
+  private final List<UnusedSequence> unusedSequences = new ArrayList<>();
+  private final List<NamedReceipt> finalReceipts = new ArrayList<>();
   private final Map<Sequence, NamedReceipt> currentReceipts = new HashMap<>();
   private final List<NamedReceipt> closedReceipts = new ArrayList<>();
   private final Map<BlockHeader, String> reversalNames = new HashMap<>();
@@ -44,6 +61,10 @@ public final class CaseAudit {
       if (reversal.current() != null) {
         addReceipt(new NamedReceipt(name, reversal.current()), verdict);
       }
+    } else if (document instanceof UnusedSequenceDocument unused
+        && verdict.sequenceStatus() instanceof Status status
+        && status != Status.UNCONFIRMED) {
+      unusedSequences.add(new UnusedSequence(name, unused, status));
     }
   }
 
@@ -58,7 +79,40 @@ public final class CaseAudit {
   }
 
   public List<String> getDisagreements() {
-    return disagreements;
+    return Stream.concat(disagreements.stream(), describeUses(true).stream()).toList();
+  }
+
+  /** Names each number that was used after the checkpoint at which it is shown to be unused. */
+  public List<String> describeLaterUses() {
+    return describeUses(false);
+  }
+
+  /** A receipt lacks the currency of an account, unless that is in the genesis. */
+  public List<String> describeCurrencies() {
+    Map<Long, NamedReceipt> openings = new HashMap<>();
+    for (NamedReceipt named : finalReceipts) {
+      if (named.receipt.content().operation() instanceof Operation.OpenAccount opening
+          && named.receipt.outcome() == Outcome.APPLIED) {
+        openings.put(opening.accountId(), named);
+      }
+    }
+    List<String> findings = new ArrayList<>();
+    for (NamedReceipt named : finalReceipts) {
+      if (named.receipt.content().operation() instanceof Operation.Transfer transfer
+          && named.receipt.outcome() == Outcome.APPLIED
+          && openings.getOrDefault(transfer.debitAccount(), openings.get(transfer.creditAccount()))
+              instanceof NamedReceipt source
+          && source.receipt.content().operation() instanceof Operation.OpenAccount opening) {
+        findings.add(
+            "The amount in %s is %s, as %s shows."
+                .formatted(
+                    named.name,
+                    Findings.describeAmount(
+                        BigInteger.valueOf(transfer.amount()), opening.currency()),
+                    source.name));
+      }
+    }
+    return findings;
   }
 
   /** Returns the epoch changes that displaced a block or proved a key, and have no bundle here. */
@@ -95,10 +149,30 @@ public final class CaseAudit {
     return findings;
   }
 
+  private List<String> describeUses(boolean areContradictory) {
+    List<String> findings = new ArrayList<>();
+    for (UnusedSequence unused : unusedSequences) {
+      NamedReceipt use =
+          currentReceipts.get(
+              new Sequence(unused.document.gatewayId(), unused.document.sequence()));
+      if (use != null && unused.contradicts(use.receipt) == areContradictory) {
+        findings.add(
+            (areContradictory
+                    ? "%s excludes the entry in %s, which shows a fork. Present the receipt with 'zinnia evidence submit'."
+                    : "The number in %s was used after its checkpoint, as %s shows.")
+                .formatted(unused.name, use.name));
+      }
+    }
+    return findings;
+  }
+
   private void addReceipt(NamedReceipt added, Verdict verdict) {
     if (verdict.finality() == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH) {
       closedReceipts.add(added);
       return;
+    }
+    if (verdict.finality() == BlockVerdict.FINAL) {
+      finalReceipts.add(added);
     }
     Sequence sequence = getSequence(added.receipt);
     NamedReceipt other = currentReceipts.putIfAbsent(sequence, added);

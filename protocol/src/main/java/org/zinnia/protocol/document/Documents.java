@@ -42,6 +42,7 @@ public final class Documents {
           ReceiptDocument.class,
           EvidenceDocument.class,
           ReversalDocument.class,
+          UnusedSequenceDocument.class,
           MemberDocument.class,
           SeatDocument.class,
           ProposalDocument.class);

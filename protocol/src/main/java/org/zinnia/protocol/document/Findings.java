@@ -112,12 +112,17 @@ public final class Findings {
   }
 
   static String describeCertificate(Receipt receipt, EpochHistory history, EpochHistory anchor) {
-    Certificate certificate = receipt.blockProof().certificate();
+    return describeCertificate(receipt.blockProof().certificate(), history, anchor);
+  }
+
+  static String describeCertificate(
+      Certificate certificate, EpochHistory history, EpochHistory anchor) {
+    int epoch = certificate.statement().epoch();
     return "%d of the %d replicas of epoch %d certified it: banks %s.%s"
         .formatted(
             certificate.signers().size(),
-            history.getCommittee(receipt.getEpoch()).getSize(),
-            receipt.getEpoch(),
+            history.getCommittee(epoch).getSize(),
+            epoch,
             certificate.signers(),
             describeUnconfirmedSigners(certificate, history, anchor));
   }

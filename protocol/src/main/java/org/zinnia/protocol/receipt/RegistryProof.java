@@ -6,8 +6,10 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 
@@ -65,9 +67,11 @@ public record RegistryProof(
 
     /** Returns whether no entry has executed under {@code sequence}, and none ever can. */
     public boolean excludesSequence(long sequence) {
-      return isRevoked
-          && usedSequences.stream()
-              .noneMatch(used -> used.start <= sequence && sequence < used.end);
+      return isRevoked && !hasUsedSequence(sequence);
+    }
+
+    public boolean hasUsedSequence(long sequence) {
+      return usedSequences.stream().anyMatch(used -> used.start <= sequence && sequence < used.end);
     }
   }
 
@@ -89,6 +93,14 @@ public record RegistryProof(
         .writeInt(chunkCount)
         .writeList(fragments)
         .writeList(paths, (output, path) -> output.writeList(path));
+  }
+
+  /** Like the other overload, with the first admin key that {@code history} has for the bank. */
+  public @Nullable Gateway verifyGateway(Digest stateRoot, int gatewayId, EpochHistory history) {
+    List<Member> members = history.getGenesis().members();
+    int bank = Ids.getGatewayBank(gatewayId);
+    InvalidDataException.require(bank < members.size(), "bank %d is not a member", bank);
+    return verifyGateway(stateRoot, gatewayId, members.get(bank).adminKey());
   }
 
   /**

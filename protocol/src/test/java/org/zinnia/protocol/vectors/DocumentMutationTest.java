@@ -51,6 +51,8 @@ class DocumentMutationTest {
     String pointer = pointers.get(random.nextInt(pointers.size()));
     String value = VALUES.get(random.nextInt(VALUES.size()));
     Assume.that(!vector.json().at(pointer).toString().equals(value));
+    // The same registry shows that another number is unused.
+    Assume.that(!(pointer.equals("/sequence") && value.equals("\"9223372036854775807\"")));
     byte[] content =
         Documents.formatJson(vector.replaceValue(vector.name(), pointer, value, "").json())
             .getBytes(StandardCharsets.UTF_8);

@@ -32,11 +32,13 @@ import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.ReversalDocument;
 import org.zinnia.protocol.document.SeatDocument;
 import org.zinnia.protocol.document.TrustAnchorDocument;
+import org.zinnia.protocol.document.UnusedSequenceDocument;
 import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.fixture.ChainBlock;
 import org.zinnia.protocol.fixture.Keys;
+import org.zinnia.protocol.fixture.UnusedSequences;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 import tools.jackson.databind.node.ObjectNode;
@@ -63,7 +65,8 @@ class ForgedDocumentTest {
                     .isEmpty());
 
     assertThat(checkedClaims)
-        .contains("finality", "disposition", "displacement", "cause", "culprit");
+        .contains(
+            "finality", "disposition", "displacement", "cause", "culprit", "unused", "unusable");
   }
 
   @Test
@@ -178,6 +181,15 @@ class ForgedDocumentTest {
               .equals(reversal.displacedReceipt().getEpoch() == 0 ? List.of(0, 1, 2) : List.of()));
       if (verdict.disposition() != null) {
         claims.put("disposition", isReal(receipt));
+      }
+    }
+    if (forgery.document() instanceof UnusedSequenceDocument unused
+        && verdict.sequenceStatus() != UnusedSequenceDocument.Status.UNCONFIRMED) {
+      claims.put(
+          "unused",
+          REAL_HEADERS.contains(unused.header()) && !UnusedSequences.isUsed(unused.sequence()));
+      if (verdict.sequenceStatus() == UnusedSequenceDocument.Status.UNUSABLE) {
+        claims.put("unusable", unused.gatewayId() == UnusedSequences.REVOKED_GATEWAY);
       }
     }
     if (verdict.finality() == BlockVerdict.FINAL

@@ -20,6 +20,8 @@ import static org.zinnia.protocol.fixture.Scenario.createReversal;
 import static org.zinnia.protocol.fixture.Scenario.createSavedReceipt;
 import static org.zinnia.protocol.fixture.Scenario.createSurvivingReceipt;
 import static org.zinnia.protocol.fixture.Scenario.getLatestKey;
+import static org.zinnia.protocol.fixture.UnusedSequences.ACTIVE_GATEWAY;
+import static org.zinnia.protocol.fixture.UnusedSequences.REVOKED_GATEWAY;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -50,6 +52,7 @@ import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.fixture.ChainBlock;
 import org.zinnia.protocol.fixture.Keys;
+import org.zinnia.protocol.fixture.UnusedSequences;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 import tools.jackson.databind.JsonNode;
@@ -145,6 +148,8 @@ final class Forgeries {
         ReceiptDocument.of(createConfirmedReceipt(FIRST, SUPERMAJORITY), createHistory(0)),
         ReceiptDocument.of(createSavedReceipt(REPLAY, 0, SURVIVORS), createHistory(1)),
         ReceiptDocument.of(createSavedReceipt(EPOCH_3_BLOCK, 0, QUORUM), history),
+        UnusedSequences.createDocument(EPOCH_3_BLOCK, REVOKED_GATEWAY, 2, NEWEST_EPOCH, false),
+        UnusedSequences.createDocument(EPOCH_3_BLOCK, ACTIVE_GATEWAY, 5, NEWEST_EPOCH, false),
         EvidenceDocument.of(List.of(EQUIVOCATION, LATER_PROOF), history),
         ReversalDocument.of(createReversal(1, withPath), createHistory(1)),
         ReversalDocument.of(createReversal(0, createSurvivingReceipt(0)), createHistory(1)),
@@ -167,6 +172,7 @@ final class Forgeries {
         ReceiptDocument.of(createConfirmedReceipt(DISPLACED, SUPERMAJORITY), history),
         createReversalDocument(createConfirmedReceipt(INVENTED, SUPERMAJORITY), 1, history),
         createReversalDocument(createConfirmedReceipt(INVENTED_LATER, SURVIVORS), 1, history),
+        UnusedSequences.createDocument(WINNER, ACTIVE_GATEWAY, 3, NEWEST_EPOCH, true),
         EvidenceDocument.of(List.of(framing), forgedHistory),
         ReversalDocument.of(
             new ReversalProof(

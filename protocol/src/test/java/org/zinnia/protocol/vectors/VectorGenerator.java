@@ -18,6 +18,7 @@ import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.ReversalDocument;
 import org.zinnia.protocol.document.TrustAnchorDocument;
+import org.zinnia.protocol.document.UnusedSequenceDocument;
 import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.fixture.Consortium;
@@ -37,7 +38,8 @@ final class VectorGenerator {
             EvidenceVectors.createVectors(),
             EpochVectors.createVectors(),
             ReversalVectors.createVectors(),
-            ClosedEpochVectors.createVectors())
+            ClosedEpochVectors.createVectors(),
+            UnusedSequenceVectors.createVectors())
         .flatMap(Function.identity());
   }
 
@@ -78,6 +80,7 @@ final class VectorGenerator {
       }
       case ReversalDocument _ ->
           result.put("disposition", Objects.toString(verdict.disposition(), null));
+      case UnusedSequenceDocument _ -> result.put("status", verdict.sequenceStatus().name());
       default -> throw new IllegalArgumentException("no result for " + document.getClass());
     }
     return result;

@@ -17,6 +17,18 @@ public final class GatewayRecordReader {
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final ReplicaState[] STATES = ReplicaState.values();
 
+  private interface ReadConstructor {
+    GatewayRecord.Read createRead(
+        long timeMicros,
+        long requestMicros,
+        int replica,
+        int key,
+        long value,
+        int epoch,
+        long height,
+        boolean isStale);
+  }
+
   private final VarintInput input;
   private final List<GatewayRecord.CertifiedBlock> blocks = new ArrayList<>();
   private long timeMicros;
@@ -41,6 +53,18 @@ public final class GatewayRecordReader {
 
   private GatewayRecord.CertifiedBlock readBlock() throws IOException {
     return blocks.get(blocks.size() - 1 - input.readIndex(blocks.size()));
+  }
+
+  private GatewayRecord.Read decodeRead(ReadConstructor constructor) throws IOException {
+    return constructor.createRead(
+        timeMicros,
+        input.readNumber(),
+        input.readInt(),
+        input.readInt(),
+        input.readNumber(),
+        input.readInt(),
+        input.readNumber(),
+        input.readBoolean());
   }
 
   private GatewayRecord readRecord() throws IOException {
@@ -88,29 +112,11 @@ public final class GatewayRecordReader {
       case FEED_CURSOR ->
           new GatewayRecord.FeedCursor(
               timeMicros, input.readInt(), input.readNumber(), input.readBoolean());
-      case GATEWAY_READ ->
-          new GatewayRecord.GatewayRead(
-              timeMicros,
-              input.readNumber(),
-              input.readInt(),
-              input.readInt(),
-              input.readNumber(),
-              input.readInt(),
-              input.readNumber(),
-              input.readBoolean());
+      case GATEWAY_READ -> decodeRead(GatewayRecord.GatewayRead::new);
       case REVERSED ->
           new GatewayRecord.Reversed(
               timeMicros, input.readInt(), input.readNumber(), input.readValue(BankSet::read));
-      case BALANCE_READ ->
-          new GatewayRecord.BalanceRead(
-              timeMicros,
-              input.readNumber(),
-              input.readInt(),
-              input.readInt(),
-              input.readNumber(),
-              input.readInt(),
-              input.readNumber(),
-              input.readBoolean());
+      case BALANCE_READ -> decodeRead(GatewayRecord.BalanceRead::new);
       case FINISHED -> new GatewayRecord.Finished(timeMicros, input.readNumber(), input.readInt());
       case BLOCK -> {
         blocks.add(

@@ -1,0 +1,94 @@
+// The "Unused sequence number" section of docs/formats.md.
+
+import { ByteReader, parseHex } from "./bytes.js";
+import type { Chain } from "./chain.js";
+import {
+  BOOL,
+  COUNTER,
+  defineArray,
+  defineFixedBytes,
+  defineStructure,
+  GATEWAY,
+  I64,
+  KEY,
+} from "./codec.js";
+import { checkRule } from "./errors.js";
+import { hasLeaf } from "./hashes.js";
+import { type VerifiedBlock, verifyCommittedBlock } from "./receipts.js";
+import { FRAGMENT_LENGTH, REGISTRY_FRAGMENT, type UnusedSequence } from "./structures.js";
+
+export interface VerifiedUnusedSequence extends VerifiedBlock {
+  readonly unused: UnusedSequence;
+  readonly status: "UNUSABLE" | "STILL_USABLE" | "UNCONFIRMED";
+}
+
+/** The version and the type of a state chunk that is a part of a registry. */
+const FRAGMENT_PREFIX = "0102";
+
+/** The start of a bank's registry. What follows it has no bearing on a sequence number. */
+const REGISTRY = defineStructure({
+  admin_keys: defineArray(defineStructure({ height: COUNTER, key: KEY })),
+  approvals: defineArray(defineFixedBytes(20)),
+  gateways: defineArray(
+    defineStructure({
+      gateway_id: GATEWAY,
+      key: KEY,
+      is_revoked: BOOL,
+      height: COUNTER,
+      used: defineArray(defineStructure({ start: I64, end: I64 })),
+    }),
+  ),
+});
+
+async function verifyRegistry(chain: Chain, { gateway_id, checkpoint, registry }: UnusedSequence) {
+  const bank = Number.parseInt(gateway_id, 10);
+  const { first_chunk_index, chunk_count, fragments, paths } = registry;
+  checkRule(paths.length === fragments.length, "each fragment must have one path");
+  for (const [index, fragment] of fragments.entries()) {
+    const isInState = await hasLeaf(
+      { root: checkpoint.statement.data_digest, size: BigInt(chunk_count) },
+      {
+        data: FRAGMENT_PREFIX + REGISTRY_FRAGMENT.encode(fragment),
+        index: BigInt(first_chunk_index + index),
+      },
+      paths[index] ?? [],
+    );
+    const isShort = fragment.bytes.length < 2 * FRAGMENT_LENGTH;
+    checkRule(
+      isInState && fragment.bank === bank && isShort === (index === fragments.length - 1),
+      `fragment ${index} is not that part of the registry of bank ${bank} under the state root`,
+    );
+  }
+  const reader = new ByteReader(parseHex(fragments.map(({ bytes }) => bytes).join("")));
+  const { admin_keys, gateways } = REGISTRY.parse(REGISTRY.read(reader), "the registry");
+  const firstKey = chain.genesis.members[bank]?.admin_key;
+  checkRule(
+    firstKey !== undefined && admin_keys[0]?.key === firstKey,
+    "the registry does not start with the bank's first admin key",
+  );
+  return gateways;
+}
+
+export async function verifyUnusedSequence(
+  chain: Chain,
+  unused: UnusedSequence,
+): Promise<VerifiedUnusedSequence> {
+  const { gateway_id, sequence, header, checkpoint } = unused;
+  checkRule(sequence >= 0n, `sequence number ${sequence} is negative`);
+  checkRule(checkpoint.statement.kind === "CONFIRM", "the certificate is not a CONFIRM");
+  const block = await verifyCommittedBlock(chain, {
+    header,
+    descendant: null,
+    certificate: checkpoint,
+  });
+  const gateways = await verifyRegistry(chain, unused);
+  const gateway = gateways.find((candidate) => candidate.gateway_id === gateway_id);
+  checkRule(gateway !== undefined, `gateway ${gateway_id} is not registered`);
+  checkRule(
+    !gateway.used.some(({ start, end }) => start <= sequence && sequence < end),
+    `sequence number ${sequence} is used`,
+  );
+  const provenStatus = gateway.is_revoked ? "UNUSABLE" : "STILL_USABLE";
+  const status = block.epoch < chain.winners.length ? "UNCONFIRMED" : provenStatus;
+  return { ...block, unused, status };
+}
