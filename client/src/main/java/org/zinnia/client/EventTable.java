@@ -29,6 +29,7 @@ public final class EventTable {
             chain_id CHAR(64) NOT NULL,
             batch_count BIGINT NOT NULL,
             complete_height BIGINT NOT NULL,
+            pruned_height BIGINT NOT NULL,
             event_cursor TEXT NOT NULL)\
           """,
           """
@@ -39,9 +40,9 @@ public final class EventTable {
             debit_account BIGINT NOT NULL,
             credit_account BIGINT NOT NULL,
             amount BIGINT NOT NULL,
-            PRIMARY KEY (bank, event_id))\
+            PRIMARY KEY (event_id, bank))\
           """,
-          "CREATE INDEX zinnia_events_by_height ON zinnia_events (bank, height)");
+          "CREATE INDEX zinnia_events_by_height ON zinnia_events (height)");
 
   /** {@code batchCount} is the row's version, for optimistic locking. */
   record Position(long batchCount, long completeHeight, Wire.EventCursor cursor) {}
@@ -62,12 +63,51 @@ public final class EventTable {
   public void addFeed(Connection connection, long startHeight) throws SQLException {
     Sql.executeUpdate(
         connection,
-        "INSERT INTO zinnia_feeds VALUES (?, ?, ?, 0, ?, ?)",
+        "INSERT INTO zinnia_feeds VALUES (?, ?, ?, 0, ?, ?, ?)",
         bank,
         Sql.FORMAT_VERSION,
         chainId.toHex(),
         startHeight,
+        startHeight,
         encodeCursor(Wire.EventCursor.newBuilder().setStartHeight(startHeight).build()));
+  }
+
+  /**
+   * Deletes the rows of the events up to the checkpoint of {@code reconciliation}. No relay books
+   * or reverses such an event afterwards.
+   *
+   * @throws IllegalArgumentException if {@code reconciliation} has differences
+   */
+  public void pruneEvents(Connection connection, FeedRelay.Reconciliation reconciliation)
+      throws SQLException {
+    if (!reconciliation.differences().isEmpty()) {
+      throw new IllegalArgumentException(
+          "reconciliation has %d differences, so the books may lack an event"
+              .formatted(reconciliation.differences().size()));
+    }
+    pruneEvents(connection, reconciliation.point().getHeight());
+  }
+
+  void pruneEvents(Connection connection, long height) throws SQLException {
+    Sql.executeUpdate(
+        connection,
+        "UPDATE zinnia_feeds SET pruned_height = ? WHERE bank = ? AND pruned_height < ?",
+        height,
+        bank,
+        height);
+    Sql.executeUpdate(
+        connection, "DELETE FROM zinnia_events WHERE bank = ? AND height <= ?", bank, height);
+  }
+
+  /** The books include every event up to the result, and those have no rows. */
+  long readPrunedHeight(Connection connection) throws SQLException {
+    return Sql.queryRows(
+            connection,
+            1,
+            row -> row.getLong(1),
+            "SELECT pruned_height FROM zinnia_feeds WHERE bank = ?",
+            bank)
+        .getFirst();
   }
 
   /** Throws {@link InvalidDataException} unless the bank's row exists and is of this chain. */

@@ -182,8 +182,9 @@ public final class FeedRelay implements AutoCloseable {
         books.reverseTransfer(connection, transfer, proof);
       }
     }
+    long prunedHeight = table.readPrunedHeight(connection);
     for (Receipt receipt : batch.transfers()) {
-      if (!table.hasEvent(connection, EventId.of(receipt))) {
+      if (receipt.blockProof().header().height() > prunedHeight && !table.hasEvent(connection, EventId.of(receipt))) {
         Operation.Transfer transfer = (Operation.Transfer) receipt.content().operation();
         table.addEvent(connection, receipt, transfer);
         books.bookTransfer(connection, transfer, receipt);
@@ -199,10 +200,11 @@ public final class FeedRelay implements AutoCloseable {
     if (stored.completeHeight() < point.getHeight()) {
       return Optional.empty();
     }
-    if (point.getHeight() < stored.cursor().getStartHeight()) {
+    long prunedHeight = table.readPrunedHeight(connection);
+    if (point.getHeight() < prunedHeight) {
       throw new UnavailableException(
-          "the checkpoint at height %d precedes the feed's startHeight=%d"
-              .formatted(point.getHeight(), stored.cursor().getStartHeight()));
+          "the checkpoint at height %d precedes pruned_height=%d"
+              .formatted(point.getHeight(), prunedHeight));
     }
     SortedMap<Long, Long> differences = new TreeMap<>(books.readBalances(connection));
     table

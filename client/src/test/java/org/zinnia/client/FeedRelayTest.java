@@ -1,5 +1,7 @@
 package org.zinnia.client;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,8 +71,9 @@ class FeedRelayTest implements FeedRelay.Books {
         .isEqualTo(Map.of(Ids.createAccountId(0, 1), -9L));
   }
 
-  @Test
-  void removesTheRepeatsOfAFeedThatGoesBackForAnOmission() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void removesTheRepeatsOfAFeedThatGoesBackForAnOmission(long prunedHeight) throws Exception {
     var relay = createRelay();
     replicas.stoppedBanks.add(0);
     replicas.edits.put(
@@ -79,10 +82,17 @@ class FeedRelayTest implements FeedRelay.Books {
     pollFeed(relay, 10);
     assertThat(database.listBookings()).containsExactly("1", "3");
 
+    database.runTransaction(
+        connection -> {
+          table.pruneEvents(connection, prunedHeight);
+          return null;
+        });
     replicas.stoppedBanks.clear();
     pollFeed(relay, 100);
 
     assertThat(database.listBookings()).containsExactly("1", "3", "2");
+    assertThat(database.<Map<Long, Long>>runTransaction(next -> table.sumEventsAbove(next, 0)))
+        .containsValue(prunedHeight - 6);
   }
 
   @Test
