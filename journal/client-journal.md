@@ -31,7 +31,7 @@ Wrong guesses on the way:
    about 25,000 calls a second for 4,000 slow gateways, by calculation. After 2 s without a receipt the client now asks only its own replica, and all of them if that one reports anything new.
 4. *The median of the replicas' answers is safe.* With three of four syncing it was one liar's answer, 2^40. A claim now needs `f + 1` replicas or a receipt.
 
-Two hosts that send at the same moment can still pay one order twice, and so can two hosts on different sides of an undetected fork.
+Two hosts that send at the same moment can still pay one order twice, and so can two hosts on different sides of an undetected fork. [A shared order table](order-table.md) prevents both.
 
 ## Keys on disk
 
@@ -43,6 +43,9 @@ A merge runs on the journal's writer and is capped at 2^20 records. A lookup sea
 
 One million payments, at most 60,000 of them not final, now finish with a heap of 256 MiB. A journal of 0.1.0 with 1.2 million keys, which did not open with 384 MiB,
 converts with 128 MiB in 17 s, and a lookup then takes 18 µs. An empty journal repeats a paid file of 100,000 rows in 32 s. Each is one run on a loaded machine.
+
+A gateway that sent 5,000 keyed payments a second for ten minutes, to four replicas on its own 6-core machine, finished all 3,000,000 with `-Xmx256m`. It was never more than 66 ms behind its
+schedule and needed no full collection. 42 MiB were live at the end, and the journal took 558 MiB of disk (one run).
 
 ## Order
 

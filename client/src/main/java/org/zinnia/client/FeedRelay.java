@@ -184,7 +184,8 @@ public final class FeedRelay implements AutoCloseable {
     }
     long prunedHeight = table.readPrunedHeight(connection);
     for (Receipt receipt : batch.transfers()) {
-      if (receipt.blockProof().header().height() > prunedHeight && !table.hasEvent(connection, EventId.of(receipt))) {
+      if (receipt.blockProof().header().height() > prunedHeight
+          && !table.hasEvent(connection, EventId.of(receipt))) {
         Operation.Transfer transfer = (Operation.Transfer) receipt.content().operation();
         table.addEvent(connection, receipt, transfer);
         books.bookTransfer(connection, transfer, receipt);

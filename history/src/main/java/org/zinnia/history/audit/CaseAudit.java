@@ -32,11 +32,11 @@ public final class CaseAudit {
 
   private record NamedSummary(String name, IncidentSummary summary) {}
 
-  private record UnusedSequence(String name, UnusedSequenceDocument document, Status status) {
+  private record UnusedSequence(String name, UnusedSequenceDocument document, boolean isUnusable) {
     /** Returns whether the proof and {@code receipt} cannot be of one history. */
     boolean contradicts(Receipt receipt) {
       return receipt.blockProof().header().height() <= document.header().height()
-          || (status == Status.UNUSABLE && receipt.outcome() == Outcome.APPLIED);
+          || (isUnusable && receipt.outcome() == Outcome.APPLIED);
     }
   }
 
@@ -62,9 +62,9 @@ public final class CaseAudit {
         addReceipt(new NamedReceipt(name, reversal.current()), verdict);
       }
     } else if (document instanceof UnusedSequenceDocument unused
-        && verdict.sequenceStatus() instanceof Status status
-        && status != Status.UNCONFIRMED) {
-      unusedSequences.add(new UnusedSequence(name, unused, status));
+        && verdict.sequenceStatus() != Status.UNCONFIRMED) {
+      unusedSequences.add(
+          new UnusedSequence(name, unused, verdict.sequenceStatus() == Status.UNUSABLE));
     }
   }
 
@@ -98,10 +98,13 @@ public final class CaseAudit {
     }
     List<String> findings = new ArrayList<>();
     for (NamedReceipt named : finalReceipts) {
-      if (named.receipt.content().operation() instanceof Operation.Transfer transfer
-          && named.receipt.outcome() == Outcome.APPLIED
-          && openings.getOrDefault(transfer.debitAccount(), openings.get(transfer.creditAccount()))
-              instanceof NamedReceipt source
+      if (!(named.receipt.content().operation() instanceof Operation.Transfer transfer)
+          || named.receipt.outcome() != Outcome.APPLIED) {
+        continue;
+      }
+      NamedReceipt source =
+          openings.getOrDefault(transfer.debitAccount(), openings.get(transfer.creditAccount()));
+      if (source != null
           && source.receipt.content().operation() instanceof Operation.OpenAccount opening) {
         findings.add(
             "The amount in %s is %s, as %s shows."
