@@ -74,7 +74,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
       SubmitSession session =
           new SubmitSession(principal, new ResponseStream.Observed(observer), intake);
       observer.disableAutoRequest();
-      observer.setOnReadyHandler(session::resumeReading);
+      observer.setOnReadyHandler(session::onReady);
       observer.setOnCancelHandler(() -> intake.closeSession(session));
       session.start();
       return session;

@@ -19,13 +19,19 @@ import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.entry.Ids;
 
-/** Serves the WatchEvents streams while their callers read. The banks take turns of one batch. */
+/** Serves the WatchEvents streams while their callers read. The banks take turns. */
 public final class EventStreams implements AutoCloseable {
   /** After an exclusion, one replica can serve the feeds of several banks that all catch up. */
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
 
   private static final int MAXIMUM_STREAMS_PER_BANK = 16;
+
+  /**
+   * Turns have equal time, because a batch of reversals costs a tenth of a full one of transfers.
+   */
+  private static final long TURN_MILLIS = 20;
+
   private static final long POLL_INTERVAL_MILLIS = 50;
 
   /** While a backlog is admitted, a stream only advances enough to keep its caller. */
@@ -111,8 +117,7 @@ public final class EventStreams implements AutoCloseable {
       try {
         if (!responses.isCancelled()) {
           if (responses.isReady()) {
-            setUnreadBytes(0);
-            scheduleTurn(sendBatch());
+            scheduleTurn(sendBatches());
           } else {
             suspendSending();
           }
@@ -123,6 +128,17 @@ public final class EventStreams implements AutoCloseable {
       }
       setUnreadBytes(0);
       streamCounts.decrementAndGet(principal.getBank());
+    }
+
+    /** Requires a ready stream. Returns whether the last batch advanced the cursor. */
+    private boolean sendBatches() {
+      long endMillis = getNowMillis() + (backlog.isDeferringReads() ? 0 : TURN_MILLIS);
+      boolean hasAdvanced;
+      do {
+        setUnreadBytes(0);
+        hasAdvanced = sendBatch();
+      } while (hasAdvanced && getNowMillis() < endMillis && responses.isReady());
+      return hasAdvanced;
     }
 
     private void scheduleTurn(boolean hasAdvanced) {

@@ -99,7 +99,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     sessions = new SessionTable(views);
     finalProofs = new FinalProofSender(sessions);
     responder = new Responder(host, pending, sessions, finalProofs);
-    lookup = new ReceiptLookup(host, chain, responder, backlog, lookupThread, this::executeTask);
+    lookup =
+        new ReceiptLookup(host, chain, responder, backlog, lookupThread, this::executeAfterPoll);
     batcher =
         new Batcher(host, pending, sessions, responder, lookup, redirector, this::executeTask);
     ReplicaStatus status = host.getStatus();
@@ -155,6 +156,10 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     executeTask(() -> sessions.closeSession(session, Status.CANCELLED));
   }
 
+  void resumeSending(SubmitSession session) {
+    executeTask(() -> sessions.beginResponse(session));
+  }
+
   void queueRequest(SubmitSession session, Wire.@Nullable SubmitRequest request) {
     requests.add(new QueuedRequest(session, request));
     queuedCount.incrementAndGet();
@@ -202,6 +207,15 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   public void close() {
     GatewayThreads.stopLoops(thread.parent());
     GatewayThreads.stopScheduler(lookupThread);
+  }
+
+  /**
+   * The loop runs queued tasks for up to a second before it polls its sockets and timers. A
+   * producer that always has another task must therefore go through a timer, set on the loop
+   * itself.
+   */
+  void executeAfterPoll(Runnable task) {
+    executeTask(() -> thread.schedule(() -> runTask(task), 0, TimeUnit.MILLISECONDS));
   }
 
   private void executeTask(Runnable task) {

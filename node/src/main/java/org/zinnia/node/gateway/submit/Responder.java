@@ -94,7 +94,7 @@ final class Responder {
         latency.recordSample(nowMillis - entry.arrivalMillis, nowMillis);
         result.setConflict(!entry.content.equals(result.getContent()));
       }
-      sessions.beginResponse(entry.session).addResult(blockProof, result);
+      sessions.beginResponse(entry.session).addResult(blockProof, result, entry.isLookup());
       finalProofs.addReceipt(entry.session, blockProof.proof());
     }
   }

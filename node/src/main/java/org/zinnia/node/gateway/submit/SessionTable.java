@@ -186,7 +186,7 @@ final class SessionTable {
   /** One stream's failure, such as a lack of direct memory, must not cost another its answer. */
   private void sendResponse(SubmitSession session, Wire.ReplicaView view, ChainHead head) {
     try {
-      uncheckedBytes += session.sendResponse(view, head.history(), views);
+      uncheckedBytes += session.sendResponses(view, head.history(), views);
       if (session.isFinished()) {
         closeSession(session, Status.OK);
       }

@@ -129,7 +129,7 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
                   MESSAGE_ESCAPER.escape(Objects.requireNonNullElse(status.getDescription(), ""))),
           true);
     } else if (session != null && !isFinished) {
-      session.resumeReading();
+      session.onReady();
     }
   }
 

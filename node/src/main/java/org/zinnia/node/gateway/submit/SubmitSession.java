@@ -21,6 +21,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   /** The memory of a queued request beyond its encoded length. */
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
+  private static final int LOOKUP_BYTES_PER_RESPONSE = 64 << 10;
   private static final int RETRY_AFTER_MILLIS = 200;
   private static final int NOT_WRITABLE_RETRY_AFTER_MILLIS = 1_000;
 
@@ -29,10 +30,18 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private final Intake intake;
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private final AtomicBoolean isReadPaused = new AtomicBoolean();
+  private final ReceiptQueue entryReceipts = new ReceiptQueue();
+
+  /**
+   * These wait here while the caller has not read. After a fork they are megabytes, which would
+   * delay new receipts by seconds on a far link.
+   */
+  private final ReceiptQueue lookupReceipts = new ReceiptQueue();
 
   private Wire.SubmitResponse.@Nullable Builder response;
-  private Wire.BlockReceipts.@Nullable Builder openBlock;
-  private @Nullable EncodedProof openBlockProof;
+
+  /** Any thread may read it. */
+  private volatile boolean hasWaitingLookups;
 
   /** -1 before the first request. */
   private int knownEpoch = -1;
@@ -163,18 +172,8 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     return response;
   }
 
-  /** Consecutive results with the same {@code blockProof} object share it in the response. */
-  void addResult(EncodedProof blockProof, Wire.EntryResult.Builder result) {
-    Wire.BlockReceipts.Builder block = openBlock;
-    if (block == null || openBlockProof != blockProof) {
-      finishBlock();
-      block =
-          (withWinnerPaths ? blockProof.withWinnerPath() : blockProof.withoutWinnerPath())
-              .toBuilder();
-      openBlock = block;
-      openBlockProof = blockProof;
-    }
-    block.addResults(result);
+  void addResult(EncodedProof blockProof, Wire.EntryResult.Builder result, boolean isLookup) {
+    (isLookup ? lookupReceipts : entryReceipts).addResult(blockProof, withWinnerPaths, result);
   }
 
   /** Refuses the rest of the round, which would overtake a refused entry. */
@@ -213,49 +212,74 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
         .setRetryAfterMillis(isRetryable ? retryAfterMillis : 0);
   }
 
-  /** Sends what has been collected as one message, and returns its size. */
-  int sendResponse(Wire.ReplicaView view, EpochHistory history, ReplicaViews views) {
-    finishBlock();
-    Wire.SubmitResponse.Builder builder =
-        getResponse().setView(view).setOverCapacity(isOverCapacity);
+  /**
+   * Sends what has been collected, and as many receipts of lookups as the transport takes. Returns
+   * by how much the unread bytes may have grown.
+   */
+  long sendResponses(Wire.ReplicaView view, EpochHistory history, ReplicaViews views) {
+    Wire.SubmitResponse.Builder builder = getResponse();
     response = null;
     if (isClosed || !hasStarted()) {
+      entryReceipts.clear();
+      lookupReceipts.clear();
       return 0;
     }
+    long startBytes = getUnreadBytes();
+    entryReceipts.moveBlocks(builder, Long.MAX_VALUE);
+    lookupReceipts.moveBlocks(builder, responses.isReady() ? LOOKUP_BYTES_PER_RESPONSE : 0);
+    // Set first, because the transport can become ready on another thread.
+    hasWaitingLookups = lookupReceipts.getByteCount() > 0;
+    builder.setView(view);
     if (knownEpoch < history.getEpoch()) {
       builder.setView(views.addRecords(view.toBuilder(), history, knownEpoch));
       knownEpoch += builder.getView().getEpochRecordsCount();
     }
-    Wire.SubmitResponse message = builder.build();
-    unreadBytes = getUnreadBytes() + message.getSerializedSize();
-    responses.sendResponse(message);
-    return message.getSerializedSize();
+    sendMessage(builder);
+    while (hasWaitingLookups && responses.isReady()) {
+      builder = Wire.SubmitResponse.newBuilder().setView(view);
+      lookupReceipts.moveBlocks(builder, LOOKUP_BYTES_PER_RESPONSE);
+      hasWaitingLookups = lookupReceipts.getByteCount() > 0;
+      sendMessage(builder);
+    }
+    return Math.max(0, getUnreadBytes() - startBytes);
   }
 
   /** Returns an upper bound on the bytes that wait for the caller to read. */
   long getUnreadBytes() {
+    return getSentUnreadBytes() + lookupReceipts.getByteCount();
+  }
+
+  void close(Status status) {
+    if (!isClosed) {
+      isClosed = true;
+      hasWaitingLookups = false;
+      lookupReceipts.clear();
+      responses.closeStream(status);
+    }
+  }
+
+  /** Call this whenever the transport may have become ready. */
+  public void onReady() {
+    if (hasWaitingLookups && responses.isReady()) {
+      intake.resumeSending(this);
+    }
+    resumeReading();
+  }
+
+  private void sendMessage(Wire.SubmitResponse.Builder builder) {
+    Wire.SubmitResponse message = builder.setOverCapacity(isOverCapacity).build();
+    unreadBytes = getSentUnreadBytes() + message.getSerializedSize();
+    responses.sendResponse(message);
+  }
+
+  private long getSentUnreadBytes() {
     if (responses.isReady()) {
       unreadBytes = 0;
     }
     return unreadBytes;
   }
 
-  void close(Status status) {
-    if (!isClosed) {
-      isClosed = true;
-      responses.closeStream(status);
-    }
-  }
-
-  private void finishBlock() {
-    if (openBlock != null) {
-      getResponse().addBlocks(openBlock);
-      openBlock = null;
-      openBlockProof = null;
-    }
-  }
-
-  public void resumeReading() {
+  private void resumeReading() {
     if (isReadPaused.get()
         && queuedBytes.get() < MAXIMUM_QUEUED_BYTES
         && responses.isReady()

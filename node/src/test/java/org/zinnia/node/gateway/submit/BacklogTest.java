@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +115,9 @@ class BacklogTest {
     var store = host.getStore();
     var firstBlock = store.getBlock(store.getCommittedId(store.findEntryHeight(GATEWAY_ID, 1)));
     assertThat(firstBlock.batches().getFirst().getEntryCount()).isLessThanOrEqualTo(128);
+    assertThat(LongStream.rangeClosed(1, store.getCommittedTip().height()))
+        .flatMap(height -> store.getBlock(store.getCommittedId(height)).batches())
+        .allMatch(batch -> batch.getEntryCount() <= 512);
   }
 
   @Test
@@ -203,6 +208,35 @@ class BacklogTest {
     assertThat(backlog.isDeferringReads()).isFalse();
   }
 
+  @Test
+  void sendsTheWaitingReceiptOfALookupWhenTheStreamBecomesReady() {
+    showStatus(ReplicaState.ACTIVE, null);
+    stream.isReady = false;
+    session.onNext(createRequest(0, 0).addLookupSequences(0).build());
+    waitUntil("the view and the withheld answer", () -> stream.responses.size() == 2);
+    assertThat(stream.listReceipts()).isEmpty();
+
+    stream.isReady = true;
+    session.onReady();
+
+    waitUntil("the receipt", () -> stream.listReceipts().equals(List.of(0L)));
+  }
+
+  @Test
+  void runsItsTimersBetweenTheAnswersOfASweep() {
+    List<String> order = new CopyOnWriteArrayList<>();
+
+    intake.executeAfterPoll(
+        () -> {
+          intake.getLoop().schedule(() -> order.add("timer"), 0, TimeUnit.MILLISECONDS);
+          CompletableFuture.runAsync(() -> intake.executeAfterPoll(() -> order.add("answers")))
+              .join();
+        });
+
+    waitUntil("both tasks", () -> order.size() == 2);
+    assertThat(order).containsExactly("timer", "answers");
+  }
+
   private static void runTasks(Queue<Runnable> tasks) {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
@@ -264,6 +298,7 @@ class BacklogTest {
 
   private static final class RecordingStream implements ResponseStream {
     final List<Wire.SubmitResponse> responses = new CopyOnWriteArrayList<>();
+    volatile boolean isReady = true;
 
     List<Long> listRefused() {
       return responses.stream()
@@ -285,7 +320,7 @@ class BacklogTest {
 
     @Override
     public boolean isReady() {
-      return true;
+      return isReady;
     }
 
     @Override

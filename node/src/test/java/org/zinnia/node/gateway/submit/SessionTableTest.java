@@ -2,9 +2,11 @@ package org.zinnia.node.gateway.submit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -68,6 +70,28 @@ class SessionTableTest {
   }
 
   @Test
+  void sendsNewReceiptsBeforeTheLookupsThatItsCallerHasNotRead() {
+    var stream = new TestStream();
+    stream.isReady = false;
+    var session = openSession(stream);
+    var entryProof = createProof(10);
+    for (int count = 0; count < 10; count++) {
+      session.addResult(createProof(100_000), Wire.EntryResult.newBuilder(), /* isLookup= */ true);
+    }
+    session.addResult(entryProof, Wire.EntryResult.newBuilder(), /* isLookup= */ false);
+
+    table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE, false);
+    assertThat(stream.listProofLengths()).containsExactly(10);
+    assertThat(session.getUnreadBytes()).isGreaterThan(1_000_000);
+
+    stream.isReady = true;
+    table.beginResponse(session);
+    table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE, false);
+    assertThat(stream.listProofLengths()).hasSize(11).endsWith(100_000);
+    assertThat(session.getUnreadBytes()).isZero();
+  }
+
+  @Test
   void marksTheLatestGatewaysOfOtherBanksAsOverCapacity() {
     table.updateCapacity(0, 2);
     var first = openSession(new TestStream(), 1, 1);
@@ -108,6 +132,14 @@ class SessionTableTest {
         .isEqualTo(64);
   }
 
+  private static EncodedProof createProof(int length) {
+    var block =
+        Wire.BlockReceipts.newBuilder()
+            .setBlockProof(ByteString.copyFrom(new byte[length]))
+            .build();
+    return new EncodedProof(null, block, block);
+  }
+
   private SubmitSession openSession(TestStream stream) {
     return openSession(stream, 0, 1);
   }
@@ -128,6 +160,11 @@ class SessionTableTest {
     int responseCount;
     Wire.SubmitResponse lastResponse;
     Status status;
+    final List<Wire.BlockReceipts> blocks = new ArrayList<>();
+
+    List<Integer> listProofLengths() {
+      return blocks.stream().map(block -> block.getBlockProof().size()).toList();
+    }
 
     @Override
     public void requestMessages(int count) {}
@@ -144,6 +181,7 @@ class SessionTableTest {
       }
       responseCount++;
       lastResponse = response;
+      blocks.addAll(response.getBlocksList());
     }
 
     @Override
