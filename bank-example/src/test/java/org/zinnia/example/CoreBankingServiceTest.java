@@ -31,7 +31,15 @@ import org.zinnia.testbed.layout.ClusterDirectory;
 class CoreBankingServiceTest {
   private static final long ACCOUNT = Ids.createAccountId(0, 0);
   private static final Map<String, Integer> NODE_OPTIONS =
-      Map.of("checkpoint_interval_ms", 300, "idle_block_interval_ms", 100);
+      Map.of(
+          "checkpoint_interval_ms",
+          300,
+          "idle_block_interval_ms",
+          100,
+          "minimum_free_bytes",
+          0,
+          "reserve_bytes",
+          0);
 
   @TempDir Path directory;
   private final Map<Integer, Node> nodes = new HashMap<>();
@@ -76,7 +84,7 @@ class CoreBankingServiceTest {
     copyFaultyDisks(true);
     startNodes(1, 2, 3);
     addPayments(second, 9, 12);
-    waitUntil(() -> hasCommitted(12));
+    waitUntil(() -> second.hasSavedOrders(1, 12));
     second.service.close();
     secondRun.get();
     stopNodes();
@@ -86,7 +94,7 @@ class CoreBankingServiceTest {
     startRelays(restarted);
     addPayments(restarted, 9, 15);
     restarted.service.addPayment("overdraft", ACCOUNT, Ids.createAccountId(1, 0), 1_000);
-    waitUntil(() -> hasCommitted(16));
+    waitUntil(() -> restarted.hasSavedOrders(0, 16));
     assertThat(restarted.countOrders("OPEN")).isEqualTo(8);
     stopNodes();
     startNodes(0, 1);
@@ -127,11 +135,6 @@ class CoreBankingServiceTest {
       instance.service.addPayment(
           "order-" + amount, ACCOUNT, Ids.createAccountId(amount % 2, 1), amount);
     }
-  }
-
-  private boolean hasCommitted(long entryCount) {
-    return nodes.values().stream()
-        .allMatch(node -> node.getHost().getStatus().entryCount() >= entryCount);
   }
 
   private void copyFaultyDisks(boolean isBackup) throws IOException {

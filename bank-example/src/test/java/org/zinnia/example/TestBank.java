@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.h2.jdbcx.JdbcConnectionPool;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
@@ -70,6 +71,13 @@ final class TestBank implements AutoCloseable {
   long countOrders(String state) throws SQLException {
     return Long.parseLong(
         queryColumn("SELECT COUNT(*) FROM zinnia_orders WHERE state = '" + state + "'").getFirst());
+  }
+
+  /** Returns whether {@code replica} has a receipt for each of the first {@code count} numbers. */
+  boolean hasSavedOrders(int replica, int count) {
+    var queries = new QueryClient(runtime, credentials).atBank(replica);
+    return IntStream.range(0, count)
+        .allMatch(sequence -> queries.getTransfer(credentials.gatewayId(), sequence) != null);
   }
 
   /** Returns the first column of each row. */
