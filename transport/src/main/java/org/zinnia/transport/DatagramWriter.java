@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes datagrams to a connected channel, and can join consecutive ones for the kernel's
  * segmentation offload. A queue on this host drops such a group as a whole, which parity cannot
- * hide, so joining does not suit data that relies on parity. Confined to the channel's loop.
+ * hide, so joining does not suit a lossy link. Confined to the channel's loop.
  */
 public final class DatagramWriter {
   private static final int MAXIMUM_SEGMENT_COUNT = 24;

@@ -145,11 +145,13 @@ class PeerTransportTest {
   @Test
   void closesOnlyThePeerThatHoldsMostWhenTheBuffersAreFull() throws IOException {
     var receiver = startMember(0, 0);
+    // On TCP the senders ignore the pause, as faulty ones would.
+    receiver.isUdpBlocked = true;
     var small = startMember(1, 0);
     var large = startMember(2, 0);
     for (TestEndpoint sender : List.of(small, large)) {
-      receiver.waitForDatagramPath(sender);
-      receiver.pausedPeers.add(sender.key);
+      receiver.waitForPeer(sender);
+ receiver.pausedPeers.add(sender.key);
     }
     List<ByteBuffer> messages = Collections.nCopies(15, createRandomMessage(1 << 20));
 

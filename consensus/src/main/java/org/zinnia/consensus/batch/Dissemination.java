@@ -40,6 +40,7 @@ public final class Dissemination {
   private final Map<Peer, Session> sessions = new WeakHashMap<>();
   private final LateArrivals lateArrivals = new LateArrivals();
   private long nextExpiryMillis = Long.MIN_VALUE;
+  private long nextLatenessMillis = Long.MIN_VALUE;
   private boolean isCatchingUp;
   private @Nullable Digest lastSubmitted;
 
@@ -167,7 +168,20 @@ public final class Dissemination {
     lateArrivals.recordArrival(
         batch.getOrigin(),
         nowMillis,
-        held == null ? context.getTimeouts().getDeadlineMillis(0) : nowMillis - held.arrivalMillis);
+        held == null ? context.getTimeouts().getDeadlineMillis(0) : nowMillis - held.knownMillis);
+  }
+
+  /** While most origins' batches arrive late, a request at the usual time only causes copies. */
+  private void updateLateness() {
+    long nowMillis = context.getTimeMillis();
+    if (nowMillis >= nextLatenessMillis) {
+      Timeouts timeouts = context.getTimeouts();
+      nextLatenessMillis = nowMillis + timeouts.getFetchStepMillis();
+      long latenessMillis =
+          lateArrivals.computeDelayMillis(
+              nowMillis - timeouts.getDeadlineMillis(0), context.getCommittee().getSize());
+      fetcher.setExtraDelayMillis(Math.min(2 * latenessMillis, timeouts.unitMillis()));
+    }
   }
 
   /**
@@ -195,6 +209,9 @@ public final class Dissemination {
       pool.removeExpired();
       resendOwnBatches();
     }
+    pool.getWindow().publishCapacity();
+    context.setPacingMillis(pool.getWindow().getPacingMillis());
+    updateLateness();
     long backlogMillis = isChainReady ? computeBacklogMillis() : 0;
     context.setBacklogged(backlogMillis > 0);
     long dueMillis = Math.min(fetcher.sendRequests(backlogMillis), server.sendBatches(leader));

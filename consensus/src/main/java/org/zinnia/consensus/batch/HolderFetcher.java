@@ -47,6 +47,7 @@ public final class HolderFetcher<K> {
   private final PriorityQueue<Item<K>> steps =
       new PriorityQueue<>(Comparator.comparingLong(item -> item.stepMillis));
   private long nextPassMillis = Long.MIN_VALUE;
+  private long extraDelayMillis;
 
   /** {@code findHolders} returns no seat for an item that is no longer needed. */
   public HolderFetcher(
@@ -58,10 +59,16 @@ public final class HolderFetcher<K> {
     this.sendRequest = sendRequest;
   }
 
+  /** Postpones the first request for an item, and each further one. */
+  void setExtraDelayMillis(long delayMillis) {
+    extraDelayMillis = delayMillis;
+  }
+
   public void addItem(K key) {
     if (items.size() < MAXIMUM_ITEM_COUNT && !items.containsKey(key)) {
       Item<K> item =
           new Item<>(key, context.getTimeMillis() + context.getTimeouts().getFetchDelayMillis());
+      item.stepMillis += extraDelayMillis;
       items.put(key, item);
       steps.add(item);
     }
@@ -119,8 +126,8 @@ public final class HolderFetcher<K> {
     if (holders.isEmpty() || nowMillis - item.lastRequestMillis > timeouts.unitMillis()) {
       items.remove(item.key);
     } else {
-      item.stepMillis = nowMillis + timeouts.getFetchStepMillis();
-      steps.add(item);
+      item.stepMillis = nowMillis + timeouts.getFetchStepMillis() + extraDelayMillis;
+ steps.add(item);
     }
   }
 }

@@ -3,6 +3,7 @@ package org.zinnia.consensus.batch;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.protocol.hash.Digest;
 
 /**
@@ -23,6 +24,8 @@ final class SubmissionWindow {
   private int limit = BatchWeight.ORIGIN_SHARE;
   private int inFlightCount;
   private long delayMillis;
+  private long finishMillis;
+  private long nextBatchMillis = Long.MIN_VALUE;
   private volatile int capacity = limit;
 
   SubmissionWindow(ReplicaContext context) {
@@ -39,10 +42,30 @@ final class SubmissionWindow {
     return delayMillis;
   }
 
+  /**
+   * Returns the least time between blocks, which is 0 unless batches wait in queues for longer than
+   * faulty seats can make them. Votes, syncs and receipts cost as much for a small block as for a
+   * large one, so fewer blocks and batches raise the capacity when it is needed.
+   */
+  long getPacingMillis() {
+    Timeouts timeouts = context.getTimeouts();
+    return context.getTimeMillis() - finishMillis > timeouts.getDeadlineMillis(0)
+        ? 0
+        : Math.clamp(
+            delayMillis - timeouts.getTargetQueueMillis(), 0, timeouts.getMaximumPacingMillis());
+  }
+
+  /** Call this after every event. */
+  void publishCapacity() {
+    capacity = context.getTimeMillis() < nextBatchMillis ? 0 : Math.max(0, limit - inFlightCount);
+  }
+
   void addBatch(PooledBatch pooled) {
     if (!flights.containsKey(pooled.getDigest())) {
       int entryCount = pooled.batch.getEntryCount();
-      setInFlightCount(inFlightCount + entryCount);
+      inFlightCount += entryCount;
+      nextBatchMillis = context.getTimeMillis() + getPacingMillis() / 2;
+      publishCapacity();
       flights.put(
           pooled.getDigest(), new Flight(context.getTimeMillis(), entryCount, inFlightCount));
     }
@@ -52,9 +75,10 @@ final class SubmissionWindow {
   void finishBatch(Digest digest) {
     Flight flight = flights.remove(digest);
     if (flight != null) {
-      delayMillis = context.getTimeMillis() - flight.startMillis;
+      finishMillis = context.getTimeMillis();
+      delayMillis = finishMillis - flight.startMillis;
       updateLimit(flight.totalEntryCount);
-      setInFlightCount(inFlightCount - flight.entryCount);
+      inFlightCount -= flight.entryCount;
     }
   }
 
@@ -69,7 +93,8 @@ final class SubmissionWindow {
   /** Keeps the limit, which the backlog of an epoch change needs at once. */
   void clear() {
     flights.clear();
-    setInFlightCount(0);
+    inFlightCount = 0;
+    delayMillis = 0;
   }
 
   /**
@@ -82,10 +107,5 @@ final class SubmissionWindow {
     double factor = Math.clamp((double) targetMillis / Math.max(1, delayMillis), 0.5, 2);
     int estimate = (int) (factor * totalEntryCount) + INCREMENT_ENTRY_COUNT;
     limit = delayMillis > targetMillis ? estimate : Math.max(limit, estimate);
-  }
-
-  private void setInFlightCount(int count) {
-    inFlightCount = count;
-    capacity = Math.max(0, limit - count);
   }
 }

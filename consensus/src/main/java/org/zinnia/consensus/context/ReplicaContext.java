@@ -36,6 +36,7 @@ public final class ReplicaContext {
   private TrustState trust;
   private boolean isDeclineRequested;
   private boolean isBacklogged;
+  private long pacingMillis;
 
   public ReplicaContext(ReplicaSetup setup) {
     this.setup = setup;
@@ -165,6 +166,15 @@ public final class ReplicaContext {
 
   public void setBacklogged(boolean backlogged) {
     isBacklogged = backlogged;
+  }
+
+  /** Returns the least time between two proposals that an overload calls for, or 0. */
+  public long getPacingMillis() {
+    return pacingMillis;
+  }
+
+  public void setPacingMillis(long millis) {
+    pacingMillis = millis;
   }
 
   public boolean isDeclineRequested() {

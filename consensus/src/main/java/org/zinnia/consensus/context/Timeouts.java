@@ -129,6 +129,11 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
     return unitMillis + 2 * getHeartbeatMillis();
   }
 
+  /** The longest time between the blocks of an overloaded committee. */
+  public long getMaximumPacingMillis() {
+    return 2 * minimumUnitMillis / 3;
+  }
+
   /** The time after which further holders are asked: the round trip within a region. */
   public long getFetchStepMillis() {
     return 2 * getFetchDelayMillis();

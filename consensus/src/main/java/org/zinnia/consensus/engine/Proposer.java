@@ -69,7 +69,11 @@ final class Proposer {
     if (block != null) {
       tip = block.header().computeId();
       lastProposalMillis = nowMillis;
-      nextProposalMillis = nowMillis + (chain.hasBacklog() ? 0 : config.blockIntervalMillis());
+      nextProposalMillis =
+          nowMillis
+              + (chain.hasBacklog()
+                  ? 0
+                  : Math.max(config.blockIntervalMillis(), context.getPacingMillis()));
       isFinished = isLast;
     }
     return block;

@@ -53,6 +53,8 @@ public record BlockHeader(
    */
   public static final int RULES_V2 = 8;
 
+  private static final Digest EMPTY_PAYLOAD_DIGEST = EntryPayload.EMPTY.computeDigest();
+
   /** Returns the block at height 0: of the main chain for epoch 0, or of any epoch's change. */
   public static BlockHeader createRoot(Digest chainId, int epoch, Instance instance) {
     return new BlockHeader(
@@ -64,7 +66,7 @@ public record BlockHeader(
         Digest.ZERO,
         Rank.ZERO,
         Digest.ZERO,
-        EntryPayload.EMPTY.computeDigest(),
+        EMPTY_PAYLOAD_DIGEST,
         Merkle.EMPTY_ROOT,
         0,
         Merkle.EMPTY_ROOT,

@@ -38,6 +38,7 @@ class OverloadTest {
     runLoad(5_000, 3 * SIGNATURES_PER_SECOND, LEADERS);
     recordWastedMessages();
     submittedCounts.clear();
+ long startHeight = script.getHeight(LEADERS[1]);
 
     runLoad(10_000, 3 * SIGNATURES_PER_SECOND, LEADERS);
 
@@ -47,6 +48,8 @@ class OverloadTest {
         .isBetween(capacity * 9 / 10, capacity * 11 / 10);
     assertThat(submittedCounts.values()).allMatch(count -> count > capacity / 7 / 2);
     assertThat(wastedMessages).isEmpty();
+    long intervalCount = 10_000 / ReplicaConfig.DEFAULT.blockIntervalMillis();
+    assertThat(script.getHeight(LEADERS[1]) - startHeight).isLessThan(intervalCount * 9 / 10);
     assertBacklogClearsWithin(1_500);
   }
 

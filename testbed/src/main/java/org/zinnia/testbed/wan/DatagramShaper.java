@@ -6,16 +6,25 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.unix.SegmentedDatagramPacket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.transport.DatagramWriter;
 
-/** Drops or delays each outbound datagram of one UDP channel, after its encryption. */
+/**
+ * Drops or delays each outbound datagram of one UDP channel, after its encryption. A few datagrams
+ * of one flush arrive together when the last of them is due, which saves system calls at both ends.
+ */
 public final class DatagramShaper extends ChannelOutboundHandlerAdapter {
+  private static final int MAXIMUM_GROUP_LENGTH = 12;
+
   private final PacketPath path;
   private final LinkConditions conditions;
-  private @Nullable DelayLine<byte[]> delayLine;
+  private @Nullable DelayLine<List<byte[]>> delayLine;
+  private List<byte[]> group = new ArrayList<>();
+  private long groupArrivalMicros = Long.MIN_VALUE;
 
   public DatagramShaper(PacketPath path, LinkConditions conditions) {
     this.path = path;
@@ -29,7 +38,9 @@ public final class DatagramShaper extends ChannelOutboundHandlerAdapter {
     delayLine =
         new DelayLine<>(
             context.channel().eventLoop(),
-            datagram -> writer.writeDatagram(datagram, datagram.length, true),
+            datagrams ->
+                datagrams.forEach(
+                    datagram -> writer.writeDatagram(datagram, datagram.length, true)),
             writer::flushDatagrams);
   }
 
@@ -48,16 +59,31 @@ public final class DatagramShaper extends ChannelOutboundHandlerAdapter {
     promise.trySuccess();
   }
 
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    finishGroup();
+  }
+
+  private void finishGroup() {
+    if (!group.isEmpty()) {
+      Objects.requireNonNull(delayLine)
+          .addItem(group, groupArrivalMicros + conditions.getExtraDelayMicros());
+      group = new ArrayList<>();
+      groupArrivalMicros = Long.MIN_VALUE;
+    }
+  }
+
   private void shapeDatagrams(ByteBuf datagrams, int segmentLength) {
     long nowMicros = MonotonicClock.getMicros();
     while (datagrams.isReadable() && !conditions.isCut() && !conditions.isUdpBlocked()) {
       int length = Math.min(segmentLength, datagrams.readableBytes());
       long arrivalMicros = path.sampleArrivalMicros(length, nowMicros);
       if (arrivalMicros != PacketPath.LOST) {
-        Objects.requireNonNull(delayLine)
-            .addItem(
-                ByteBufUtil.getBytes(datagrams, datagrams.readerIndex(), length),
-                arrivalMicros + conditions.getExtraDelayMicros());
+        group.add(ByteBufUtil.getBytes(datagrams, datagrams.readerIndex(), length));
+        groupArrivalMicros = Math.max(groupArrivalMicros, arrivalMicros);
+      }
+      if (group.size() == MAXIMUM_GROUP_LENGTH) {
+        finishGroup();
       }
       datagrams.skipBytes(length);
     }

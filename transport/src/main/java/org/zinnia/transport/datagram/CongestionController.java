@@ -44,7 +44,7 @@ final class CongestionController {
   private static final long REDUNDANCY_PAUSE_MICROS = 5_000_000;
   private static final double INITIAL_LOSS_RATE = 0.01;
   private static final double MAXIMUM_LOSS_RATE = 0.08;
-  private static final int INITIAL_LOSS_WEIGHT = 256;
+  private static final int INITIAL_LOSS_WEIGHT = 64;
   private static final int MAXIMUM_LOSS_WEIGHT = 4096;
 
   /**

@@ -16,7 +16,7 @@ final class PacketWriter implements FrameSink {
   private final byte[] datagram = new byte[LinkProtocol.MAXIMUM_DATAGRAM_LENGTH];
   private long nowMicros;
   private Lane lane = Lane.CONTROL;
-  private boolean isProtected;
+  private boolean isLossy;
   private int dataByteCount;
   private int bulkByteCount;
   private boolean canJoin = true;
@@ -36,7 +36,7 @@ final class PacketWriter implements FrameSink {
 
   /** Returns the sink for the data frames of {@code frameLane}, protected for {@code lossRate}. */
   FrameSink selectLane(Lane frameLane, double lossRate) {
-    isProtected = Redundancy.isNeeded(lossRate);
+    isLossy = Redundancy.isHigh(lossRate);
     lane = frameLane;
     return this;
   }
@@ -46,7 +46,7 @@ final class PacketWriter implements FrameSink {
     ensureCapacity(length);
     dataByteCount += length;
     bulkByteCount += lane == Lane.BULK ? length : 0;
-    canJoin &= lane == Lane.BULK || lane == Lane.REQUIRED || !isProtected;
+    canJoin &= lane == Lane.BULK || lane == Lane.REQUIRED || !isLossy;
     isEliciting = true;
     return packet;
   }

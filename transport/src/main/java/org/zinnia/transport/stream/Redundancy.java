@@ -3,16 +3,21 @@ package org.zinnia.transport.stream;
 /** How much redundancy a rate of packet loss calls for. */
 public final class Redundancy {
   /** Below this loss rate, a link sends no redundancy. */
-  private static final double NEGLIGIBLE_LOSS_RATE = 0.0001;
+  private static final double NEGLIGIBLE_LOSS_RATE = 0.0005;
 
-  private static final double SINGLE_REPEAT_LOSS_RATE = 0.007;
+  private static final double HIGH_LOSS_RATE = 0.007;
 
   /** The accepted probability that a group loses more packets than it has parity symbols. */
   private static final double GROUP_FAILURE_PROBABILITY = 0.002;
 
   private Redundancy() {}
 
-  public static boolean isNeeded(double lossRate) {
+  /** Returns whether two losses close together, or that of a whole group, would reach the p99. */
+  public static boolean isHigh(double lossRate) {
+    return lossRate >= HIGH_LOSS_RATE;
+  }
+
+  static boolean isNeeded(double lossRate) {
     return lossRate >= NEGLIGIBLE_LOSS_RATE;
   }
 
@@ -21,7 +26,7 @@ public final class Redundancy {
     if (!isNeeded(lossRate)) {
       return 0;
     }
-    return lossRate < SINGLE_REPEAT_LOSS_RATE ? 1 : 2;
+    return isHigh(lossRate) ? 2 : 1;
   }
 
   /** Returns the number of parity symbols for a group of {@code segmentCount} segments. */

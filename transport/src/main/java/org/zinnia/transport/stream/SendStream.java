@@ -15,7 +15,9 @@ import org.zinnia.transport.api.Lane;
 public final class SendStream {
   private static final int MAXIMUM_GROUP_LENGTH = 32;
 
-  /** The last parity symbol of a group also covers this many earlier segments. */
+  /**
+   * At a high loss rate, the last parity symbol of a group also covers this many earlier segments.
+   */
   private static final int PARITY_OVERLAP = 16;
 
   /**
@@ -75,6 +77,7 @@ public final class SendStream {
 
   private long groupStart;
   private int pendingParityCount;
+  private int parityOverlap;
   private int parityIndex;
   private long nextSearchThresholdMicros = Long.MIN_VALUE + 1;
   private int maximumLossCount;
@@ -305,6 +308,7 @@ public final class SendStream {
     int groupLength = (int) (nextSequence - groupStart);
     if (groupLength == MAXIMUM_GROUP_LENGTH || !hasNewSegment()) {
       pendingParityCount = Redundancy.computeParityCount(groupLength, lossRate);
+      parityOverlap = Redundancy.isHigh(lossRate) ? PARITY_OVERLAP : 0;
       if (pendingParityCount == 0) {
         groupStart = nextSequence;
       }
@@ -314,7 +318,7 @@ public final class SendStream {
   /** Each symbol starts a packet of its own, so that one loss cannot take it and its segment. */
   private void writeParity(FrameSink sink) {
     boolean isLast = --pendingParityCount == 0;
-    long first = Math.max(firstUnacknowledged, groupStart - (isLast ? PARITY_OVERLAP : 0));
+    long first = Math.max(firstUnacknowledged, groupStart - (isLast ? parityOverlap : 0));
     if (isLast) {
       groupStart = nextSequence;
     }

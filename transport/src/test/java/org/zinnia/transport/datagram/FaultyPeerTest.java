@@ -122,7 +122,7 @@ class FaultyPeerTest implements LinkOutput {
             .putInt((int) sentCount)
             .putInt(Integer.MAX_VALUE);
     for (Lane lane : Lane.values()) {
-      packet.putInt(0).putShort((short) 0).putShort((short) (lane == Lane.BULK ? runCount : 0));
+      packet.putInt(0).putShort((short) 1).putShort((short) (lane == Lane.BULK ? runCount : 0));
     }
     for (int run = 0; run < runCount; run++) {
       packet.put((byte) 255).put((byte) 0);

@@ -34,10 +34,10 @@ class ParityTest implements FrameSink {
 
   @Test
   void completesAMessageWithTheParityOfTheNextOne() {
-    ByteBuffer first = writeMessage(9_000, 0.001);
-    assertThat(frames).hasSize(8);
-    frames.subList(2, 8).forEach(this::readFrame);
-    ByteBuffer second = writeMessage(8_000, 0.001);
+    ByteBuffer first = writeMessage(9_000, 0.007);
+ assertThat(frames).hasSize(8);
+ frames.subList(2, 8).forEach(this::readFrame);
+    ByteBuffer second = writeMessage(8_000, 0.007);
 
     frames.stream().filter(this::isSegment).forEach(this::readFrame);
     assertThat(receiver.takeMessage()).isEqualTo(second);
