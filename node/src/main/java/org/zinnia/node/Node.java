@@ -169,13 +169,16 @@ public final class Node implements AutoCloseable {
             KEY_REGISTRATION_INTERVAL_SECONDS,
             KEY_REGISTRATION_INTERVAL_SECONDS,
             TimeUnit.SECONDS);
-    threads
-        .maintenanceExecutor()
-        .scheduleWithFixedDelay(
-            new RecoveryWarmUp(runner, tables::hasVectorSupport),
-            0,
-            RecoveryWarmUp.CHECK_INTERVAL_SECONDS,
-            TimeUnit.SECONDS);
+    // Without worker threads, the node has no core to spare for it.
+    if (runner.getConfig().workerThreads() > 0) {
+      threads
+          .maintenanceExecutor()
+          .scheduleWithFixedDelay(
+              new RecoveryWarmUp(runner, tables::hasVectorSupport),
+              0,
+              RecoveryWarmUp.CHECK_INTERVAL_SECONDS,
+              TimeUnit.SECONDS);
+    }
     if (runner.getConfig().archiveDirectory() != null) {
       threads
           .maintenanceExecutor()

@@ -151,7 +151,7 @@ class PeerTransportTest {
     var large = startMember(2, 0);
     for (TestEndpoint sender : List.of(small, large)) {
       receiver.waitForPeer(sender);
- receiver.pausedPeers.add(sender.key);
+      receiver.pausedPeers.add(sender.key);
     }
     List<ByteBuffer> messages = Collections.nCopies(15, createRandomMessage(1 << 20));
 

@@ -127,7 +127,7 @@ public final class HolderFetcher<K> {
       items.remove(item.key);
     } else {
       item.stepMillis = nowMillis + timeouts.getFetchStepMillis() + extraDelayMillis;
- steps.add(item);
+      steps.add(item);
     }
   }
 }

@@ -2,8 +2,8 @@ package org.zinnia.simulator.faultcases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaConfig;
@@ -71,7 +71,8 @@ class BacklogTest {
     assertThat(copyCount).hasValueLessThan(40 * 6 / 10);
   }
 
-  private static void submitBatches(ScriptedCluster script, int firstRound, int roundCount, int intervalMillis) {
+  private static void submitBatches(
+      ScriptedCluster script, int firstRound, int roundCount, int intervalMillis) {
     for (int round = firstRound; round < firstRound + roundCount; round++) {
       for (int index = 0; index < 6; index++) {
         Batch batch = Forgery.createJunkBatch(0, LEADERS[index], 1, round);

@@ -38,7 +38,7 @@ class OverloadTest {
     runLoad(5_000, 3 * SIGNATURES_PER_SECOND, LEADERS);
     recordWastedMessages();
     submittedCounts.clear();
- long startHeight = script.getHeight(LEADERS[1]);
+    long startHeight = script.getHeight(LEADERS[1]);
 
     runLoad(10_000, 3 * SIGNATURES_PER_SECOND, LEADERS);
 

@@ -35,8 +35,8 @@ class ParityTest implements FrameSink {
   @Test
   void completesAMessageWithTheParityOfTheNextOne() {
     ByteBuffer first = writeMessage(9_000, 0.007);
- assertThat(frames).hasSize(8);
- frames.subList(2, 8).forEach(this::readFrame);
+    assertThat(frames).hasSize(8);
+    frames.subList(2, 8).forEach(this::readFrame);
     ByteBuffer second = writeMessage(8_000, 0.007);
 
     frames.stream().filter(this::isSegment).forEach(this::readFrame);
