@@ -9,6 +9,7 @@ import {
   GENESIS,
   type GENESIS_DOCUMENT,
   type Genesis,
+  type Member,
   type ReplicaIdentity,
 } from "./structures.js";
 
@@ -16,6 +17,8 @@ export interface Committee {
   readonly epoch: number;
   readonly seats: ReadonlyMap<number, ReplicaIdentity>;
   readonly adminKeys: readonly Hex[];
+  /** The banks by id, each as it joined. */
+  readonly members: readonly Member[];
 }
 
 /** A verified genesis, and what the epoch records verified so far add to it. */
@@ -129,6 +132,7 @@ export async function createChain({
     epoch: 0,
     seats: new Map(genesis.members.map((member, bank) => [bank, member.replica])),
     adminKeys: genesis.members.map((member) => member.admin_key),
+    members: genesis.members,
   };
   const chain: Chain = {
     id,

@@ -124,7 +124,7 @@ export function defineEnumeration<const T>(values: readonly T[]): Codec<T> {
 }
 
 /** "bank:index", encoded in `byteCount` bytes whose low `indexBitCount` bits are the index. */
-function defineId(byteCount: number, indexBitCount: bigint): Codec<string> {
+export function defineId(byteCount: number, indexBitCount: bigint): Codec<string> {
   const bankLimit = 1n << (BigInt(8 * byteCount) - indexBitCount);
   const indexLimit = 1n << indexBitCount;
   const expected = `"bank:index" with bank below ${bankLimit} and index below ${indexLimit}`;

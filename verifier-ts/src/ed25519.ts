@@ -95,6 +95,10 @@ export class SignatureVerifier {
   readonly #keys = new Map<Hex, Point | null>();
   readonly #validInputs = new Set<Hex>();
 
+  isValidKey(key: Hex): boolean {
+    return decodeKey(key) !== null;
+  }
+
   /** Returns false if `key` is not the canonical encoding of a point of order L. */
   async isValidSignature(key: Hex, message: Hex, signature: Hex): Promise<boolean> {
     const input = signature + key + message;

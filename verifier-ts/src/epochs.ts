@@ -1,3 +1,4 @@
+import { applyBankChanges, verifyBankChanges } from "./banks.js";
 import { computeDigest, type Hex } from "./bytes.js";
 import {
   type Chain,
@@ -21,8 +22,8 @@ import {
   type CommitteeChange,
   DECISION,
   type EpochRecord,
+  encodeUnsignedChange,
   type ReplicaIdentity,
-  UNSIGNED_CHANGE,
   type Waiver,
 } from "./structures.js";
 
@@ -35,7 +36,7 @@ async function verifyAdminQuorum(
   data: Hex,
   signatures: readonly AdminSignature[],
 ): Promise<void> {
-  const quorum = computeQuorum(chain.genesis.members.length);
+  const quorum = computeQuorum(committee.members.length);
   checkRule(
     signatures.length >= quorum,
     `${signatures.length} admin signatures are below the quorum of ${quorum}`,
@@ -69,7 +70,7 @@ async function verifyChange(
     chain,
     committee,
     Tag.COMMITTEE_CHANGE,
-    UNSIGNED_CHANGE.encode(change),
+    encodeUnsignedChange(change),
     change.signatures,
   );
   checkDistinct(
@@ -91,6 +92,9 @@ async function verifyChange(
         `the readiness signature for bank ${bank} is invalid`,
       );
     }
+  }
+  if (change.banks !== undefined) {
+    await verifyBankChanges(chain, committee, change.banks);
   }
   const seatCount = committee.seats.size;
   const freshLimit = computeQuorum(seatCount) + computeSupermajority(seatCount) - seatCount - 1;
@@ -193,11 +197,24 @@ async function appendEpochRecord(chain: Chain, record: EpochRecord): Promise<Cha
     ),
   );
   checkRule(seats.size > 0, "the next committee has no seat");
+  const banks = decision.change?.banks;
+  const members = [...committee.members, ...(banks?.new_members ?? [])];
   checkRule(
-    decision.admin_keys.length === chain.genesis.members.length,
+    decision.admin_keys.length === members.length,
     "admin_keys does not have one key for each bank",
   );
-  const nextCommittee = { epoch: committee.epoch + 1, seats, adminKeys: decision.admin_keys };
+  checkRule(
+    banks === undefined ||
+      applyBankChanges(decision.admin_keys.slice(0, committee.members.length), banks).join() ===
+        decision.admin_keys.join(),
+    "admin_keys lacks a key that the change installs",
+  );
+  const nextCommittee = {
+    epoch: committee.epoch + 1,
+    seats,
+    adminKeys: decision.admin_keys,
+    members,
+  };
   return {
     ...chain,
     committees: [...chain.committees, nextCommittee],

@@ -23,6 +23,7 @@ export const Tag = {
   READINESS: 10,
   WAIVER: 11,
   TRANSPORT: 12,
+  ADMIN_KEY_RESET: 16,
 } as const;
 
 export function prependTag(tag: number, data: Hex): Hex {

@@ -1,21 +1,46 @@
-import { ByteReader, type Hex, parseHex } from "./bytes.js";
+import { ByteReader, encodeInteger, type Hex, parseHex } from "./bytes.js";
 import {
   ACCOUNT,
+  BOOL,
   type Codec,
   CURRENCY,
   defineEnumeration,
   defineFixedBytes,
+  defineId,
   defineStructure,
   GATEWAY,
+  I32,
   I64,
   KEY,
   parseObject,
+  U8,
   UUID,
   type Value,
 } from "./codec.js";
 import { checkRule } from "./errors.js";
 
 const BYTE_COUNT = 41;
+
+const ROLES = ["READ_ONLY", "PAYING", "FUNDING"];
+const GATEWAY_LIMITS = defineStructure({
+  version: I32,
+  role: defineEnumeration(ROLES),
+  first_index: I32,
+  last_index: I32,
+  transfer_limit: I64,
+  period_limit: I64,
+  period_seconds: I32,
+});
+const DEADLINE: Codec<bigint> = {
+  parse(json, path) {
+    const value = I64.parse(json, path);
+    checkRule(value >= 0n && value < 2n ** 48n, `${path} must be from 0 to 2^48 - 1`);
+    return value;
+  },
+  encode: (value) => encodeInteger(value, 6),
+  read: (reader) => reader.readUnsigned(6).toString(),
+};
+const SHORT_ACCOUNT = defineId(5, 32n);
 
 /** The fields of each kind with their total length in bytes, in the order of the codes from 1. */
 const LAYOUTS = {
@@ -40,6 +65,30 @@ const LAYOUTS = {
     fields: defineStructure({ account_id: ACCOUNT, currency: CURRENCY, credit_limit: I64 }),
     byteCount: 20,
   },
+  // Its JSON form has the kind "transfer".
+  transfer_with_deadline: {
+    fields: defineStructure({
+      not_after_millis: DEADLINE,
+      debit_account: SHORT_ACCOUNT,
+      credit_account: SHORT_ACCOUNT,
+      amount: I64,
+      reference: UUID,
+    }),
+    byteCount: 40,
+  },
+  limit_gateway: {
+    fields: defineStructure({ gateway_id: GATEWAY, limits: GATEWAY_LIMITS }),
+    byteCount: 37,
+  },
+  approve_suspension: {
+    fields: defineStructure({ bank: U8, is_suspended: BOOL, version_millis: I64 }),
+    byteCount: 10,
+  },
+  approve_credit_limit: {
+    fields: defineStructure({ account_id: ACCOUNT, credit_limit: I64, version_millis: I64 }),
+    byteCount: 24,
+  },
+  approve_deadlines: { fields: defineStructure({}), byteCount: 0 },
 };
 
 type Kind = keyof typeof LAYOUTS;
@@ -51,19 +100,36 @@ const KINDS = Object.keys(LAYOUTS) as Kind[];
 const KIND = defineEnumeration(["malformed", ...KINDS]);
 const MALFORMED_FIELDS = defineStructure({ hex: defineFixedBytes(BYTE_COUNT) });
 
+/** The highest code that version 0.1.0 decodes. It wrote any higher one as "malformed". */
+const LAST_ORIGINAL_CODE = 7;
+
+function getByte(hex: Hex, offset: number): number {
+  return Number.parseInt(hex.slice(2 * offset, 2 * offset + 2), 16);
+}
+
 function isWellFormed(hex: Hex): boolean {
-  const layout = Object.values(LAYOUTS)[Number.parseInt(hex.slice(0, 2), 16) - 1];
-  return layout !== undefined && /^0*$/.test(hex.slice(2 + 2 * layout.byteCount));
+  const kind = KINDS[getByte(hex, 0) - 1];
+  return (
+    kind !== undefined &&
+    /^0*$/.test(hex.slice(2 + 2 * LAYOUTS[kind].byteCount)) &&
+    (kind !== "limit_gateway" || getByte(hex, 9) < ROLES.length) &&
+    (kind !== "approve_suspension" || getByte(hex, 2) <= 1)
+  );
 }
 
 export const OPERATION: Codec<Operation> = {
   parse(json, path) {
     const { kind: kindJson, ...fieldsJson } = parseObject(json, path);
-    const kind = KIND.parse(kindJson, `${path}.kind`);
+    checkRule(kindJson !== "transfer_with_deadline", `${path}.kind is unknown`);
+    const hasDeadline = kindJson === "transfer" && Object.hasOwn(fieldsJson, "not_after_millis");
+    const kind = hasDeadline ? "transfer_with_deadline" : KIND.parse(kindJson, `${path}.kind`);
     if (kind !== "malformed") {
       return { kind, ...LAYOUTS[kind].fields.parse(fieldsJson, path) } as Operation;
     }
     const { hex } = MALFORMED_FIELDS.parse(fieldsJson, path);
+    if (getByte(hex, 0) > LAST_ORIGINAL_CODE && isWellFormed(hex)) {
+      return OPERATION.parse(OPERATION.read(new ByteReader(parseHex(hex))), path);
+    }
     checkRule(!isWellFormed(hex), `${path} is "malformed", but hex is a well-formed operation`);
     return { kind, hex };
   },
@@ -82,6 +148,9 @@ export const OPERATION: Codec<Operation> = {
     }
     const operationReader = new ByteReader(parseHex(hex));
     const kind = KIND.read(operationReader) as Kind;
-    return { kind, ...(LAYOUTS[kind].fields.read(operationReader) as object) };
+    return {
+      kind: kind === "transfer_with_deadline" ? "transfer" : kind,
+      ...(LAYOUTS[kind].fields.read(operationReader) as object),
+    };
   },
 };

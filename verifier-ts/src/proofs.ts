@@ -1,5 +1,5 @@
 import type { Hex } from "./bytes.js";
-import { type Chain, findKeyOwner, isSignedBy } from "./chain.js";
+import { type Chain, findKeyOwner, getCommittee, isSignedBy } from "./chain.js";
 import { checkDistinct, checkRule, verifyInContext } from "./errors.js";
 import { hasAncestor, isNamedBy, Tag } from "./hashes.js";
 import { type Culprit, type Proof, type Rank, STATEMENT, type Statement } from "./structures.js";
@@ -103,7 +103,7 @@ export function collectProvenKeys(proofs: readonly VerifiedProof[]): Set<Hex> {
 export function listCulprits(chain: Chain, proofs: readonly VerifiedProof[]): Culprit[] {
   const keys = [...collectProvenKeys(proofs)].sort();
   const owners = keys.map((key) => findKeyOwner(chain, key));
-  return chain.genesis.members.flatMap(({ name }, bank) =>
+  return getCommittee(chain, chain.winners.length).members.flatMap(({ name }, bank) =>
     keys.filter((_, index) => owners[index] === bank).map((key) => ({ bank, name, key })),
   );
 }

@@ -29,6 +29,7 @@ import {
   U8,
   type Value,
 } from "./codec.js";
+import { checkRule } from "./errors.js";
 import { OPERATION } from "./operation.js";
 
 const INSTANCE = defineEnumeration(["MAIN", "EPOCH_CHANGE"]);
@@ -53,6 +54,8 @@ export const OUTCOME = defineEnumeration([
   "SKIPPED_UNKNOWN_KEY",
   "SKIPPED_INVALID_SIGNATURE",
   "SKIPPED_DEFERRED",
+  "SKIPPED_BANK_SUSPENDED",
+  "SKIPPED_DEADLINE_PASSED",
 ]);
 const MERKLE_PATH = defineArray(DIGEST, 64);
 const RESULT_NUMBER = defineInteger(4, 0, 65536);
@@ -231,16 +234,61 @@ const OCCUPANT = defineStructure({
   checkpoint: BLOCK_ID,
   readiness: SIGNATURE,
 });
-const CHANGE_FIELDS = {
-  epoch: EPOCH,
-  number: defineInteger(4, 0, 2 ** 31 - 1),
-  seats: defineArray(defineStructure({ bank: BANK, occupant: defineOptional(OCCUPANT) }), 128),
-};
-export const UNSIGNED_CHANGE = defineStructure(CHANGE_FIELDS);
-export const COMMITTEE_CHANGE = defineStructure({
-  ...CHANGE_FIELDS,
-  signatures: defineArray(ADMIN_SIGNATURE, 128),
+const SEAT_CHANGE = defineStructure({ bank: BANK, occupant: defineOptional(OCCUPANT) });
+const BANK_CHANGES = defineStructure({
+  new_members: defineArray(MEMBER, 128),
+  key_resets: defineArray(
+    defineStructure({ bank: BANK, key: KEY, consent: defineOptional(SIGNATURE) }),
+    128,
+  ),
 });
+const CHANGE_NUMBER = defineInteger(4, 0, 2 ** 31 - 1);
+const ADMIN_SIGNATURES = defineArray(ADMIN_SIGNATURE, 128);
+const PLAIN_CHANGE = defineStructure({
+  epoch: EPOCH,
+  number: CHANGE_NUMBER,
+  seats: defineArray(SEAT_CHANGE, 128),
+  signatures: ADMIN_SIGNATURES,
+});
+/** Added to the count of seats if `banks` follows them. */
+const HAS_BANKS = 256;
+
+/** Returns the encoding of `change` without its signatures. */
+export function encodeUnsignedChange({ epoch, number, seats, banks }: CommitteeChange): Hex {
+  return (
+    EPOCH.encode(epoch) +
+    CHANGE_NUMBER.encode(number) +
+    I32.encode(seats.length + (banks ? HAS_BANKS : 0)) +
+    seats.map((seat) => SEAT_CHANGE.encode(seat)).join("") +
+    (banks ? BANK_CHANGES.encode(banks) : "")
+  );
+}
+
+export const COMMITTEE_CHANGE: Codec<Value<typeof PLAIN_CHANGE> & { banks?: BankChanges }> = {
+  parse(json, path) {
+    const { banks: banksJson, ...fields } = parseObject(json, path);
+    const change = PLAIN_CHANGE.parse(fields, path);
+    if (banksJson === undefined) {
+      return change;
+    }
+    const banks = BANK_CHANGES.parse(banksJson, `${path}.banks`);
+    checkRule(banks.new_members.length + banks.key_resets.length > 0, `${path}.banks is empty`);
+    return { ...change, banks };
+  },
+  encode: (change) => encodeUnsignedChange(change) + ADMIN_SIGNATURES.encode(change.signatures),
+  read(reader) {
+    const epoch = EPOCH.read(reader);
+    const number = CHANGE_NUMBER.read(reader);
+    const count = Number(reader.readUnsigned(4));
+    return {
+      epoch,
+      number,
+      seats: Array.from({ length: count % HAS_BANKS }, () => SEAT_CHANGE.read(reader)),
+      ...(count >= HAS_BANKS ? { banks: BANK_CHANGES.read(reader) } : {}),
+      signatures: ADMIN_SIGNATURES.read(reader),
+    };
+  },
+};
 export const WAIVER = defineStructure({
   epoch: EPOCH,
   seats: BANKS,
@@ -334,6 +382,8 @@ export const DOCUMENTS = {
 export type AdminSignature = Value<typeof ADMIN_SIGNATURE>;
 export type BlockHeader = Value<typeof BLOCK_HEADER>;
 export type BlockId = Value<typeof BLOCK_ID>;
+export type BankChanges = Value<typeof BANK_CHANGES>;
+export type Member = Value<typeof MEMBER>;
 export type BlockProof = Value<typeof BLOCK_PROOF>;
 export type Certificate = Value<typeof CERTIFICATE>;
 export type CommitteeChange = Value<typeof COMMITTEE_CHANGE>;

@@ -1,7 +1,7 @@
 // The "Unused sequence number" section of docs/formats.md.
 
 import { ByteReader, parseHex } from "./bytes.js";
-import type { Chain } from "./chain.js";
+import { type Chain, getCommittee } from "./chain.js";
 import {
   BOOL,
   COUNTER,
@@ -61,7 +61,7 @@ async function verifyRegistry(chain: Chain, { gateway_id, checkpoint, registry }
   }
   const reader = new ByteReader(parseHex(fragments.map(({ bytes }) => bytes).join("")));
   const { admin_keys, gateways } = REGISTRY.parse(REGISTRY.read(reader), "the registry");
-  const firstKey = chain.genesis.members[bank]?.admin_key;
+  const firstKey = getCommittee(chain, chain.winners.length).members[bank]?.admin_key;
   checkRule(
     firstKey !== undefined && admin_keys[0]?.key === firstKey,
     "the registry does not start with the bank's first admin key",

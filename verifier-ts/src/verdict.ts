@@ -54,9 +54,13 @@ function escapeControlCharacters(text: string): string {
 }
 
 function describeOperation(operation: Operation): string {
-  if (operation.kind === "transfer") {
+  if (operation.kind === "transfer" || operation.kind === "transfer_with_deadline") {
     const { amount, debit_account, credit_account, reference } = operation;
-    return `a transfer of ${amount} minor units from account ${debit_account} to account ${credit_account}, reference ${reference}`;
+    const deadline =
+      operation.kind === "transfer"
+        ? ""
+        : `, deadline ${new Date(Number(operation.not_after_millis)).toISOString()}`;
+    return `a transfer of ${amount} minor units from account ${debit_account} to account ${credit_account}, reference ${reference}${deadline}`;
   }
   const { kind, ...fields } = operation;
   return [`the operation ${kind}`, ...Object.entries(fields).map((field) => field.join(" "))].join(

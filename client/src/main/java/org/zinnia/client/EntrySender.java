@@ -363,6 +363,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     if (refusal.getReason() == Wire.Refusal.Reason.REASON_SEQUENCE_GAP) {
       outbox.handler.onSequenceGap(sequences.getFirst());
     }
+    outbox.prefersCancels = refusal.getReason() == Wire.Refusal.Reason.REASON_BANK_SUSPENDED;
     boolean isCongestion =
         refusal.getReason() != Wire.Refusal.Reason.REASON_NOT_WRITABLE
             && refusal.getReason() != Wire.Refusal.Reason.REASON_WRONG_EPOCH;

@@ -149,7 +149,7 @@ public final class GatewayClient implements AutoCloseable {
     int gatewayId = options.credentials.gatewayId();
     List<Integer> order =
         ReplicaSelector.completeOrder(
-            options.failoverOrder, history.getGenesis().members().size(), gatewayId);
+            options.failoverOrder, ReplicaSelector.countBanks(history, gatewayId), gatewayId);
     Caller caller = new Caller(options.runtime, options.credentials);
     loop = caller.getLoop();
     journal =

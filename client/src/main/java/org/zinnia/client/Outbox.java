@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.ByteWriter;
@@ -39,6 +40,9 @@ final class Outbox {
   /** Submissions whose numbers are probably used already, so they are not signed again. */
   final SendQueue lookups = new SendQueue();
 
+  /** Set by a refusal for a suspension, in which the window stays full of refused transfers. */
+  boolean prefersCancels;
+
   private final ClientRuntime runtime;
   private final Credentials credentials;
   final Handler handler;
@@ -68,6 +72,12 @@ final class Outbox {
       SubmitStream stream, int epoch, boolean defersLookups, long nowMillis) {
     List<Submission> submitted =
         entries.takeUnsent(window.getSize(nowMillis), GAP_BOUND, nowMillis);
+    if (prefersCancels && !submitted.isEmpty()) {
+      prefersCancels = false;
+      submitted.addAll(
+          entries.takeUnsentCancels(
+              Limits.MAXIMUM_REQUEST_ENTRY_COUNT - submitted.size(), GAP_BOUND, nowMillis));
+    }
     // Large groups of lookups share their block reads at the replica.
     boolean sendsLookups =
         stream.isWritable

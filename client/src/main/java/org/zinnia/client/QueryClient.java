@@ -22,7 +22,9 @@ import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.CommitteeChange;
@@ -198,6 +200,29 @@ public final class QueryClient {
   public @Nullable UnusedProof proveUnusedAtCheckpoint(int gatewayId, long sequence) {
     UnusedProof permanent = proveUnused(gatewayId, sequence);
     return permanent == null ? findUnusedProof(gatewayId, sequence, false) : permanent;
+  }
+
+  /**
+   * Returns the newest limits that any replica proves at its last checkpoint for a gateway of the
+   * caller's bank, or null if none has the gateway.
+   */
+  public @Nullable GatewayLimits getProvenLimits(int gatewayId) {
+    return createRegistryFanOut(gatewayId)
+        .collectAnswers(
+            response -> {
+              EpochHistory history = runtime.getHistory();
+              Statement checkpoint =
+                  AccountReading.verifyCheckpoint(response.getCheckpoint(), history).statement();
+              RegistryProof.Gateway gateway =
+                  WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read)
+                      .verifyGateway(checkpoint.dataDigest(), gatewayId, history);
+              return gateway == null || checkpoint.epoch() != history.getEpoch()
+                  ? null
+                  : gateway.limits();
+            })
+        .stream()
+        .max(Comparator.comparingInt(GatewayLimits::version))
+        .orElse(null);
   }
 
   /** Returns one replica's claim about a gateway, or null if no replica knows it. */
@@ -408,8 +433,7 @@ public final class QueryClient {
         includeSaved);
   }
 
-  private @Nullable UnusedProof findUnusedProof(
-      int gatewayId, long sequence, boolean requiresRevocation) {
+  private FanOut<Wire.GetGatewayResponse> createRegistryFanOut(int gatewayId) {
     refreshEpochs();
     Wire.GetGatewayRequest request =
         Wire.GetGatewayRequest.newBuilder()
@@ -418,7 +442,12 @@ public final class QueryClient {
             .setWithProof(true)
             .build();
     return createFanOut(
-            GatewayServiceGrpc.getGetGatewayMethod(), request, Wire.GetGatewayResponse::getView)
+        GatewayServiceGrpc.getGetGatewayMethod(), request, Wire.GetGatewayResponse::getView);
+  }
+
+  private @Nullable UnusedProof findUnusedProof(
+      int gatewayId, long sequence, boolean requiresRevocation) {
+    return createRegistryFanOut(gatewayId)
         .findAnswer(
             response -> {
               EpochHistory history = runtime.getHistory();
@@ -577,7 +606,9 @@ public final class QueryClient {
     List<Integer> home =
         credentials == null ? List.of() : List.of(Ids.getGatewayBank(credentials.gatewayId()));
     return ReplicaSelector.completeOrder(
-            home, history.getGenesis().members().size(), runtime.getClock().instant().hashCode())
+            home,
+            ReplicaSelector.countBanks(history, credentials == null ? 0 : credentials.gatewayId()),
+            runtime.getClock().instant().hashCode())
         .stream()
         .filter(history.getCommittee().getBanks()::contains)
         .toList();

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
  * Finds a replica to submit through: a preferred one, or else the nearest. It probes a few at once,
@@ -123,6 +125,12 @@ final class ReplicaSelector {
     }
     Collections.shuffle(banks, new SplittableRandom(seed));
     return Stream.concat(preferred.stream(), banks.stream()).distinct().toList();
+  }
+
+  /** The gateway's own bank can have joined after the newest epoch of {@code history}. */
+  static int countBanks(EpochHistory history, int gatewayId) {
+    return Math.clamp(
+        Ids.getGatewayBank(gatewayId) + 1, history.getBankCount(), Ids.MAXIMUM_BANK_COUNT);
   }
 
   /** Returns whether a correct replica in {@code state} will be writable when the others are. */

@@ -128,12 +128,21 @@ final class SendQueue {
         && sequences[unsentStart] - sequences[start] < gapBound) {
       Submission submission = submissions[unsentStart++];
       if (submission != null && submission.isUnsent) {
-        submission.isUnsent = false;
-        unsentCount--;
-        if (submission.sentMillis == Submission.NOT_SENT) {
-          submission.sentMillis = nowMillis;
-        }
-        taken.add(submission);
+        taken.add(markInFlight(submission, nowMillis));
+      }
+    }
+    return taken;
+  }
+
+  /** Like {@link #takeUnsent}, for up to {@code count} cancels and without a window. */
+  List<Submission> takeUnsentCancels(int count, long gapBound, long nowMillis) {
+    List<Submission> taken = new ArrayList<>();
+    for (int index = start;
+        index < end && taken.size() < count && sequences[index] - sequences[start] < gapBound;
+        index++) {
+      Submission submission = submissions[index];
+      if (submission != null && submission.isUnsent && submission.isCancelRequested) {
+        taken.add(markInFlight(submission, nowMillis));
       }
     }
     return taken;
@@ -197,5 +206,14 @@ final class SendQueue {
     start = 0;
     unsentStart = 0;
     end = count;
+  }
+
+  private Submission markInFlight(Submission submission, long nowMillis) {
+    submission.isUnsent = false;
+    unsentCount--;
+    if (submission.sentMillis == Submission.NOT_SENT) {
+      submission.sentMillis = nowMillis;
+    }
+    return submission;
   }
 }

@@ -52,6 +52,7 @@ final class SubmissionTracker
   private final ReceiptAuditor auditor;
   private final FinalReceiptAuditor finalAuditor;
   private final GapFiller gapFiller;
+  private final DeadlineQueue deadlines = new DeadlineQueue();
 
   /** Those whose final receipt may be of another journal's entry. They end with the check. */
   private final List<Submission> superseded = new ArrayList<>();
@@ -193,6 +194,7 @@ final class SubmissionTracker
 
   @Override
   public void onReceipt(Submission submission, Receipt receipt, TrackedBlock block, int bank) {
+    deadlines.removeSubmission(submission);
     SubmissionResult previous = submission.result;
     TrackedBlock.Displacement displacement = submission.displacement;
     submission.result = previous.withReceipt(receipt);
@@ -325,6 +327,9 @@ final class SubmissionTracker
     if (!submission.needsReceipt() || outbox.isQueued(submission)) {
       return;
     }
+    if (!submission.isHeld) {
+      deadlines.addSubmission(submission);
+    }
     submission.wasSent |= !submission.isHeld;
     (submission.isHeld ? outbox.lookups : outbox.entries).addSubmission(submission);
     sender.scheduleFlush();
@@ -397,6 +402,9 @@ final class SubmissionTracker
     }
     long nowMillis = caller.getLoop().getNowMillis();
     caller.getLoop().scheduleAt(nowMillis + TICK_MILLIS, this::runTasks);
+    // The ledger skips a late transfer, so only a cancel gives it a receipt. No replica's claim
+    // causes that, or a faulty one could cancel transfers early.
+    deadlines.pollLateSubmissions(getWallClockMillis()).forEach(this::cancelSubmission);
     sender.runTasks(nowMillis);
     if ((check == null || check.hasSurveyed()) && !sender.isDrainingBacklog(nowMillis)) {
       auditor.runTasks(nowMillis, sender.getBank());

@@ -6,6 +6,7 @@ import static org.zinnia.client.MockChain.createTransfer;
 import static org.zinnia.client.MockCluster.waitUntil;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -303,5 +304,19 @@ class GatewayClientTest {
     assertThatThrownBy(submission.getSaved()::join).hasMessageContaining("the outcome is unknown");
     assertThatThrownBy(() -> client.submit(createTransfer(2)))
         .isInstanceOf(RejectedExecutionException.class);
+  }
+
+  @Test
+  void cancelsALateTransferBehindAWindowOfSuspendedOnes() throws Exception {
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    var client = cluster.openClient(GatewayClient.Builder::allowKeysWithoutJournal);
+    var held = IntStream.range(0, 100).mapToObj(index -> client.submit(createTransfer(1))).toList();
+    var late = client.submit(createTransfer(2).withDeadline(Instant.now()));
+
+    assertThat(late.getSaved().get().getOutcome()).isEqualTo(SubmissionResult.Kind.CANCELLED);
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
+    for (Submission submission : held) {
+      assertThat(submission.getSaved().get().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
   }
 }

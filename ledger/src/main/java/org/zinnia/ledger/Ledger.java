@@ -9,6 +9,7 @@ import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.AdminExecutor;
+import org.zinnia.ledger.execution.BlockContext;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.replay.ReplayBlock;
 import org.zinnia.ledger.replay.ReplayIndex;
@@ -30,6 +31,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.hash.Digest;
@@ -96,21 +98,24 @@ public final class Ledger {
   }
 
   /**
-   * Executes the next block and returns one {@link Outcome} code for each entry. During a replay it
-   * throws {@link InvalidDataException}, and changes nothing, unless the entries are those of
-   * {@link #getReplayBatches}.
+   * Executes the next block, whose header has {@code timeMillis}, and returns one {@link Outcome}
+   * code for each entry. During a replay it throws {@link InvalidDataException}, and changes
+   * nothing, unless the entries are those of {@link #getReplayBatches}.
    */
-  public byte[] execute(List<Batch> batches) {
-    return execute(batches, RuleVersion.CURRENT);
+  public byte[] execute(List<Batch> batches, long timeMillis) {
+    return execute(batches, timeMillis, RuleVersion.CURRENT);
   }
 
-  /**
-   * Executes a stored block with all signature checks. A replay has its own rules instead of {@code
-   * rules}.
-   */
-  public byte[] execute(List<Batch> batches, RuleVersion rules) {
+  /** Executes a block whose own time has no effect, as that of a replay block has none. */
+  public byte[] execute(List<Batch> batches) {
+    return execute(batches, 0);
+  }
+
+  /** Executes a stored block with all signature checks. A replay has its own time and rules. */
+  public byte[] execute(List<Batch> batches, long timeMillis, RuleVersion rules) {
     return executeBlock(
         batches,
+        timeMillis,
         rules,
         isReplaying()
             ? keys.createVerdicts(replayQueue.getNextBlock(epoch)::selectKey)
@@ -121,28 +126,39 @@ public final class Ledger {
    * Like {@link #execute}, but takes the signature verdicts from {@code certifiedOutcomes}. The
    * caller compares the result with them.
    */
-  public byte[] executeCertified(List<Batch> batches, byte[] certifiedOutcomes) {
-    return executeCertified(batches, certifiedOutcomes, RuleVersion.CURRENT);
+  public byte[] executeCertified(
+      List<Batch> batches, byte[] certifiedOutcomes, long timeMillis, RuleVersion rules) {
+    requireOutcomeCount(batches, certifiedOutcomes);
+    return executeBlock(
+        batches, timeMillis, rules, SignatureVerdicts.fromOutcomes(certifiedOutcomes));
   }
 
-  /**
-   * Like {@link #executeCertified(List, byte[])}, under the rules that the block's header names.
-   */
+  /** The same with the time and the rules that the block's header names. */
   public byte[] executeCertified(FullBlock block) {
     return executeCertified(
-        block.batches(), block.getOutcomes(), RuleVersion.of(block.getHeader()));
+        block.batches(),
+        block.getOutcomes(),
+        block.getHeader().timestampMillis(),
+        RuleVersion.of(block.getHeader()));
   }
 
   /** Undoes the last block, given the outcomes that its execution returned. */
   public void undo(List<Batch> batches, byte[] outcomes) {
-    if (height == lowestHeight) {
+    if (height == getUndoLimit()) {
       throw new IllegalStateException(
-          "cannot undo height=" + height + ": the epoch or the snapshot starts there");
+          "cannot undo height="
+              + height
+              + ": the epoch, the snapshot or the undo log starts there");
     }
     requireOutcomeCount(batches, outcomes);
     height--;
     replayQueue.undoBlock(height - lowestHeight);
-    executor.undoBlock(batches, outcomes);
+    executor.undoBlock(height + 1, batches, outcomes);
+  }
+
+  /** Returns the lowest height to which {@link #undo} can go. */
+  public long getUndoLimit() {
+    return Math.max(lowestHeight, state.getUndoLog().getDiscardedHeight());
   }
 
   /**
@@ -176,7 +192,13 @@ public final class Ledger {
       throw new IllegalStateException(
           "height=" + height + " is not the winner's height " + plan.winner().height());
     }
+    // The replay notes the admin keys of the winner first.
     queueReplay.run();
+    if (!plan.bankChanges().equals(BankChanges.NONE)) {
+      state.applyBankChanges(plan.bankChanges(), height);
+      moveGatewayKeys(keys);
+    }
+    state.getUndoLog().clear();
     epoch++;
     lowestHeight = height;
   }
@@ -226,6 +248,14 @@ public final class Ledger {
     return state.getAccounts().getAccount(accountId);
   }
 
+  /**
+   * Returns the credit limit that {@code account} had after the executed block at {@code
+   * blockHeight}.
+   */
+  public long findCreditLimit(Account account, long blockHeight) {
+    return adminExecutor.findCreditLimit(account, blockHeight);
+  }
+
   /** Returns the number of executed approvals minus the quorum that opens the account. */
   public int countSurplusApprovals(Operation.ApproveFundingAccount approval) {
     return adminExecutor.countSurplusApprovals(approval);
@@ -255,23 +285,27 @@ public final class Ledger {
     }
     List<BankRecord> banks = state.getBanks().stream().map(Bank::toRecord).toList();
     return new LedgerSnapshot(
-        new SnapshotContent(chainId, epoch, height, banks, state.getAccounts().freezePages()));
+        new SnapshotContent(
+            chainId,
+            epoch,
+            height,
+            state.hasDeadlines(),
+            banks,
+            state.getAccounts().freezePages()));
   }
 
-  private byte[] executeCertified(
-      List<Batch> batches, byte[] certifiedOutcomes, RuleVersion rules) {
-    requireOutcomeCount(batches, certifiedOutcomes);
-    return executeBlock(batches, rules, SignatureVerdicts.fromOutcomes(certifiedOutcomes));
-  }
-
-  private byte[] executeBlock(List<Batch> batches, RuleVersion rules, SignatureVerdicts verdicts) {
+  private byte[] executeBlock(
+      List<Batch> batches, long timeMillis, RuleVersion rules, SignatureVerdicts verdicts) {
     ReplayBlock replayBlock = isReplaying() ? replayQueue.getNextBlock(epoch) : null;
     if (replayBlock != null && !replayBlock.hasSameEntries(batches)) {
       throw new InvalidDataException(
           "the block at height " + (height + 1) + " is not the next replay block");
     }
-    adminExecutor.beginBlock(
-        ++height, replayBlock == null ? rules : replayQueue.getRules(), replayBlock != null);
+    height++;
+    executor.beginBlock(
+        replayBlock == null
+            ? new BlockContext(height, timeMillis, rules, false)
+            : replayQueue.createContext(height));
     return replayBlock == null
         ? executor.executeBlock(batches, epoch, verdicts)
         : replayQueue.executeBlock(replayBlock, verdicts);

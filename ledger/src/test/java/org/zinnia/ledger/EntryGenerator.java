@@ -1,5 +1,6 @@
 package org.zinnia.ledger;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -8,6 +9,7 @@ import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
@@ -20,7 +22,11 @@ final class EntryGenerator {
   private final Random random;
   private final Ledger ledger;
 
-  EntryGenerator(Random random, Ledger ledger) {
+  private final boolean hasControls;
+
+  /** With {@code hasControls}, it also draws limits, decisions and deadlines. */
+  EntryGenerator(Random random, Ledger ledger, boolean hasControls) {
+    this.hasControls = hasControls;
     this.random = random;
     this.ledger = ledger;
   }
@@ -38,6 +44,14 @@ final class EntryGenerator {
     int targetBank = random.nextInt(20) == 0 ? random.nextInt(Fixtures.BANK_COUNT) : bank;
     Operation operation =
         isAdministrative ? generateAdminOperation(targetBank) : generateTransfer(targetBank);
+    if (hasControls && random.nextBoolean()) {
+      operation =
+          isAdministrative
+              ? generateControl(targetBank)
+              : operation instanceof Operation.Transfer transfer
+                  ? transfer.withDeadline(Instant.ofEpochMilli(random.nextInt(8_000)))
+                  : operation;
+    }
     GatewayState gateway = ledger.getGateway(gatewayId);
     PublicKey key = gateway == null || random.nextInt(15) == 0 ? generateKey() : gateway.key();
     int epoch = random.nextInt(40) == 0 ? ledger.getEpoch() - 1 : ledger.getEpoch();
@@ -67,6 +81,27 @@ final class EntryGenerator {
       default ->
           new Operation.ApproveFundingAccount(
               Ids.createAccountId(0, 512), Fixtures.EUR, 200 + random.nextInt(2));
+    };
+  }
+
+  private Operation generateControl(int bank) {
+    int version = (int) ledger.getHeight() / 3;
+    int periodSeconds = random.nextInt(3);
+    return switch (random.nextInt(8)) {
+      case 0, 1, 2 -> new Operation.ApproveSuspension(0, version % 2 == 0, version);
+      case 3, 4 -> new Operation.ApproveCreditLimit(Fixtures.PAYER, version % 2 * 50L, version);
+      case 5 -> new Operation.ApproveDeadlines();
+      default ->
+          new Operation.LimitGateway(
+              Ids.createGatewayId(bank, random.nextInt(GATEWAY_INDEX_COUNT)),
+              new GatewayLimits(
+                  version + random.nextInt(3),
+                  GatewayLimits.Role.values()[Math.min(2, random.nextInt(6))],
+                  0,
+                  random.nextInt(-1, 3),
+                  random.nextInt(40, 100),
+                  periodSeconds == 0 ? GatewayLimits.NO_LIMIT : random.nextInt(300),
+                  periodSeconds));
     };
   }
 

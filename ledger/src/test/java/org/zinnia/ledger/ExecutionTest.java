@@ -42,6 +42,7 @@ import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_EPOCH;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
@@ -196,9 +197,12 @@ class ExecutionTest {
   void takesOnlySignatureVerdictsFromCertifiedOutcomes() {
     var batches = createBatches(List.of(createPayment(0, 1), createPayment(1, 500)), 1);
     byte[] certified = {SKIPPED_INVALID_SIGNATURE.getCode(), APPLIED.getCode()};
-    assertThatThrownBy(() -> chain.ledger.executeCertified(batches, new byte[1]))
+    assertThatThrownBy(
+            () -> chain.ledger.executeCertified(batches, new byte[1], 0, RuleVersion.CURRENT))
         .hasMessage("1 outcomes for 2 entries");
-    assertThat(decodeOutcomes(chain.ledger.executeCertified(batches, certified)))
+    assertThat(
+            decodeOutcomes(
+                chain.ledger.executeCertified(batches, certified, 0, RuleVersion.CURRENT)))
         .containsExactly(SKIPPED_INVALID_SIGNATURE, REJECTED_INSUFFICIENT_FUNDS);
     assertThat(chain.verifier.signatureCount).isZero();
   }

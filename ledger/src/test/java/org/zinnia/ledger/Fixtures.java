@@ -18,6 +18,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.hash.Digest;
 
 /** Four banks, each with gateway 1 and three euro accounts of 100, and entries for them. */
@@ -109,6 +110,18 @@ public final class Fixtures {
 
   static Entry createRegistration(long sequence, int gatewayId, PublicKey key) {
     return createEntry(ADMIN, sequence, new Operation.RegisterGateway(gatewayId, key));
+  }
+
+  /** Returns the approvals of the first three banks, which are an admin quorum. */
+  static Entry[] createApprovals(long sequence, Operation approval) {
+    return IntStream.range(0, 3)
+        .mapToObj(bank -> createEntry(Ids.createAdminId(bank), sequence, approval))
+        .toArray(Entry[]::new);
+  }
+
+  /** Returns {@code segment} as it is if no report cites its commit certificate. */
+  static DisplacedSegment withholdCommit(DisplacedSegment segment) {
+    return new DisplacedSegment(segment.tip(), segment.parentHeight(), segment.forkHeight(), false);
   }
 
   static List<Batch> createBatches(List<Entry> entries, int batchSize) {

@@ -11,13 +11,15 @@ import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
 /**
  * Measures one thread with 31 banks, 10 million accounts and 4,030 gateways. Accounts are drawn
  * with probability inversely proportional to their rank, and ranks are scattered over the pages.
- * Signatures are checked in advance, as on a replica.
+ * Signatures are checked in advance, as on a replica. With the argument "controls", every gateway
+ * has all limits and every transfer a deadline.
  */
 public final class LedgerBenchmark {
   private static final int BANK_COUNT = 31;
@@ -30,15 +32,33 @@ public final class LedgerBenchmark {
   private final long[] nextSequences = new long[BANK_COUNT * GATEWAYS_PER_BANK];
   private final TestChain chain;
 
-  private LedgerBenchmark() {
+  private final boolean hasControls;
+
+  private LedgerBenchmark(boolean hasControls) {
+    this.hasControls = hasControls;
     Genesis genesis = createGenesis();
     long start = System.nanoTime();
     chain = new TestChain(genesis);
     System.out.printf("genesis: %.1f ms%n", getElapsedMillis(start));
+    if (hasControls) {
+      var limits =
+          new GatewayLimits(
+              1, GatewayLimits.Role.PAYING, 0, ACCOUNTS_PER_BANK, 1_000, 1L << 40, 86_400);
+      chain.executeEntries(
+          genesis.gateways().stream()
+              .map(Genesis.Gateway::gatewayId)
+              .map(
+                  id ->
+                      Fixtures.createEntry(
+                          Ids.createAdminId(Ids.getGatewayBank(id)),
+                          id,
+                          new Operation.LimitGateway(id, limits)))
+              .toList());
+    }
   }
 
   public static void main(String[] arguments) {
-    var benchmark = new LedgerBenchmark();
+    var benchmark = new LedgerBenchmark(List.of(arguments).contains("controls"));
     for (int round = 0; round < 8; round++) {
       benchmark.measureCheckpointInterval(round < 6 ? 30 : 250);
     }
@@ -114,7 +134,12 @@ public final class LedgerBenchmark {
     int gatewayIndex = random.nextInt(GATEWAYS_PER_BANK);
     int gatewayId = Ids.createGatewayId(bank, gatewayIndex + 1);
     var transfer =
-        new Operation.Transfer(debitAccount, generateAccount(), 1, new UUID(0, random.nextLong()));
+        new Operation.Transfer(
+            debitAccount,
+            generateAccount(),
+            1,
+            new UUID(0, random.nextLong()),
+            hasControls ? 1L : null);
     var content =
         new EntryContent(
             gatewayId, nextSequences[bank * GATEWAYS_PER_BANK + gatewayIndex]++, transfer);

@@ -20,6 +20,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 
 class LedgerPropertyTest {
@@ -30,6 +31,7 @@ class LedgerPropertyTest {
     var chain = new TestChain();
     var model = new ModelLedger(createGenesis(), rules);
     chain.rules = rules;
+    chain.drawsControls = false;
     for (int epoch = 0; epoch < 2; epoch++) {
       executeInBoth(random, chain, model);
       long forkHeight = chain.ledger.getHeight();
@@ -101,7 +103,14 @@ class LedgerPropertyTest {
         segments[index] = chain.rollBackTo(forkHeight);
       }
       executeRandomBlocks(random, chain);
+      chain.attestTip();
+      executeRandomBlocks(random, chain);
       followChain(follower, chain);
+      if (chain.rules == RuleVersion.CURRENT && random.nextBoolean()) {
+        var reset = new BankChanges.KeyReset(0, FakeVerifier.createKey("reset " + epoch), null);
+        chain.bankChanges =
+            new BankChanges(List.of(Fixtures.createMember(BANK_COUNT + epoch)), List.of(reset));
+      }
       var plan = ReplayPlan.of(chain.beginEpoch(segments), chain.rules);
       if (random.nextBoolean()) {
         follower.beginEpoch(plan, chain);
@@ -113,8 +122,13 @@ class LedgerPropertyTest {
         follower.beginEpoch(index);
       }
     }
-    chain.finishReplay();
+    long startHeight = chain.ledger.getHeight();
+    var outcomes = chain.finishReplay();
+    chain.rollBackTo(startHeight);
+    assertThat(chain.finishReplay()).isEqualTo(outcomes);
     followChain(follower, chain);
+    assertThat(chain.restoreLedger(chain.ledger.takeSnapshot()).takeSnapshot().getStateRoot())
+        .isEqualTo(chain.getStateRoot());
     assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
   }
 
@@ -161,7 +175,8 @@ class LedgerPropertyTest {
   }
 
   private static List<Entry> executeRandomBlock(Random random, TestChain chain) {
-    var entries = new EntryGenerator(random, chain.ledger).generateEntries();
+    chain.timeMillis += random.nextInt(600);
+    var entries = new EntryGenerator(random, chain.ledger, chain.drawsControls).generateEntries();
     var batches = createBatches(entries, random.nextInt(1, 100));
     if (random.nextBoolean()) {
       chain.ledger.getGatewayKeys().checkSignatures(batches);

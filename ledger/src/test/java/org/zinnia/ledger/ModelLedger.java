@@ -91,7 +91,8 @@ final class ModelLedger {
       return SKIPPED_SEQUENCE_USED;
     }
     return isSigned(entry)
-        ? recordResult(entry, applyOperation(content))
+        ? recordResult(
+            entry, lacksFundingRole(content) ? REJECTED_NOT_AUTHORIZED : applyOperation(content))
         : SKIPPED_INVALID_SIGNATURE;
   }
 
@@ -169,6 +170,8 @@ final class ModelLedger {
       return REJECTED_GATEWAY_REVOKED;
     } else if (paidPayments.contains(findPayment(displaced.entry))) {
       return REJECTED_DUPLICATE_REPAYMENT;
+    } else if (attested == null && lacksFundingRole(content)) {
+      return REJECTED_NOT_AUTHORIZED;
     }
     Outcome outcome = applyOperation(content);
     if (isDemoted
@@ -206,6 +209,15 @@ final class ModelLedger {
       case Operation.ApproveFundingAccount approval when isAdmin -> applyApproval(bank, approval);
       default -> REJECTED_NOT_AUTHORIZED;
     };
+  }
+
+  /** The genesis has gateway 1 of each bank. */
+  private boolean lacksFundingRole(EntryContent content) {
+    return isCurrent
+        && Ids.getGatewayIndex(content.gatewayId()) > 1
+        && content.operation() instanceof Operation.Transfer transfer
+        && accounts.containsKey(transfer.debitAccount())
+        && accounts.get(transfer.debitAccount()).creditLimit() > 0;
   }
 
   private Outcome applyRevocation(int gatewayId) {

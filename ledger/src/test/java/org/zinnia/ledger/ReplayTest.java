@@ -348,8 +348,7 @@ class ReplayTest {
             RuleVersion.CURRENT,
             longChain);
       }
-      assertThat(restarted.executeCertified(block.batches(), block.getOutcomes()))
-          .isEqualTo(block.getOutcomes());
+      assertThat(restarted.executeCertified(block)).isEqualTo(block.getOutcomes());
     }
     assertThat(restarted.takeSnapshot().getStateRoot()).isEqualTo(longChain.getStateRoot());
   }

@@ -24,6 +24,8 @@ import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BankChanges;
+import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.Report;
@@ -41,6 +43,9 @@ final class TestChain implements BlockSource {
   final List<Long> committedReadHeights = new ArrayList<>();
   RuleVersion rules = RuleVersion.CURRENT;
   boolean hasEntryIndex = true;
+  boolean drawsControls = true;
+  long timeMillis;
+  BankChanges bankChanges;
   private List<Report> reports = List.of();
 
   TestChain(Genesis genesis) {
@@ -60,7 +65,7 @@ final class TestChain implements BlockSource {
   }
 
   byte[] executeBatches(List<Batch> batches) {
-    byte[] outcomes = ledger.execute(batches, rules);
+    byte[] outcomes = ledger.execute(batches, timeMillis, rules);
     appendBlock(batches, outcomes);
     return outcomes;
   }
@@ -89,7 +94,7 @@ final class TestChain implements BlockSource {
             0,
             0,
             rules == RuleVersion.CURRENT ? BlockHeader.RULES_V2 : 0,
-            0);
+            timeMillis);
     var block =
         new FullBlock(
             new Block(
@@ -109,6 +114,16 @@ final class TestChain implements BlockSource {
       ledger.undo(block.batches(), block.getOutcomes());
     }
     return new DisplacedSegment(tip, height, height, true);
+  }
+
+  /** Executes the entries at or above the attested block of the next decision. */
+  void executeOnWinner(boolean isAttested, Entry... entries) {
+    executeEntries();
+    attestTip();
+    executeEntries(entries);
+    if (isAttested) {
+      attestTip();
+    }
   }
 
   /** Executes one block and undoes it. */
@@ -131,7 +146,13 @@ final class TestChain implements BlockSource {
   Decision beginEpoch(DisplacedSegment... segments) {
     var decision =
         new Decision(
-            reports, List.of(), null, chain.getLast().getHeader(), List.of(segments), List.of());
+            reports,
+            List.of(),
+            new CommitteeChange(ledger.getEpoch(), 0, List.of(), bankChanges, List.of()),
+            chain.getLast().getHeader(),
+            List.of(segments),
+            List.of());
+    bankChanges = null;
     ledger.beginEpoch(decision, rules, this);
     return decision;
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.zinnia.consensus.Replica;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -13,6 +14,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -23,17 +25,22 @@ import org.zinnia.simulator.world.Gateway;
 import org.zinnia.simulator.world.Host;
 
 /**
- * One bank's admin, who registers, uses and revokes gateways and rotates the admin key through one
- * replica, and an attacker who copies single entries of it to other replicas. During a fork, a copy
- * reaches the other branch without what preceded it. The attacker also holds the gateways' keys.
+ * One bank's admin, who registers, limits, uses and revokes gateways and rotates the admin key
+ * through one replica; the consortium, which suspends that bank and changes its credit limit; and
+ * an attacker who copies single entries of it to other replicas. During a fork, a copy reaches the
+ * other branch without what preceded it. The attacker also holds the gateways' keys.
  */
 final class AdminTraffic {
   /** The first bank without simulated gateways, whose admin key nothing else uses for entries. */
-  private static final int BANK = Consortium.TRADING_BANK_COUNT;
+  static final int BANK = Consortium.TRADING_BANK_COUNT;
 
   private static final int ADMIN_ID = Ids.createAdminId(BANK);
   private static final long ACCOUNT_ID = Ids.createAccountId(BANK, 0);
   private static final int FUNDING_INTERVAL_MILLIS = 5_000;
+  private static final int PERIOD_SECONDS = 4;
+
+  /** Other simulated parties use the low numbers of the other banks' admin identities. */
+  private static final long FOREIGN_SEQUENCE_OFFSET = 1L << 40;
 
   private final Cluster cluster;
   private final RandomGenerator random;
@@ -42,6 +49,7 @@ final class AdminTraffic {
   private int nextGatewayIndex = 1;
   private long nextSequence;
   private long nextFundingMillis;
+  private boolean isSuspended;
   private boolean isStopped;
 
   AdminTraffic(Cluster cluster) {
@@ -89,7 +97,14 @@ final class AdminTraffic {
                   gatewayId, Consortium.getGatewayKey(gatewayId).getPublicKey())));
     }
     Integer gatewayId = RandomChoices.selectElement(random, gatewayIds);
-    entries.add(signTransfer(gatewayId));
+    if (random.nextInt(3) == 0) {
+      entries.add(signEntry(ADMIN_ID, new Operation.LimitGateway(gatewayId, generateLimits())));
+    }
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      entries.add(signTransfer(gatewayId));
+    }
+    List<Entry> approvals = random.nextInt(isSuspended ? 2 : 6) == 0 ? signDecision() : List.of();
+    entries.addAll(approvals);
     if (random.nextInt(3) == 0) {
       gatewayIds.remove(/* element */ gatewayId);
       entries.add(signEntry(ADMIN_ID, new Operation.RevokeGateway(gatewayId)));
@@ -103,8 +118,38 @@ final class AdminTraffic {
     if (isAcceptingEntries(other)) {
       Entry copy =
           random.nextBoolean() ? entries.getLast() : RandomChoices.selectElement(random, entries);
-      submitEntries(other, List.of(random.nextInt(4) == 0 ? signTransfer(gatewayId) : copy));
+      List<Entry> copies = !approvals.isEmpty() && random.nextBoolean() ? approvals : List.of(copy);
+      submitEntries(other, random.nextInt(4) == 0 ? List.of(signTransfer(gatewayId)) : copies);
     }
+  }
+
+  /** Versions collide and descend, as those of two admins on different branches do. */
+  private GatewayLimits generateLimits() {
+    boolean hasPeriodLimit = random.nextBoolean();
+    return new GatewayLimits(
+        1 + (int) (cluster.getScheduler().getTimeMillis() / 1_000) + random.nextInt(3),
+        GatewayLimits.Role.values()[Math.min(2, random.nextInt(5))],
+        random.nextInt(8) == 0 ? 1 : 0,
+        1,
+        random.nextInt(6),
+        hasPeriodLimit ? random.nextInt(4) : GatewayLimits.NO_LIMIT,
+        hasPeriodLimit ? PERIOD_SECONDS : 0);
+  }
+
+  /** Returns every bank's approval of a suspension, a resumption or a credit limit. */
+  private List<Entry> signDecision() {
+    long nowMillis = cluster.getScheduler().getTimeMillis();
+    boolean changesSuspension = isSuspended || random.nextBoolean();
+    isSuspended ^= changesSuspension;
+    Operation approval =
+        changesSuspension
+            ? new Operation.ApproveSuspension(BANK, isSuspended, nowMillis)
+            : new Operation.ApproveCreditLimit(ACCOUNT_ID, random.nextInt(2), nowMillis);
+    return IntStream.range(0, home.getReplica().getHead().history().getBankCount())
+        .map(Ids::createAdminId)
+        .filter(adminId -> home.getReplica().getGatewayKeys().getKey(adminId) != null)
+        .mapToObj(adminId -> signEntry(adminId, approval))
+        .toList();
   }
 
   private void requestFunds() {
@@ -119,24 +164,32 @@ final class AdminTraffic {
   }
 
   private Entry signTransfer(int gatewayId) {
+    Long notAfterMillis =
+        random.nextBoolean()
+            ? cluster.getScheduler().getTimeMillis() + random.nextInt(2_000)
+            : null;
     return signEntry(
         gatewayId,
-        new Operation.Transfer(ACCOUNT_ID, ACCOUNT_ID, 1, new UUID(gatewayId, nextSequence)));
+        new Operation.Transfer(
+            ACCOUNT_ID, ACCOUNT_ID, 1, new UUID(gatewayId, nextSequence), notAfterMillis));
   }
 
   /** All senders draw from one counter, so no number is used for two entries. */
   private Entry signEntry(int senderId, Operation operation) {
     Replica replica = home.getReplica();
     SigningKey key =
-        senderId == ADMIN_ID
+        Ids.getGatewayIndex(senderId) == 0
             ? FakeSignatures.toSigningKey(
-                Objects.requireNonNull(replica.getGatewayKeys().getKey(ADMIN_ID)))
+                Objects.requireNonNull(replica.getGatewayKeys().getKey(senderId)))
             : Consortium.getGatewayKey(senderId);
     EpochHistory history = replica.getHead().history();
     return Entry.sign(
         history.getChainId(),
         history.getEpoch(),
-        new EntryContent(senderId, nextSequence++, operation),
+        new EntryContent(
+            senderId,
+            nextSequence++ + (Ids.getGatewayBank(senderId) == BANK ? 0 : FOREIGN_SEQUENCE_OFFSET),
+            operation),
         key);
   }
 

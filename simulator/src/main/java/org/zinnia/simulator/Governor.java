@@ -4,15 +4,19 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.SeatChange;
@@ -30,6 +34,7 @@ public final class Governor {
   private int changeCount;
   private int keyCount;
   private int lastWaiverEpoch = -1;
+  private boolean changesBanks;
 
   Governor(Cluster cluster) {
     this.cluster = cluster;
@@ -65,11 +70,22 @@ public final class Governor {
 
   /** Returns a change with a higher number than all before it. */
   public CommitteeChange signChange(int epoch, List<SeatChange> seats) {
+    return signChange(epoch, seats, changesBanks ? generateBankChanges(epoch) : null);
+  }
+
+  /** Returns a change with a higher number than all before it. */
+  public CommitteeChange signChange(
+      int epoch, List<SeatChange> seats, @Nullable BankChanges banks) {
     int number = changeCount++;
     byte[] message =
-        new CommitteeChange(epoch, number, seats, List.of())
+        new CommitteeChange(epoch, number, seats, banks, List.of())
             .createSignedBytes(cluster.getGenesisHistory().getChainId());
-    return new CommitteeChange(epoch, number, seats, signAsAllBanks(epoch, message));
+    return new CommitteeChange(epoch, number, seats, banks, signAsAllBanks(epoch, message));
+  }
+
+  /** From now on each change adds a bank, resets an admin key, or does both. */
+  void enableBankChanges() {
+    changesBanks = true;
   }
 
   public void submitChange(int epoch, List<SeatChange> seats) {
@@ -116,6 +132,52 @@ public final class Governor {
       cluster
           .getScheduler()
           .scheduleAfter(RESUBMISSION_MILLIS, () -> submitUntilClosed(epoch, submission));
+    }
+  }
+
+  private BankChanges generateBankChanges(int epoch) {
+    EpochHistory history = cluster.getNewestHistory().getPrefix(epoch);
+    ReplicaIdentity seat = history.getCommittee().getSeats().get(AdminTraffic.BANK);
+    if (seat != null) {
+      submitUnconsentedReset(epoch);
+    }
+    BankChanges.KeyReset reset =
+        BankChanges.KeyReset.create(
+            history,
+            AdminTraffic.BANK,
+            createKey().getPublicKey(),
+            seat == null ? null : FakeSignatures.toSigningKey(seat.replicaKey()));
+    Member member =
+        new Member(
+            "New bank " + keyCount,
+            "",
+            createKey().getPublicKey(),
+            history.getMembers().getFirst().replica());
+    int choice = cluster.getRandom().nextInt(3);
+    return new BankChanges(
+        choice == 0 ? List.of() : List.of(member), choice == 1 ? List.of() : List.of(reset));
+  }
+
+  /** An admin quorum tries to take a seated bank's admin key, with the highest number of all. */
+  private void submitUnconsentedReset(int epoch) {
+    BankChanges banks =
+        new BankChanges(
+            List.of(),
+            List.of(new BankChanges.KeyReset(AdminTraffic.BANK, createKey().getPublicKey(), null)));
+    byte[] message =
+        new CommitteeChange(epoch, Integer.MAX_VALUE, List.of(), banks, List.of())
+            .createSignedBytes(cluster.getGenesisHistory().getChainId());
+    CommitteeChange change =
+        new CommitteeChange(
+            epoch, Integer.MAX_VALUE, List.of(), banks, signAsAllBanks(epoch, message));
+    for (Host host : cluster.getHonestHosts()) {
+      try {
+        if (host.isResponsive()) {
+          host.callReplica(replica -> replica.submitCommitteeChange(change));
+        }
+      } catch (InvalidDataException _) {
+        // Invariant.RESET_TAKES_NO_SEAT reports an acceptance.
+      }
     }
   }
 

@@ -121,6 +121,7 @@ public final class RandomScenario {
     AdminTraffic adminTraffic = new AdminTraffic(cluster);
     if (random.nextBoolean()) {
       adminTraffic.startTraffic();
+      simulation.getGovernor().enableBankChanges();
     }
     if (!malicious.isEmpty() && random.nextBoolean()) {
       simulation.getNetwork().addPermanentFilter(new ReportInflater(cluster));

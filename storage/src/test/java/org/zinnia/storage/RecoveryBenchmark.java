@@ -184,7 +184,9 @@ public final class RecoveryBenchmark {
   }
 
   private void appendBlock(Ledger ledger, List<Batch> batches, List<BlockId> ids) {
-    byte[] outcomes = ledger.executeCertified(batches, new byte[batches.size() * BATCH_SIZE]);
+    byte[] outcomes =
+        ledger.executeCertified(
+            batches, new byte[batches.size() * BATCH_SIZE], 0, RuleVersion.CURRENT);
     var payload = new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
     MerkleTree results = ResultsTree.build(batches, outcomes);
     var header =

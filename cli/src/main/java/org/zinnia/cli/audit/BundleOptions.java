@@ -37,7 +37,7 @@ final class BundleOptions {
       throws IOException {
     Path scratchDirectory = Files.createTempDirectory(scratchRoot, "zinnia-verify-");
     try (InputStream input = Files.newInputStream(file);
-        ReversalFiles reversals = new ReversalFiles(reversalDirectory, anchor.getGenesis())) {
+        ReversalFiles reversals = new ReversalFiles(reversalDirectory, anchor.getMembers())) {
       BundleVerifier.Result result =
           BundleVerifier.verifyBundle(
               input, anchor, known, scratchDirectory, new ThrottledProgress(progress), reversals);

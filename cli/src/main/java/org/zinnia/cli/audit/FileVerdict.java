@@ -68,7 +68,7 @@ record FileVerdict(ObjectNode json, List<String> lines) {
         .set(bundle.isConfirmed() ? "summary" : "unconfirmed_summary", RecordMapper.toJson(summary))
         .setAll(RecordMapper.toJson(bundle.coverage()))
         .put("checksum", bundle.checksum().toHex());
-    List<Member> members = anchor.getGenesis().members();
+    List<Member> members = anchor.getMembers();
     result.lines.addAll(
         IncidentText.formatNetChanges(
             summary, bank -> bank >= 0 && bank < members.size() ? members.get(bank).name() : ""));

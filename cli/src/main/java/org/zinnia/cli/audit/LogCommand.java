@@ -24,7 +24,6 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.storage.FileChainStore;
@@ -117,7 +116,7 @@ public final class LogCommand extends BaseCommand {
           (batch, index, outcome, _) -> {
             if (bank == null
                 || bank == Ids.getGatewayBank(batch.getGatewayId(index))
-                || (batch.getOperationKind(index) == Operation.TRANSFER
+                || (batch.isTransfer(index)
                     && outcome == Outcome.APPLIED
                     && bank == Ids.getAccountBank(batch.getCreditAccount(index)))) {
               List<Object> cells = EntryColumns.listCells(batch.getEntry(index).content());

@@ -2,6 +2,7 @@ package org.zinnia.cli.audit;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import org.zinnia.cli.csv.CsvFile;
 import org.zinnia.history.incident.Reversal;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.node.report.EntryColumns;
-import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
@@ -38,18 +38,16 @@ final class ReversalFiles implements Consumer<Reversal>, Closeable {
                   "current_height"))
           .toList();
 
+  private final @Nullable Path directory;
   private final List<Member> members;
   private final List<CsvFile> files = new ArrayList<>();
 
   /** Writes nothing if {@code directory} is null. */
-  ReversalFiles(@Nullable Path directory, Genesis genesis) throws IOException {
-    members = genesis.members();
+  ReversalFiles(@Nullable Path directory, List<Member> members) throws IOException {
+    this.members = members;
+    this.directory = directory;
     try {
-      for (int bank = 0; directory != null && bank < members.size(); bank++) {
-        files.add(
-            new CsvFile(
-                Files.createDirectories(directory).resolve("bank-" + bank + ".csv"), COLUMNS));
-      }
+      createFiles(members.size());
     } catch (IOException exception) {
       close();
       throw exception;
@@ -99,7 +97,22 @@ final class ReversalFiles implements Consumer<Reversal>, Closeable {
         reversal.computeNetChange(bank),
         previous.getHeader().height(),
         current == null ? "" : current.getHeader().height());
+    try {
+      // The bank can have joined after the trusted file's newest epoch.
+      createFiles(bank + 1);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
     files.get(bank).writeRow(cells);
+  }
+
+  private void createFiles(int bankCount) throws IOException {
+    while (directory != null && files.size() < bankCount) {
+      files.add(
+          new CsvFile(
+              Files.createDirectories(directory).resolve("bank-" + files.size() + ".csv"),
+              COLUMNS));
+    }
   }
 
   private static String describeCurrentOutcome(

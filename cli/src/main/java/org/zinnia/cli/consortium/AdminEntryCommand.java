@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
@@ -12,6 +13,7 @@ import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.cli.option.WaitOptions;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.SigningKey;
@@ -38,16 +40,20 @@ public abstract class AdminEntryCommand extends BaseCommand {
   /** Prints each outcome and returns the exit code. */
   public final int submitOperations(int bank, List<? extends Operation> operations)
       throws IOException, InterruptedException {
+    return submitOperations(bank, _ -> operations);
+  }
+
+  /** The same for operations that depend on what the admin identity reads first. */
+  final int submitOperations(int bank, Function<QueryClient, List<? extends Operation>> source)
+      throws IOException, InterruptedException {
     SigningKey key = adminKey.readKey();
     try (ClientRuntime runtime = genesis.connectRuntime()) {
       InvalidDataException.require(
-          bank >= 0 && bank < runtime.getHistory().getGenesis().members().size(),
-          "there is no bank %d",
-          bank);
-      AdminSession session =
-          new AdminSession(
-              runtime, new Credentials(Ids.createAdminId(bank), key), wait, this::printProgress);
-      return reportOutcomes(session.executeOperations(operations));
+          bank >= 0 && bank < runtime.getHistory().getBankCount(), "there is no bank %d", bank);
+      Credentials credentials = new Credentials(Ids.createAdminId(bank), key);
+      AdminSession session = new AdminSession(runtime, credentials, wait, this::printProgress);
+      return reportOutcomes(
+          session.executeOperations(source.apply(new QueryClient(runtime, credentials))));
     }
   }
 
@@ -70,7 +76,11 @@ public abstract class AdminEntryCommand extends BaseCommand {
       lines.add(
           outcome
               + (finality == SubmissionResult.Finality.SAVED ? ", not final: " : ": ")
-              + operation.valueStream().map(JsonNode::asString).collect(Collectors.joining(" ")));
+              + operation
+                  .valueStream()
+                  .filter(JsonNode::isValueNode)
+                  .map(JsonNode::asString)
+                  .collect(Collectors.joining(" ")));
       exitCode =
           Math.max(exitCode, wait.selectExitCode(entry.result(), SubmissionResult.Kind.APPLIED));
     }

@@ -3,6 +3,7 @@ package org.zinnia.cli.consortium;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
@@ -10,9 +11,11 @@ import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import picocli.CommandLine.Command;
@@ -27,6 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
     description = "Manage the keys that may debit a bank's accounts.",
     subcommands = {
       GatewayCommand.Add.class,
+      GatewayLimitCommand.class,
       GatewayCommand.ListGateways.class,
       GatewayCommand.Revoke.class
     },
@@ -36,6 +40,7 @@ public final class GatewayCommand extends BaseCommand {
       name = "add",
       description = {
         "Register a gateway. An id never changes its key and is never reused.",
+        "It may debit any account of its bank except funding accounts, until 'gateway limit' changes that.",
         AdminEntryCommand.EXIT_CODES
       },
       footer =
@@ -79,19 +84,35 @@ public final class GatewayCommand extends BaseCommand {
             createObject()
                 .put("epoch", view.getEpoch())
                 .put("height", view.getHeight())
-                .put("stale", view.getStale());
+                .put("stale", view.getStale())
+                .put("bank_suspended", response.getBankSuspended());
         ArrayNode gateways = json.putArray("gateways");
         List<String> lines =
             new ArrayList<>(List.of("As of the checkpoint at height " + view.getHeight() + ":"));
+        if (response.getBankSuspended()) {
+          lines.add("The consortium has suspended this bank's transfers.");
+        }
         for (Wire.Gateway gateway : response.getGatewaysList()) {
+          ObjectNode limits =
+              GatewayLimitCommand.describeLimits(
+                  WireCodec.decodeValue(gateway.getLimits(), GatewayLimits::read));
           String id = Ids.formatGatewayId(gateway.getGatewayId());
           String key = PublicKey.of(gateway.getPublicKey().toByteArray()).toHex();
           gateways
               .addObject()
               .put("gateway", id)
               .put("public_key", key)
-              .put("revoked", gateway.getRevoked());
+              .put("revoked", gateway.getRevoked())
+              .setAll(limits);
           lines.add("%-10s %-8s %s".formatted(id, gateway.getRevoked() ? "revoked" : "valid", key));
+          lines.add(
+              " ".repeat(20)
+                  + limits
+                      .propertyStream()
+                      .map(
+                          field ->
+                              field.getKey().replace('_', ' ') + " " + field.getValue().asString())
+                      .collect(Collectors.joining(", ")));
         }
         printResult(json, lines);
       }
@@ -115,7 +136,7 @@ public final class GatewayCommand extends BaseCommand {
     }
   }
 
-  private static int parseGatewayId(String text) {
+  static int parseGatewayId(String text) {
     int gatewayId = IdParser.parseGatewayId(text);
     InvalidDataException.require(
         Ids.getGatewayIndex(gatewayId) > 0,

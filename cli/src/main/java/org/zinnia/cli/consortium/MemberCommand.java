@@ -158,8 +158,7 @@ public final class MemberCommand extends BaseCommand {
           EpochHistory history = new QueryClient(runtime, null).listEpochs();
           json.put("epoch", history.getEpoch());
           history
-              .getGenesis()
-              .members()
+              .getMembers()
               .forEach(member -> members.add(describeBank(history, members.size())));
         }
       } else {
@@ -176,7 +175,7 @@ public final class MemberCommand extends BaseCommand {
     }
 
     private static ObjectNode describeBank(EpochHistory history, int bank) {
-      Member member = history.getGenesis().members().get(bank);
+      Member member = history.getMembers().get(bank);
       ReplicaIdentity seat = history.getCommittee().getSeats().get(bank);
       return createObject()
           .put("bank", bank)

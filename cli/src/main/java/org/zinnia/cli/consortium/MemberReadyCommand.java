@@ -74,7 +74,7 @@ final class MemberReadyCommand extends BaseCommand {
               .getBytes(StandardCharsets.UTF_8);
       SeatDocument seat =
           Documents.parse(operator.postResource(ReadinessRoute.PATH, request), SeatDocument.class);
-      List<String> findings = Documents.verify(seat, runtime.getHistory().getGenesis());
+      List<String> findings = seat.verify(runtime.getHistory());
       output.createFile(seat);
       printResult(
           createObject()

@@ -15,8 +15,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "proposal",
-    description =
-        "Decide committee changes, waivers and funding accounts with files that banks sign offline.",
+    description = "Decide on seats, banks, waivers and credit with files that banks sign offline.",
     subcommands = {
       ProposalCreateCommand.class,
       ProposalCommand.Show.class,
@@ -63,7 +62,7 @@ public final class ProposalCommand extends BaseCommand {
         names = "--bank",
         paramLabel = "BANK",
         description =
-            "The signer's bank id. Needed only for a funding account after a key rotation.")
+            "The signer's bank id. Needed only for a key that was rotated in during this epoch.")
     private @Nullable Integer bank;
 
     @Option(

@@ -40,12 +40,18 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ProposalCreateCommand.ChangeSeats.class,
       ProposalCreateCommand.WaiveSupermajority.class,
-      ProposalCreateCommand.OpenFundingAccount.class
+      ProposalCreateCommand.OpenFundingAccount.class,
+      BankProposals.AddBank.class,
+      BankProposals.ResetAdminKey.class,
+      BankProposals.SuspendBank.class,
+      BankProposals.ResumeBank.class,
+      BankProposals.SetCreditLimit.class,
+      BankProposals.EnableDeadlines.class
     },
     footer =
         "  zinnia proposal create committee-change seats/*.json --genesis genesis.json --output proposal.json")
 final class ProposalCreateCommand extends BaseCommand {
-  private abstract static class Creation extends ProposalFileCommand {
+  abstract static class Creation extends ProposalFileCommand {
     @Mixin private OutputOption output;
 
     abstract Proposal createProposal(ClientRuntime runtime) throws IOException;
@@ -114,7 +120,7 @@ final class ProposalCreateCommand extends BaseCommand {
       Map<Integer, MemberDocument> members = new TreeMap<>();
       for (Path file : seatFiles) {
         SeatDocument seat = Documents.read(file, SeatDocument.class);
-        SignedFiles.verifyFile(file, () -> Documents.verify(seat, history.getGenesis()));
+        SignedFiles.verifyFile(file, () -> seat.verify(history));
         InvalidDataException.require(
             seat.epoch() == history.getEpoch(),
             "%s is for epoch %d, but the current epoch is %d; run 'zinnia member ready' again",
@@ -140,7 +146,8 @@ final class ProposalCreateCommand extends BaseCommand {
           number,
           seats,
           signatures.isEmpty() ? null : List.copyOf(signatures.values()),
-          members.isEmpty() ? null : List.copyOf(members.values()));
+          members.isEmpty() ? null : List.copyOf(members.values()),
+          null);
     }
   }
 

@@ -79,8 +79,15 @@ final class ProposalSubmitCommand extends BaseCommand {
                 submitChange(runtime, change.toChange(document.listSignatures()));
             case Proposal.WaiveSupermajority waiver ->
                 submitWaiver(runtime, waiver.toWaiver(document.listSignatures()));
-            case Proposal.OpenFundingAccount funding ->
-                submitApprovals(runtime, funding, document.listSignatures());
+            case Proposal.OpenFundingAccount funding -> {
+              submitApprovals(runtime, funding, document.listSignatures());
+              yield "The funding account %s is open."
+                  .formatted(Ids.formatAccountId(funding.accountId()));
+            }
+            case Proposal.Decide decision -> {
+              submitApprovals(runtime, decision, document.listSignatures());
+              yield "The decision has taken effect, and that is final.";
+            }
           };
       Committee committee = runtime.getHistory().getCommittee();
       printResult(
@@ -123,18 +130,17 @@ final class ProposalSubmitCommand extends BaseCommand {
     return describeNextEpoch(runtime, waiver.epoch());
   }
 
-  private String submitApprovals(
-      ClientRuntime runtime, Proposal.OpenFundingAccount funding, List<AdminSignature> signatures)
+  private void submitApprovals(
+      ClientRuntime runtime, Proposal.LedgerProposal proposal, List<AdminSignature> signatures)
       throws InterruptedException, ExecutionException {
     int epoch = runtime.getHistory().getEpoch();
     InvalidDataException.require(
-        epoch == funding.epoch(),
-        "the proposal is for epoch %d, but the current epoch is %d; unless the account is open, create a new one",
-        funding.epoch(),
+        epoch == proposal.epoch(),
+        "the proposal is for epoch %d, but the current epoch is %d; unless it has taken effect, create a new one",
+        proposal.epoch(),
         epoch);
-    new FundingSubmission(runtime, Duration.ofSeconds(timeoutSeconds))
-        .submitApprovals(funding, signatures);
-    return "The funding account %s is open.".formatted(Ids.formatAccountId(funding.accountId()));
+    new ApprovalSubmission(runtime, Duration.ofSeconds(timeoutSeconds))
+        .submitApprovals(proposal, signatures);
   }
 
   private void checkObstacle(@Nullable String obstacle, boolean isHarmless) {

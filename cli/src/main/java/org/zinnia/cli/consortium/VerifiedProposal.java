@@ -55,7 +55,7 @@ public record VerifiedProposal(ProposalDocument document, EpochHistory history) 
                 && adminKeys.get(claimedBank).equals(key.getPublicKey())
             ? claimedBank
             : adminKeys.indexOf(key.getPublicKey());
-    if (bank < 0 && document.proposal() instanceof Proposal.OpenFundingAccount) {
+    if (bank < 0 && document.proposal() instanceof Proposal.LedgerProposal) {
       InvalidDataException.require(
           claimedBank != null && claimedBank >= 0 && claimedBank < adminKeys.size(),
           "%s was no bank's admin key when epoch %d began; if it was rotated in since, name the bank with --bank",

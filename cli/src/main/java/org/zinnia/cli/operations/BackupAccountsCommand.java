@@ -53,19 +53,20 @@ final class BackupAccountsCommand extends BackupCommand.BackupVerb {
       BlockHeader header = chain.readCommittedBlock(state.getHeight()).getHeader();
       LaterReceipts receipts = new LaterReceipts(state, header);
       receipts.addFiles(receiptPaths, chain.history());
-      List<Member> members = chain.history().getGenesis().members();
+      List<Member> members = chain.history().getMembers();
       long accountCount = 0;
       for (Iterator<Account> accounts = receipts.streamAccounts().iterator();
           accounts.hasNext(); ) {
         Account account = accounts.next();
         int bank = Ids.getAccountBank(account.accountId());
-        // Only the genesis has BICs. 'genesis create' refuses an empty cell, so none is overlooked.
         table.writeRow(
             List.of(
                 bank < members.size() ? members.get(bank).bic() : "",
                 Integer.toUnsignedLong((int) account.accountId()),
                 Currency.formatCode(account.currency()),
-                account.creditLimit(),
+                // A genesis has no balance beyond its credit limit, which a lowered limit can
+                // leave.
+                Math.max(account.creditLimit(), -account.balance()),
                 "bank " + bank,
                 account.balance()));
         accountCount++;

@@ -36,6 +36,11 @@ final class LaterReceipts {
   private final Map<Long, Long> balanceChanges = new TreeMap<>();
   private final Map<Long, Account> openedAccounts = new TreeMap<>();
 
+  /**
+   * The highest that a bank has approved since the backup. It bounds a debt, but is not exported.
+   */
+  private final Map<Long, Long> creditLimits = new HashMap<>();
+
   /** {@code state} is that after the block {@code backupTip}. */
   LaterReceipts(LedgerSnapshot state, BlockHeader backupTip) {
     this.state = state;
@@ -138,6 +143,8 @@ final class LaterReceipts {
       balanceChanges.merge(transfer.creditAccount(), transfer.amount(), Math::addExact);
     } else if (operation instanceof Operation.OpenAccount(long accountId, int currency)) {
       openedAccounts.put(accountId, new Account(accountId, currency, 0, 0));
+    } else if (operation instanceof Operation.ApproveCreditLimit approval) {
+      creditLimits.merge(approval.accountId(), approval.creditLimit(), Math::max);
     }
   }
 
@@ -149,8 +156,12 @@ final class LaterReceipts {
               .formatted(Ids.formatAccountId(accountId)));
     }
     long balance = applyChange(account).balance();
+    // A lowered credit limit can have left the backup's balance below it.
     InvalidDataException.require(
-        balance >= -account.creditLimit(),
+        balance
+            >= Math.min(
+                account.balance(),
+                -Math.max(account.creditLimit(), creditLimits.getOrDefault(accountId, 0L))),
         "account %s would have the balance %d, below its credit limit; the receipt of a credit to it is missing",
         Ids.formatAccountId(accountId),
         balance);

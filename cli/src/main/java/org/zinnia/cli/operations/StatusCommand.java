@@ -98,7 +98,7 @@ public final class StatusCommand extends BaseCommand {
     ObjectNode json = createObject();
     ArrayNode members = json.putArray("members");
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      IntStream.range(0, runtime.getHistory().getGenesis().members().size())
+      IntStream.range(0, runtime.getHistory().getBankCount())
           .mapToObj(
               bank ->
                   CompletableFuture.supplyAsync(() -> fetchMemberStatus(runtime, bank), executor))
@@ -145,7 +145,7 @@ public final class StatusCommand extends BaseCommand {
     ObjectNode json =
         createObject()
             .put("bank", bank)
-            .put("name", runtime.getHistory().getGenesis().members().get(bank).name());
+            .put("name", runtime.getHistory().getMembers().get(bank).name());
     try {
       Wire.GetStatusResponse status = new QueryClient(runtime, null).atBank(bank).getStatus();
       return json.put("state", status.getView().getState().name().replace("REPLICA_STATE_", ""))

@@ -23,7 +23,7 @@ public record CsvPaymentReader(
     PaymentList payments = new PaymentList();
     new CsvTable(
             List.of("id", "debit_index", "credit_bic", "credit_index", "amount", "currency"),
-            List.of("reference"),
+            List.of("reference", "not_after"),
             delimiter)
         .visitRows(file, row -> payments.addPayment(parsePayment(row)));
     InvalidDataException.require(payments.getCount() > 0, "%s has no transfers", file);
@@ -43,7 +43,13 @@ public record CsvPaymentReader(
             reference.isEmpty()
                 ? Payment.deriveReference(gatewayId, id)
                 : Payment.parseReference("reference", reference));
-    return new Payment(id, id, transfer, currency, null);
+    String notAfter = row.cells().getOrDefault("not_after", "");
+    return new Payment(
+        id,
+        id,
+        notAfter.isEmpty() ? transfer : Payment.addDeadline(transfer, "not_after", notAfter),
+        currency,
+        null);
   }
 
   /** An id that changes between two saves of a file is a second payment. */

@@ -1,6 +1,8 @@
 package org.zinnia.cli.payment;
 
 import java.nio.charset.StandardCharsets;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Currency;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,20 @@ public record Payment(
    */
   public static UUID deriveReturnReference(UUID uetr) {
     return UUID.nameUUIDFromBytes(("pacs.004:" + uetr).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Refuses a time without an offset, and a date alone, which could mean its start or its end. */
+  public static Operation.Transfer addDeadline(
+      Operation.Transfer transfer, String name, String text) {
+    try {
+      return transfer.withDeadline(OffsetDateTime.parse(text.replaceFirst(" ", "T")).toInstant());
+    } catch (DateTimeParseException | ArithmeticException exception) {
+      throw new InvalidDataException(
+          "%s \"%s\" is not a time with an offset, such as 2027-01-07T18:00+01:00 or 2027-01-07T17:00:00Z"
+              .formatted(name, text));
+    } catch (IllegalArgumentException exception) {
+      throw new InvalidDataException("%s \"%s\": %s".formatted(name, text, exception.getMessage()));
+    }
   }
 
   /** {@link UUID#fromString} alone would accept and pad a truncated value. */

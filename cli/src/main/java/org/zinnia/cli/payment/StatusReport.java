@@ -128,6 +128,7 @@ public final class StatusReport {
       case REJECTED_BALANCE_OVERFLOW -> "AM02";
       case REJECTED_DUPLICATE_REPAYMENT -> "AM05";
       case REJECTED_NOT_AUTHORIZED, REJECTED_GATEWAY_REVOKED -> "AG01";
+      case REJECTED_LIMIT_EXCEEDED -> "AM14";
       default -> "NARR";
     };
   }

@@ -20,7 +20,7 @@ import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.payment.PaymentResult;
 import org.zinnia.cli.payment.ResultsCsv;
 import org.zinnia.cli.payment.StatusReport;
-import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.file.DurableFiles;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -71,9 +71,9 @@ final class PaymentFileOptions {
       description = "Validate the file and print its totals. Send nothing.")
   boolean isDryRun;
 
-  Content readContent(Genesis genesis, int gatewayId) throws IOException {
+  Content readContent(List<Member> members, int gatewayId) throws IOException {
     char separator = Objects.requireNonNullElse(delimiter, ',');
-    BankDirectory banks = new BankDirectory(genesis.members());
+    BankDirectory banks = new BankDirectory(members);
     if (!isXml()) {
       if (settlementAccountsFile != null || statusReportFile != null) {
         throw new CommandException(

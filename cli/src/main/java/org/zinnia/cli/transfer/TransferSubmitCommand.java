@@ -18,7 +18,6 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -31,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
     name = "submit",
     description = {
       "Submit one transfer or a payment file, and wait for the verified receipts.",
-      "A CSV file has the columns id, debit_index, credit_bic, credit_index, amount, currency and optionally reference. Submitting a file again pays nothing twice.",
+      "A CSV file has the columns id, debit_index, credit_bic, credit_index, amount, currency and optionally reference and not_after. Submitting a file again pays nothing twice.",
       "Exit code 0: all applied. 1: invalid, or one is rejected or cancelled and that is final. 3: an outcome is unknown or not final."
     },
     footer = {
@@ -82,6 +81,13 @@ final class TransferSubmitCommand extends SubmissionCommand {
         paramLabel = "UUID",
         description = "Such as a UETR. Default: derived from the idempotency key.")
     private @Nullable UUID reference;
+
+    @Option(
+        names = "--not-after",
+        paramLabel = "TIME",
+        description =
+            "A deadline such as 2027-01-07T18:00+01:00. A transfer that misses it is cancelled. Repeat it with the idempotency key.")
+    private @Nullable String notAfter;
   }
 
   @Override
@@ -101,7 +107,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
     InvalidDataException.require(options.amount > 0, "--amount %d is not positive", options.amount);
     String key =
         options.idempotencyKey == null ? UUID.randomUUID().toString() : options.idempotencyKey;
-    Operation transfer =
+    Operation.Transfer transfer =
         new Operation.Transfer(
             IdParser.parseAccountId(options.debitAccount),
             IdParser.parseAccountId(options.creditAccount),
@@ -109,6 +115,9 @@ final class TransferSubmitCommand extends SubmissionCommand {
             options.reference == null
                 ? Payment.deriveReference(caller.getGatewayId(), key)
                 : options.reference);
+    if (options.notAfter != null) {
+      transfer = Payment.addDeadline(transfer, "--not-after", options.notAfter);
+    }
     if (options.idempotencyKey == null) {
       printProgress("To retry safely, add --idempotency-key " + key);
     }
@@ -124,8 +133,8 @@ final class TransferSubmitCommand extends SubmissionCommand {
 
   private int submitFile(PaymentFileOptions options) throws IOException, InterruptedException {
     try (ClientRuntime runtime = caller.createRuntime()) {
-      Genesis genesis = runtime.getHistory().getGenesis();
-      PaymentFileOptions.Content content = options.readContent(genesis, caller.getGatewayId());
+      PaymentFileOptions.Content content =
+          options.readContent(runtime.getHistory().getMembers(), caller.getGatewayId());
       ObjectNode summary = createObject();
       PaymentSummary.putTotals(summary, content.payments());
       int exitCode = ExitCodes.SUCCESS;

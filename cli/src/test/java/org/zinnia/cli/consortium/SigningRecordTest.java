@@ -78,7 +78,7 @@ class SigningRecordTest {
             HISTORY.getStartHeader(0).computeId(),
             Signature.of(new byte[Signature.LENGTH]));
     var seats = Arrays.stream(banks).mapToObj(bank -> new SeatChange(bank, occupant));
-    return new Proposal.ChangeSeats(0, 0, seats.toList(), null, null);
+    return new Proposal.ChangeSeats(0, 0, seats.toList(), null, null, null);
   }
 
   private static Proposal createWaiver(int... banks) {

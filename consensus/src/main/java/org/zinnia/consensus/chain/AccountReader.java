@@ -40,7 +40,13 @@ public final class AccountReader {
       }
       account = account == null ? null : undoOperation(account, operation);
     }
-    return account;
+    return account == null
+        ? null
+        : new Account(
+            accountId,
+            account.currency(),
+            account.balance(),
+            executor.getLedger().findCreditLimit(account, executor.getCommittedId().height()));
   }
 
   private static @Nullable Account undoOperation(Account account, Operation operation) {

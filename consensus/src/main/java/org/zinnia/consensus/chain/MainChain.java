@@ -395,7 +395,7 @@ public final class MainChain implements InstanceChain {
   private BuiltBlock executeBlock(
       BlockSlot slot, List<Batch> batches, boolean isCheckpointRequested) {
     BlockHeader parent = executor.getHeadHeader();
-    byte[] outcomes = executor.getLedger().execute(batches);
+    byte[] outcomes = executor.getLedger().execute(batches, slot.getHeaderTimeMillis(parent));
     MerkleTree results = ResultsTree.build(batches, outcomes);
     boolean isCheckpoint =
         isCheckpointRequested

@@ -70,6 +70,11 @@ public record BlockSlot(
         chain.isAncestor(justifyId, parentId), "justify block is not an ancestor");
   }
 
+  /** Returns the time of this slot's block, which follows {@code parent}. */
+  public long getHeaderTimeMillis(BlockHeader parent) {
+    return Math.max(timestampMillis, getEarliestTimeMillis(parent, epoch));
+  }
+
   /** {@code history} is the history tree up to and including {@code parent}. */
   public Block createBlock(
       BlockHeader parent, MerkleFrontier history, InstanceChain chain, Content content) {
@@ -91,7 +96,7 @@ public record BlockSlot(
             parent.entryCount() + content.resultCount,
             content.isCheckpoint ? height : parent.checkpointHeight(),
             content.flags | BlockHeader.RULES_V2 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
-            Math.max(timestampMillis, getEarliestTimeMillis(parent, epoch)));
+            getHeaderTimeMillis(parent));
     return new Block(header, content.payload, justify);
   }
 

@@ -258,7 +258,7 @@ final class DecisionRules {
         change,
         selection.getWinner(),
         selection.findDisplacedSegments(),
-        adminKeys);
+        CommitteeChange.getBankChanges(change).applyTo(adminKeys));
   }
 
   private static void applyKeyRotations(FullBlock block, List<PublicKey> adminKeys) {

@@ -92,7 +92,7 @@ public final class LogVerifier {
     byte[] outcomes =
         block.isContentOnly()
             ? ledger.executeCertified(block)
-            : ledger.execute(block.batches(), RuleVersion.of(header));
+            : ledger.execute(block.batches(), header.timestampMillis(), RuleVersion.of(header));
     int index = Arrays.mismatch(outcomes, block.getOutcomes());
     InvalidDataException.require(
         index < 0,

@@ -18,7 +18,7 @@ import org.zinnia.protocol.entry.Outcome;
 public record FeedFilter(int bank, boolean includesSaved, boolean includesAllKinds) {
 
   boolean isTransferOfBank(Batch batch, int index) {
-    return batch.getOperationKind(index) == Operation.TRANSFER
+    return batch.isTransfer(index)
         && (Ids.getAccountBank(batch.getDebitAccount(index)) == bank
             || Ids.getAccountBank(batch.getCreditAccount(index)) == bank);
   }

@@ -23,7 +23,7 @@ final class BranchCurrencies {
   void recordOpenings(FullBlock block) {
     block.visitResults(
         (batch, index, outcome, _) -> {
-          if (outcome == Outcome.APPLIED && batch.getOperationKind(index) != Operation.TRANSFER) {
+          if (outcome == Outcome.APPLIED && !batch.isTransfer(index)) {
             switch (batch.getEntry(index).content().operation()) {
               case Operation.OpenAccount opening ->
                   openedAccounts.put(opening.accountId(), opening.currency());

@@ -1,4 +1,4 @@
 package org.zinnia.ledger.api;
 
-/** Amounts are minor units. The balance is never below {@code -creditLimit}. */
+/** Amounts are minor units. No transfer takes the balance below {@code -creditLimit}. */
 public record Account(long accountId, int currency, long balance, long creditLimit) {}

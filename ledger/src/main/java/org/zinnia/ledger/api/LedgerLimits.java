@@ -24,6 +24,15 @@ public final class LedgerLimits {
    */
   public static final int MAXIMUM_NEW_KEY_ENTRIES_PER_BANK_AND_BLOCK = 256;
 
+  /** Bounds the {@code UndoLog} and the lookups in other banks' approvals that one block causes. */
+  public static final int MAXIMUM_CONTROL_ENTRIES_PER_BANK_AND_BLOCK = 256;
+
+  /**
+   * How far a decision's version may exceed the block's time. Without a bound, one approved
+   * proposal could have a version that no later one can exceed.
+   */
+  public static final long MAXIMUM_VERSION_LEAD_MILLIS = 300_000;
+
   public static final int MAXIMUM_REPLAY_BLOCK_ENTRIES = 32_768;
 
   /** The queue entries that one replay block consumes, including those that it leaves out. */

@@ -1,6 +1,7 @@
 package org.zinnia.ledger.execution;
 
 import java.util.Arrays;
+import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.GatewayKeys;
@@ -11,9 +12,9 @@ import org.zinnia.ledger.state.BankRecord.AdminKey;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.GatewayRecord;
 import org.zinnia.ledger.state.LedgerState;
-import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Operation.ApproveFundingAccount;
@@ -25,37 +26,40 @@ import org.zinnia.protocol.entry.Outcome;
 
 /**
  * Applies and undoes administrative operations. One that would change nothing is rejected, so an
- * applied one can be undone from its own bytes. One that fails only because of its position in the
- * log is skipped: anyone can copy it to another branch, where a rejection would consume its
- * sequence number.
+ * applied one can be undone from its own bytes and the {@link UndoLog}. One that fails only because
+ * of its position in the log is skipped: anyone can copy it to another branch, where a rejection
+ * would consume its sequence number.
  */
 public final class AdminExecutor {
   private final LedgerState state;
   private final AccountTable accounts;
   private GatewayKeys keys;
   private final SignatureVerifier verifier;
-  private final int[] remainingKeyCounts;
-  private final int[] newKeyEntryCounts;
-  private long height;
-  private RuleVersion rules = RuleVersion.CURRENT;
+  private final int[] remainingKeyCounts = new int[Ids.MAXIMUM_BANK_COUNT];
+  private final int[] newKeyEntryCounts = new int[Ids.MAXIMUM_BANK_COUNT];
+  private final int[] remainingControlCounts = new int[Ids.MAXIMUM_BANK_COUNT];
+  private final DecisionExecutor decisions;
+  private BlockContext block = BlockContext.GENESIS;
 
   public AdminExecutor(LedgerState state, GatewayKeys keys, SignatureVerifier verifier) {
     this.state = state;
     this.keys = keys;
     this.verifier = verifier;
     accounts = state.getAccounts();
-    remainingKeyCounts = new int[state.getBanks().size()];
-    newKeyEntryCounts = new int[remainingKeyCounts.length];
+    decisions = new DecisionExecutor(state);
   }
 
   public void setKeys(GatewayKeys nextKeys) {
     keys = nextKeys;
   }
 
-  /** A replay block merges many blocks that each kept the limit of new keys, so it has none. */
-  public void beginBlock(long blockHeight, RuleVersion blockRules, boolean isReplay) {
-    height = blockHeight;
-    rules = blockRules;
+  /** A replay block merges many blocks that each kept the limits of a block, so it has none. */
+  void beginBlock(BlockContext nextBlock) {
+    block = nextBlock;
+    boolean isReplay = block.isReplay();
+    Arrays.fill(
+        remainingControlCounts,
+        isReplay ? Integer.MAX_VALUE : LedgerLimits.MAXIMUM_CONTROL_ENTRIES_PER_BANK_AND_BLOCK);
     Arrays.fill(newKeyEntryCounts, 0);
     Arrays.fill(
         remainingKeyCounts,
@@ -64,8 +68,8 @@ public final class AdminExecutor {
 
   /** Counts an entry if this block installed its sender's key. Returns false beyond the limit. */
   boolean admitEntry(Gateway sender) {
-    return sender.getKeyHeight() < height
-        || rules == RuleVersion.ORIGINAL
+    return sender.getKeyHeight() < block.height()
+        || block.rules() == RuleVersion.ORIGINAL
         || ++newKeyEntryCounts[Ids.getGatewayBank(sender.getId())]
             <= LedgerLimits.MAXIMUM_NEW_KEY_ENTRIES_PER_BANK_AND_BLOCK;
   }
@@ -78,6 +82,23 @@ public final class AdminExecutor {
           openAccount(admin, accountId, new AccountTerms(currency, 0));
       case RotateAdminKey(PublicKey key) -> rotateAdminKey(admin, key);
       case ApproveFundingAccount approval -> approveFundingAccount(admin.getBank(), approval);
+      default ->
+          remainingControlCounts[Ids.getGatewayBank(admin.getId())]-- > 0
+              ? applyControl(admin, operation)
+              : Outcome.SKIPPED_DEFERRED;
+    };
+  }
+
+  private Outcome applyControl(Gateway admin, Operation operation) {
+    Bank bank = admin.getBank();
+    return switch (operation) {
+      case Operation.LimitGateway(int gatewayId, GatewayLimits limits) ->
+          limitGateway(admin, gatewayId, limits);
+      case Operation.ApproveSuspension approval ->
+          decisions.approveSuspension(bank, approval, block);
+      case Operation.ApproveCreditLimit approval ->
+          decisions.approveCreditLimit(bank, approval, block);
+      case Operation.ApproveDeadlines approval -> decisions.approveDeadlines(bank, approval);
       default -> throw new IllegalArgumentException(operation + " is not administrative");
     };
   }
@@ -90,11 +111,7 @@ public final class AdminExecutor {
         bank.removeGateway(registration.gatewayId());
         keys.removeKey(registration.gatewayId());
       }
-      case RevokeGateway(int gatewayId) -> {
-        Gateway gateway = state.getGateway(gatewayId);
-        gateway.setRevoked(false);
-        keys.putKey(gatewayId, gateway.getKey());
-      }
+      case RevokeGateway(int gatewayId) -> restoreGateway(state.getGateway(gatewayId));
       case OpenAccount opening -> accounts.removeAccount(opening.accountId());
       case RotateAdminKey _ -> {
         bank.removeLastAdminKey();
@@ -106,7 +123,9 @@ public final class AdminExecutor {
         }
         bank.getApprovals().remove(approval);
       }
-      default -> throw new IllegalArgumentException(operation + " is not administrative");
+      default -> {
+        // The undo log has the others.
+      }
     }
   }
 
@@ -121,10 +140,34 @@ public final class AdminExecutor {
     Outcome outcome =
         bank.hasGatewayCapacity() ? admitKey(gatewayId, key) : Outcome.REJECTED_LIMIT_EXCEEDED;
     if (outcome == Outcome.APPLIED) {
-      bank.addGateway(GatewayRecord.createUnused(gatewayId, key, height));
+      bank.addGateway(GatewayRecord.createUnused(gatewayId, key, block.height()));
       keys.putKey(gatewayId, key);
+      if (block.rules() == RuleVersion.CURRENT) {
+        state
+            .getGateway(gatewayId)
+            .getAllowance()
+            .setLimits(GatewayLimits.INITIAL, 0, state.getUndoLog());
+      }
     }
     return outcome;
+  }
+
+  private Outcome limitGateway(Gateway admin, int gatewayId, GatewayLimits limits) {
+    if (!isOwnGateway(admin, gatewayId)) {
+      return Outcome.REJECTED_NOT_AUTHORIZED;
+    }
+    if (!limits.isValid()) {
+      return Outcome.REJECTED_MALFORMED;
+    }
+    Gateway gateway = state.findGateway(gatewayId);
+    if (gateway == null) {
+      return Outcome.SKIPPED_UNKNOWN_KEY;
+    }
+    if (limits.version() <= gateway.getAllowance().getLimits().version()) {
+      return Outcome.REJECTED_ALREADY_EXISTS;
+    }
+    gateway.getAllowance().setLimits(limits, block.height(), state.getUndoLog());
+    return Outcome.APPLIED;
   }
 
   private Outcome applyRevocation(Gateway admin, int gatewayId) {
@@ -132,7 +175,7 @@ public final class AdminExecutor {
       return Outcome.REJECTED_NOT_AUTHORIZED;
     }
     Gateway gateway = state.findGateway(gatewayId);
-    if (gateway == null && rules == RuleVersion.CURRENT) {
+    if (gateway == null && block.rules() == RuleVersion.CURRENT) {
       return Outcome.SKIPPED_UNKNOWN_KEY;
     }
     if (gateway == null || gateway.isRevoked()) {
@@ -140,6 +183,11 @@ public final class AdminExecutor {
     }
     revokeGateway(gateway);
     return Outcome.APPLIED;
+  }
+
+  void restoreGateway(Gateway gateway) {
+    gateway.setRevoked(false);
+    keys.putKey(gateway.getId(), gateway.getKey());
   }
 
   void revokeGateway(Gateway gateway) {
@@ -163,7 +211,7 @@ public final class AdminExecutor {
     // A returning key would make its old signatures valid again, and documents identify a bank by
     // its key.
     boolean isUsed =
-        rules == RuleVersion.ORIGINAL
+        block.rules() == RuleVersion.ORIGINAL
             ? bank.hasUsedAdminKey(key)
             : state.getBanks().stream().anyMatch(other -> other.hasUsedAdminKey(key));
     if (isUsed) {
@@ -174,7 +222,7 @@ public final class AdminExecutor {
             ? admitKey(admin.getId(), key)
             : Outcome.REJECTED_LIMIT_EXCEEDED;
     if (outcome == Outcome.APPLIED) {
-      bank.addAdminKey(new AdminKey(height, key));
+      bank.addAdminKey(new AdminKey(block.height(), key));
       installCurrentKey(admin);
     }
     return outcome;
@@ -218,13 +266,13 @@ public final class AdminExecutor {
   private Outcome admitKey(int gatewayId, PublicKey key) {
     int bank = Ids.getGatewayBank(gatewayId);
     if (remainingKeyCounts[bank]-- <= 0) {
-      return rules == RuleVersion.CURRENT
+      return block.rules() == RuleVersion.CURRENT
           ? Outcome.SKIPPED_DEFERRED
           : Outcome.REJECTED_LIMIT_EXCEEDED;
     }
     if (!verifier.isValidKey(key)) {
       // A bank has a bounded number of valid keys over all time, but any number of invalid ones.
-      if (rules == RuleVersion.CURRENT) {
+      if (block.rules() == RuleVersion.CURRENT) {
         remainingKeyCounts[bank] = 0;
       }
       return Outcome.REJECTED_MALFORMED;
@@ -238,6 +286,10 @@ public final class AdminExecutor {
     keys.putKey(admin.getId(), admin.getKey());
   }
 
+  public long findCreditLimit(Account account, long height) {
+    return decisions.findCreditLimit(account, height);
+  }
+
   public int countSurplusApprovals(ApproveFundingAccount approval) {
     return countApprovals(approval) - getQuorum();
   }
@@ -248,7 +300,7 @@ public final class AdminExecutor {
   }
 
   private int getQuorum() {
-    return Thresholds.getQuorum(state.getBanks().size());
+    return state.getAdminQuorum();
   }
 
   private static boolean isOwnGateway(Gateway admin, int gatewayId) {

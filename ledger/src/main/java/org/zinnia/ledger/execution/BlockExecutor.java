@@ -2,11 +2,15 @@ package org.zinnia.ledger.execution;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.SignatureVerdicts;
 import org.zinnia.ledger.state.AccountTable;
+import org.zinnia.ledger.state.Allowance;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -27,11 +31,24 @@ public final class BlockExecutor {
   private final LedgerState state;
   private final AccountTable accounts;
   private final AdminExecutor adminExecutor;
+  private final UndoLog undoLog;
+  private BlockContext block = BlockContext.GENESIS;
 
   public BlockExecutor(LedgerState state, AdminExecutor adminExecutor) {
     this.state = state;
     this.adminExecutor = adminExecutor;
     accounts = state.getAccounts();
+    undoLog = state.getUndoLog();
+  }
+
+  public void beginBlock(BlockContext nextBlock) {
+    block = nextBlock;
+    adminExecutor.beginBlock(block);
+    undoLog.selectBlock(block.height());
+    // Only a chain that version 0.1.0 started can have gateways that cannot decode a deadline.
+    if (block.height() == 1 && block.rules() == RuleVersion.CURRENT) {
+      state.enableDeadlines();
+    }
   }
 
   public static int countEntries(List<Batch> batches) {
@@ -58,7 +75,8 @@ public final class BlockExecutor {
           if (!verdicts.isSigned(batch, index, position, gateway.getKey())) {
             return Outcome.SKIPPED_INVALID_SIGNATURE;
           }
-          Outcome outcome = applyOperation(gateway, batch, index);
+          Outcome refusal = checkTransfer(gateway, batch, index);
+          Outcome outcome = refusal != null ? refusal : applyOperation(gateway, batch, index);
           if (!outcome.isSkipped()) {
             gateway.consumeSequence(batch.getSequence(index));
           }
@@ -75,6 +93,7 @@ public final class BlockExecutor {
         int end = Math.min(entryCount, start + PREFETCH_ENTRY_COUNT);
         accounts.prefetchAccounts(batch, start, end);
         for (int index = start; index < end; index++, position++) {
+          undoLog.selectEntry(position);
           outcomes[position] = rule.executeEntry(batch, index, position).getCode();
         }
       }
@@ -82,17 +101,20 @@ public final class BlockExecutor {
     return outcomes;
   }
 
-  /** Returns why a block with only this entry would skip it, or null. */
+  /** Returns why a block with only this entry would skip it, or null. It ignores a deadline. */
   public @Nullable Outcome checkAdmission(
       Batch batch, int index, int epoch, SignatureVerdicts verdicts) {
     Outcome skipReason = findSkipReason(batch, index, epoch);
     if (skipReason != null) {
       return skipReason;
     }
-    return verdicts.isSigned(
-            batch, index, index, state.getGateway(batch.getGatewayId(index)).getKey())
-        ? null
-        : Outcome.SKIPPED_INVALID_SIGNATURE;
+    Gateway gateway = state.getGateway(batch.getGatewayId(index));
+    if (!verdicts.isSigned(batch, index, index, gateway.getKey())) {
+      return Outcome.SKIPPED_INVALID_SIGNATURE;
+    }
+    return gateway.getBank().isSuspended() && isTransfer(batch, index)
+        ? Outcome.SKIPPED_BANK_SUSPENDED
+        : null;
   }
 
   private @Nullable Outcome findSkipReason(Batch batch, int index, int epoch) {
@@ -107,12 +129,50 @@ public final class BlockExecutor {
   }
 
   /**
-   * Applies an authenticated entry's operation. Unless it is skipped, the caller consumes the
-   * sequence number.
+   * Returns the outcome of a transfer that a suspension, its deadline or its gateway's limits stop,
+   * and null for any other entry. The first two skip it, because anyone can copy it to a branch or
+   * a time at which they hold, and a rejection would consume its number.
+   */
+  public @Nullable Outcome checkTransfer(Gateway gateway, Batch batch, int index) {
+    if (!isTransfer(batch, index)) {
+      return null;
+    }
+    if (gateway.getBank().isSuspended()) {
+      return Outcome.SKIPPED_BANK_SUSPENDED;
+    }
+    if (batch.hasDeadline(index) && batch.getNotAfterMillis(index) < block.timeMillis()) {
+      return Outcome.SKIPPED_DEADLINE_PASSED;
+    }
+    Allowance allowance = gateway.getAllowance();
+    if (allowance.getLimits().version() == 0
+        && allowance.getLimits().role() == GatewayLimits.Role.FUNDING) {
+      return null;
+    }
+    Outcome refusal =
+        allowance.checkTransfer(batch.getDebitAccount(index), batch.getAmount(index), accounts);
+    return refusal != null ? refusal : checkPeriodLimit(gateway, batch, index);
+  }
+
+  /** Returns the outcome of a transfer that exceeds its gateway's period limit, or null. */
+  public @Nullable Outcome checkPeriodLimit(Gateway gateway, Batch batch, int index) {
+    return gateway.getAllowance().exceedsPeriodLimit(batch.getAmount(index), block.timeMillis())
+        ? Outcome.REJECTED_LIMIT_EXCEEDED
+        : null;
+  }
+
+  /**
+   * Applies an authenticated entry's operation, without {@link #checkTransfer}. Unless it is
+   * skipped, the caller consumes the sequence number.
    */
   public Outcome applyOperation(Gateway gateway, Batch batch, int index) {
-    if (batch.getOperationKind(index) != Operation.TRANSFER) {
-      return applyDecodedOperation(gateway, batch.getEntry(index).content().operation());
+    if (!isTransfer(batch, index)) {
+      boolean isUnknown =
+          batch.hasDeadline(index)
+              || (block.rules() == RuleVersion.ORIGINAL
+                  && batch.getOperationKind(index) > Operation.LAST_ORIGINAL_CODE);
+      return isUnknown
+          ? Outcome.REJECTED_MALFORMED
+          : applyDecodedOperation(gateway, batch.getEntry(index).content().operation());
     }
     long debitAccount = batch.getDebitAccount(index);
     long amount = batch.getAmount(index);
@@ -120,27 +180,44 @@ public final class BlockExecutor {
         || Ids.getAccountBank(debitAccount) != Ids.getGatewayBank(gateway.getId())) {
       return Outcome.REJECTED_NOT_AUTHORIZED;
     }
-    return amount > 0
-        ? accounts.transferFunds(debitAccount, batch.getCreditAccount(index), amount)
-        : Outcome.REJECTED_INVALID_AMOUNT;
+    if (amount <= 0) {
+      return Outcome.REJECTED_INVALID_AMOUNT;
+    }
+    Outcome outcome = accounts.transferFunds(debitAccount, batch.getCreditAccount(index), amount);
+    if (outcome == Outcome.APPLIED) {
+      gateway.getAllowance().addAmount(amount, block.timeMillis(), undoLog);
+    }
+    return outcome;
   }
 
-  public void undoBlock(List<Batch> batches, byte[] outcomes) {
+  public void undoBlock(long height, List<Batch> batches, byte[] outcomes) {
+    undoLog.selectBlock(height);
     int position = outcomes.length;
     for (Batch batch : batches.reversed()) {
       for (int end = batch.getEntryCount(); end > 0; end -= PREFETCH_ENTRY_COUNT) {
         int start = Math.max(0, end - PREFETCH_ENTRY_COUNT);
         accounts.prefetchAccounts(batch, start, end);
         for (int index = end - 1; index >= start; index--) {
-          undoEntry(batch, index, Outcome.fromCode(outcomes[--position]));
+          position--;
+          undoEntry(batch, index, position, Outcome.fromCode(outcomes[position]));
+          undoLog.runActions(position);
         }
       }
     }
+    undoLog.runActions(-1);
   }
 
-  /** Revokes a gateway without an entry. Undoing its registration undoes this too. */
+  /** Revokes a gateway as a side effect of the present entry. */
   public void revokeGateway(Gateway gateway) {
-    adminExecutor.revokeGateway(gateway);
+    if (!gateway.isRevoked()) {
+      adminExecutor.revokeGateway(gateway);
+      undoLog.addAction(() -> adminExecutor.restoreGateway(gateway));
+    }
+  }
+
+  private boolean isTransfer(Batch batch, int index) {
+    return batch.getOperationKind(index) == Operation.TRANSFER
+        || (batch.hasDeadline(index) && state.hasDeadlines());
   }
 
   private Outcome applyDecodedOperation(Gateway gateway, Operation operation) {
@@ -154,7 +231,7 @@ public final class BlockExecutor {
     };
   }
 
-  private void undoEntry(Batch batch, int index, Outcome outcome) {
+  private void undoEntry(Batch batch, int index, int position, Outcome outcome) {
     if (outcome.isSkipped()) {
       return;
     }
@@ -171,10 +248,13 @@ public final class BlockExecutor {
     if (outcome != Outcome.APPLIED) {
       return;
     }
-    if (batch.getOperationKind(index) == Operation.TRANSFER) {
+    if (batch.isTransfer(index)) {
+      gateway.getAllowance().subtractAmount(batch.getAmount(index));
       accounts.moveFunds(
           batch.getCreditAccount(index), batch.getDebitAccount(index), batch.getAmount(index));
     } else {
+      // The actions can refer to a gateway that the entry registered.
+      undoLog.runActions(position);
       adminExecutor.undoOperation(gateway, batch.getEntry(index).content().operation());
     }
   }

@@ -8,6 +8,7 @@ import org.zinnia.ledger.state.Bank;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
 /**
@@ -32,37 +33,49 @@ final class BranchKeys {
   private final DisplacedBlocks blocks;
   private final LedgerState state;
 
+  /** By bank, the number of admin keys that the winner had, before the decision's resets. */
+  private final int[] adminKeyCounts;
+
+  /** The changes of limits whose signer {@link BranchKey#lacksAttestedChange}, by their address. */
+  private final Map<Scope, NavigableMap<Long, BranchKey>> backdatedLimits = new TreeMap<>();
+
   /** The applied registrations and rotations, by their {@link ReplayBlock} address. */
   private final Map<Scope, NavigableMap<Long, BranchKey>> changes = new TreeMap<>();
 
   BranchKeys(DisplacedBlocks blocks, LedgerState state) {
     this.blocks = blocks;
     this.state = state;
+    adminKeyCounts = state.getBanks().stream().mapToInt(Bank::getAdminKeyCount).toArray();
   }
 
   /** Takes the applied entries of admin identities in ascending order of address. */
   void addOperation(long address, int adminId, Operation operation) {
     if (operation instanceof Operation.RegisterGateway(int gatewayId, PublicKey key)) {
-      addChange(address, gatewayId, new BranchKey(key, false));
+      addChange(changes, address, gatewayId, new BranchKey(key, false));
+    } else if (operation instanceof Operation.LimitGateway(int gatewayId, _)) {
+      BranchKey signer = findAdminKey(state.getGateway(adminId), address);
+      if (signer.lacksAttestedChange) {
+        addChange(backdatedLimits, address, gatewayId, signer);
+      }
     } else if (operation instanceof Operation.RotateAdminKey(PublicKey key)) {
       Gateway admin = state.getGateway(adminId);
-      PublicKey attestedKey = admin.getBank().getAdminKey(blocks.getAttestedHeight());
+      PublicKey attestedKey = getWinnerAdminKey(admin, blocks.getAttestedHeight());
       boolean lacksAttestedChange =
           findAdminKey(admin, address).lacksAttestedChange && !key.equals(attestedKey);
-      addChange(address, adminId, new BranchKey(key, lacksAttestedChange));
+      addChange(changes, address, adminId, new BranchKey(key, lacksAttestedChange));
     }
   }
 
   BranchKey findAdminKey(Gateway admin, long address) {
-    BranchKey change = findChange(admin.getId(), address);
+    BranchKey change = findChange(changes, admin.getId(), address);
     if (change != null) {
       return change;
     }
     long forkHeight = getSegment(address).forkHeight();
-    Bank bank = admin.getBank();
-    PublicKey key = bank.getAdminKey(forkHeight);
+    PublicKey key = getWinnerAdminKey(admin, forkHeight);
     return new BranchKey(
-        key, !key.equals(bank.getAdminKey(Math.max(forkHeight, blocks.getAttestedHeight()))));
+        key,
+        !key.equals(getWinnerAdminKey(admin, Math.max(forkHeight, blocks.getAttestedHeight()))));
   }
 
   /**
@@ -72,23 +85,35 @@ final class BranchKeys {
     if (gateway.getRegistrationHeight() <= getSegment(address).forkHeight()) {
       return true;
     }
-    BranchKey change = findChange(gateway.getId(), address);
+    BranchKey change = findChange(changes, gateway.getId(), address);
     return change != null && change.key.equals(gateway.getKey());
   }
 
-  private void addChange(long address, int gatewayId, BranchKey key) {
-    changes
+  /** Returns whether a key that the winner has replaced for good has set the gateway's limits. */
+  boolean hasBackdatedLimits(Gateway gateway, long address) {
+    return !backdatedLimits.isEmpty()
+        && findChange(backdatedLimits, gateway.getId(), address) != null;
+  }
+
+  private PublicKey getWinnerAdminKey(Gateway admin, long height) {
+    return admin.getBank().getAdminKey(height, adminKeyCounts[Ids.getGatewayBank(admin.getId())]);
+  }
+
+  private void addChange(
+      Map<Scope, NavigableMap<Long, BranchKey>> table, long address, int gatewayId, BranchKey key) {
+    table
         .computeIfAbsent(new Scope(getSegment(address).index(), gatewayId), _ -> new TreeMap<>())
         .put(address, key);
   }
 
   /** Returns the last change that precedes {@code address} on its branch, or null. */
-  private @Nullable BranchKey findChange(int gatewayId, long address) {
+  private @Nullable BranchKey findChange(
+      Map<Scope, NavigableMap<Long, BranchKey>> table, int gatewayId, long address) {
     long limit = address;
     while (ReplayBlock.getBlockIndex(limit) != DisplacedBlocks.NO_BLOCK) {
       DisplacedBlocks.Segment segment = getSegment(limit);
       NavigableMap<Long, BranchKey> segmentChanges =
-          changes.get(new Scope(segment.index(), gatewayId));
+          table.get(new Scope(segment.index(), gatewayId));
       Map.Entry<Long, BranchKey> change =
           segmentChanges == null ? null : segmentChanges.lowerEntry(limit);
       if (change != null) {

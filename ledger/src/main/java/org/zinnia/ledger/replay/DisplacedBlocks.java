@@ -2,10 +2,8 @@ package org.zinnia.ledger.replay;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
@@ -29,7 +27,7 @@ final class DisplacedBlocks {
    */
   record Segment(int index, long forkHeight, boolean isCommitted, int parentBlockIndex) {}
 
-  private record Reference(BlockId id, Segment segment) {}
+  private record Reference(BlockId id, Segment segment, long timeMillis) {}
 
   private final RuleVersion rules;
   private final BlockSource source;
@@ -92,6 +90,10 @@ final class DisplacedBlocks {
     return source.getCommittedId(height);
   }
 
+  long getTimeMillis(int blockIndex) {
+    return references.get(blockIndex).timeMillis;
+  }
+
   long getLowestForkHeight() {
     return references.stream()
         .mapToLong(reference -> reference.segment.forkHeight)
@@ -145,13 +147,13 @@ final class DisplacedBlocks {
       Function<BlockId, @Nullable BlockHeader> headers,
       Map<BlockId, Integer> nearestBlockIndexes) {
     List<BlockId> descendingIds = new ArrayList<>();
-    Set<BlockId> emptyIds = new HashSet<>();
+    Map<BlockId, Long> timesWithResults = new HashMap<>();
     BlockId id = displaced.tip();
     while (id.height() > displaced.parentHeight()) {
       BlockHeader header = requireStored(headers.apply(id), "displaced header", id.height(), id);
       descendingIds.add(id);
-      if (header.resultCount() == 0) {
-        emptyIds.add(id);
+      if (header.resultCount() > 0) {
+        timesWithResults.put(id, header.timestampMillis());
       }
       id = header.getParentId();
     }
@@ -161,9 +163,10 @@ final class DisplacedBlocks {
     Segment segment =
         new Segment(index, displaced.forkHeight(), displaced.isCommitted(), nearestIndex);
     for (BlockId next : descendingIds.reversed()) {
-      if (!emptyIds.contains(next)) {
+      Long timeMillis = timesWithResults.get(next);
+      if (timeMillis != null) {
         nearestIndex = references.size();
-        references.add(new Reference(next, segment));
+        references.add(new Reference(next, segment, timeMillis));
       }
       nearestBlockIndexes.put(next, nearestIndex);
     }

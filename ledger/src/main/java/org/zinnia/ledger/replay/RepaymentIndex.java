@@ -3,6 +3,7 @@ package org.zinnia.ledger.replay;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Batch;
@@ -95,7 +96,12 @@ final class RepaymentIndex {
 
   /** Returns the entry's payment if it is a transfer and the index has that payment. */
   int findPayment(Batch batch, int index) {
-    return batch.getOperationKind(index) == Operation.TRANSFER
+    // The original rules know no deadline, so such an entry was malformed.
+    boolean isTransfer =
+        blocks.getRules() == RuleVersion.CURRENT
+            ? batch.isTransfer(index)
+            : batch.getOperationKind(index) == Operation.TRANSFER;
+    return isTransfer
         ? appliedPayments.findPayment(batch.getGatewayId(index), batch.getReference(index))
         : PaymentTable.ABSENT;
   }
@@ -148,7 +154,7 @@ final class RepaymentIndex {
         (batch, index, outcome, _) -> {
           if (unresolvedIds.removeEntry(batch.getGatewayId(index), batch.getSequence(index))) {
             usedIds.remove(new EntryId(batch.getGatewayId(index), batch.getSequence(index)));
-            if (outcome == Outcome.APPLIED && batch.getOperationKind(index) == Operation.TRANSFER) {
+            if (outcome == Outcome.APPLIED && batch.isTransfer(index)) {
               appliedPayments.addTransfer(batch, index);
             }
           }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.signature.SignatureVerdicts;
@@ -80,8 +81,8 @@ final class Replay {
     }
   }
 
-  RuleVersion getRules() {
-    return blocks.getRules();
+  ReplayPlan getPlan() {
+    return replayIndex.getPlan();
   }
 
   boolean isPrepared() {
@@ -206,9 +207,14 @@ final class Replay {
     if (cursor.pass == 0 && isPaid(repaymentIndex.findPayment(batch, index))) {
       return Outcome.REJECTED_DUPLICATE_REPAYMENT;
     }
-    Outcome outcome = executor.applyOperation(gateway, batch, index);
-    if (authority != null && gateway.isAdmin() && outcome == Outcome.APPLIED) {
-      authority.restrictGrant(gateway, batch.getEntry(index).content().operation(), address);
+    Outcome refusal =
+        authority == null
+            ? null
+            : authority.checkTransfer(gateway, batch, index, address, cursor.pass == 0);
+    Outcome outcome = refusal != null ? refusal : executor.applyOperation(gateway, batch, index);
+    if (authority != null && gateway.isAdmin() && !outcome.isSkipped()) {
+      authority.restrictGrant(
+          gateway, batch.getEntry(index).content().operation(), outcome, address);
     }
     return outcome == Outcome.REJECTED_INSUFFICIENT_FUNDS && !cursor.isFinalPass
         ? Outcome.SKIPPED_DEFERRED

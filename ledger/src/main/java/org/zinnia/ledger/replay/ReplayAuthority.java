@@ -2,6 +2,7 @@ package org.zinnia.ledger.replay;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
@@ -11,7 +12,8 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
 /**
- * Decides whose keys and revocations apply to a displaced entry, under {@link RuleVersion#CURRENT}.
+ * Decides whose keys, revocations, suspensions and limits apply to a displaced entry, under {@link
+ * RuleVersion#CURRENT}.
  *
  * <p>A commit-certified segment has its own branch's authority, because attackers can copy any
  * admin entry to the winner. Only the winner's changes up to its attested block, which may be
@@ -23,6 +25,7 @@ final class ReplayAuthority {
   private final LedgerState state;
   private final BlockExecutor executor;
   private final BranchKeys branchKeys;
+  private final AttestedControls attestedControls;
 
   /**
    * The gateways whose revocation applies to commit-certified segments. Until {@link #isComplete}
@@ -42,6 +45,7 @@ final class ReplayAuthority {
     this.state = state;
     this.executor = executor;
     branchKeys = new BranchKeys(blocks, state);
+    attestedControls = new AttestedControls(blocks, state);
     unreadHeight = blocks.getWinnerHeight();
     lowestHeight = unreadHeight;
     state.getBanks().stream()
@@ -57,6 +61,7 @@ final class ReplayAuthority {
         .forEach(
             change ->
                 branchKeys.addOperation(change.address(), change.adminId(), change.operation()));
+    attestedControls.applyIndex(index);
     for (int gatewayId : attestedRevocations) {
       lowestHeight =
           Math.min(
@@ -67,7 +72,7 @@ final class ReplayAuthority {
 
   /** Valid after {@link #applyIndex}. Usually no block of the winner is needed. */
   boolean isComplete() {
-    return unreadHeight == lowestHeight;
+    return unreadHeight == lowestHeight && attestedControls.isComplete();
   }
 
   /**
@@ -75,6 +80,9 @@ final class ReplayAuthority {
    * repeated.
    */
   FullBlock indexWinnerBlock() {
+    if (!attestedControls.isComplete()) {
+      return attestedControls.indexWinnerBlock();
+    }
     FullBlock block = blocks.readCommittedBlock(unreadHeight);
     unreadHeight--;
     block.visitResults(
@@ -99,27 +107,62 @@ final class ReplayAuthority {
     return signer.key().equals(gateway.getKey())
         || (isCommitted(address)
             && kind != Operation.ROTATE_ADMIN_KEY
-            && !(kind == Operation.APPROVE_FUNDING_ACCOUNT && signer.lacksAttestedChange()));
+            && !(isApproval(kind) && signer.lacksAttestedChange()));
   }
 
   boolean isRevoked(Gateway gateway, long address) {
-    return gateway.isRevoked()
-        && (!isCommitted(address) || attestedRevocations.contains(gateway.getId()));
+    return (gateway.isRevoked()
+            && (!isCommitted(address) || attestedRevocations.contains(gateway.getId())))
+        || branchKeys.hasBackdatedLimits(gateway, address);
   }
 
   /**
-   * Revokes the gateway that an applied entry has just registered, unless the entry's admin key is
-   * the present one. Executing the block again gives the same result, so this needs no undo.
+   * Returns the outcome of a transfer that a suspension, its deadline or a limit stops, and null
+   * for any other entry. A deferred transfer preceded the changes that the first pass replayed
+   * after it.
    */
-  void restrictGrant(Gateway admin, Operation operation, long address) {
+  @Nullable Outcome checkTransfer(
+      Gateway gateway, Batch batch, int index, long address, boolean isFirstPass) {
+    if (!isCommitted(address)) {
+      return isFirstPass
+          ? executor.checkTransfer(gateway, batch, index)
+          : executor.checkPeriodLimit(gateway, batch, index);
+    }
+    return isFirstPass && batch.isTransfer(index)
+        ? attestedControls.admitTransfer(gateway, batch, index, ReplayBlock.getBlockIndex(address))
+        : null;
+  }
+
+  /**
+   * Revokes the gateway that an entry has just registered or limited, unless the entry's admin key
+   * is the present one. Executing the block again gives the same {@link #attestedRevocations}, so
+   * that needs no undo.
+   */
+  void restrictGrant(Gateway admin, Operation operation, Outcome outcome, long address) {
     BranchKeys.BranchKey signer = branchKeys.findAdminKey(admin, address);
-    if (operation instanceof Operation.RegisterGateway registration
-        && !signer.key().equals(admin.getKey())) {
+    if (signer.key().equals(admin.getKey())) {
+      return;
+    }
+    if (operation instanceof Operation.LimitGateway limit) {
+      executor.revokeGateway(state.getGateway(limit.gatewayId()));
+    } else if (outcome == Outcome.APPLIED
+        && operation instanceof Operation.RegisterGateway registration) {
       executor.revokeGateway(state.getGateway(registration.gatewayId()));
       if (signer.lacksAttestedChange()) {
         attestedRevocations.add(registration.gatewayId());
       }
     }
+  }
+
+  private static boolean isApproval(int kind) {
+    return switch (kind) {
+      case Operation.APPROVE_FUNDING_ACCOUNT,
+          Operation.APPROVE_SUSPENSION,
+          Operation.APPROVE_CREDIT_LIMIT,
+          Operation.APPROVE_DEADLINES ->
+          true;
+      default -> false;
+    };
   }
 
   private boolean isCommitted(long address) {

@@ -27,7 +27,7 @@ public final class ReplayIndex {
   /** Reading a block costs as much as this many entries. */
   static final int BLOCK_COST = 64;
 
-  /** An applied registration or rotation, at its {@link ReplayBlock} address. */
+  /** An applied registration, rotation or change of limits, at its {@link ReplayBlock} address. */
   record KeyChange(long address, int adminId, Operation operation) {}
 
   private final ReplayPlan plan;
@@ -135,7 +135,9 @@ public final class ReplayIndex {
         }
         int gatewayId = batch.getGatewayId(index);
         int kind = batch.getOperationKind(index);
-        if (kind == Operation.REGISTER_GATEWAY || kind == Operation.ROTATE_ADMIN_KEY) {
+        if (kind == Operation.REGISTER_GATEWAY
+            || kind == Operation.ROTATE_ADMIN_KEY
+            || kind == Operation.LIMIT_GATEWAY) {
           keyChanges.add(
               new KeyChange(
                   ReplayBlock.createAddress(blockIndex, position),

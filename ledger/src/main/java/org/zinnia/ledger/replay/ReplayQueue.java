@@ -1,13 +1,14 @@
 package org.zinnia.ledger.replay;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.execution.BlockContext;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.signature.SignatureVerdicts;
 import org.zinnia.ledger.state.LedgerState;
@@ -17,7 +18,7 @@ import org.zinnia.ledger.state.LedgerState;
  * starts. A replay block that a later epoch change displaces is therefore derived again with the
  * same outcomes.
  *
- * <p>The funding approvals of a closed epoch expire when its replay has finished, so that displaced
+ * <p>The approvals of a closed epoch expire when its replay has finished, so that displaced
  * approvals still count together with the winner's.
  */
 public final class ReplayQueue {
@@ -30,7 +31,8 @@ public final class ReplayQueue {
   /** Finished replays stay until the next epoch, because their blocks can be undone. */
   private final List<Replay> replays = new ArrayList<>();
 
-  private final Set<Replay> approvalExpiringReplays = new HashSet<>();
+  /** The replays whose end expires the approvals, with the number of banks from then on. */
+  private final Map<Replay, Integer> approvalExpiringReplays = new HashMap<>();
 
   /** The replay blocks of this epoch. They are the epoch's first blocks. */
   private final List<ExecutedBlock> executedBlocks = new ArrayList<>();
@@ -52,16 +54,17 @@ public final class ReplayQueue {
   public void beginEpoch(ReplayIndex index) {
     RuleVersion rules = index.getPlan().rules();
     replays.removeIf(Replay::isFinished);
-    approvalExpiringReplays.retainAll(replays);
+    approvalExpiringReplays.keySet().retainAll(replays);
     executedBlocks.clear();
     nextBlock = null;
     if (index.getBlocks().getBlockCount() > 0) {
       replays.add(new Replay(index, state, executor));
     }
+    int bankCount = state.getBanks().size() + index.getPlan().bankChanges().newMembers().size();
     if (rules == RuleVersion.CURRENT && replays.isEmpty()) {
-      state.expireApprovals();
+      state.expireApprovals(bankCount);
     } else if (rules == RuleVersion.CURRENT) {
-      approvalExpiringReplays.add(replays.getLast());
+      approvalExpiringReplays.put(replays.getLast(), bankCount);
     }
   }
 
@@ -73,9 +76,10 @@ public final class ReplayQueue {
     return replays.stream().mapToLong(Replay::getBlocksRemaining).sum();
   }
 
-  /** Returns the rules of the next replay block. */
-  public RuleVersion getRules() {
-    return getCurrentReplay().getRules();
+  /** Returns the context of the next replay block, which is at {@code height}. */
+  public BlockContext createContext(long height) {
+    ReplayPlan plan = getCurrentReplay().getPlan();
+    return new BlockContext(height, plan.winner().timestampMillis(), plan.rules(), true);
   }
 
   public boolean isPrepared() {
@@ -97,9 +101,9 @@ public final class ReplayQueue {
     Replay replay = getCurrentReplay();
     nextBlock = null;
     byte[] outcomes = replay.executeBlock(block, verdicts);
-    boolean expiresApprovals = replay.isFinished() && approvalExpiringReplays.contains(replay);
+    Integer bankCount = replay.isFinished() ? approvalExpiringReplays.get(replay) : null;
     executedBlocks.add(
-        new ExecutedBlock(replay, expiresApprovals ? state.expireApprovals() : null));
+        new ExecutedBlock(replay, bankCount == null ? null : state.expireApprovals(bankCount)));
     return outcomes;
   }
 

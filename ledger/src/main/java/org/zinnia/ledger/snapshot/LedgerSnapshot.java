@@ -18,6 +18,7 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.receipt.BankControls;
 import org.zinnia.protocol.receipt.RegistryProof;
 
 /**
@@ -111,6 +112,13 @@ public final class LedgerSnapshot {
     return getGatewayRecords(bank).stream().skip(1).map(GatewayRecord::state).toList();
   }
 
+  /** Returns {@link BankControls#EMPTY} for a bank that has joined since. */
+  public BankControls getControls(int bank) {
+    return bank < content.banks().size()
+        ? content.banks().get(bank).controls()
+        : BankControls.EMPTY;
+  }
+
   /** Returns null if the account is not open. */
   public @Nullable AccountProof proveAccount(long accountId) {
     if (getAccount(accountId) == null) {
@@ -160,7 +168,7 @@ public final class LedgerSnapshot {
   }
 
   public LedgerState createState() {
-    return new LedgerState(content.banks(), content.pages());
+    return new LedgerState(content.banks(), content.pages(), content.hasDeadlines());
   }
 
   /** A race only repeats the encoding. */

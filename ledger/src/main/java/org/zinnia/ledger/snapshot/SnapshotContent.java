@@ -24,11 +24,17 @@ import org.zinnia.protocol.receipt.RegistryProof.Fragment;
  * @param pages frozen, in ascending order of account id
  */
 public record SnapshotContent(
-    Digest chainId, int epoch, long height, List<BankRecord> banks, List<AccountPage> pages) {
+    Digest chainId,
+    int epoch,
+    long height,
+    boolean hasDeadlines,
+    List<BankRecord> banks,
+    List<AccountPage> pages) {
   private static final int FORMAT_VERSION = AccountProof.Page.FORMAT_VERSION;
   private static final int HEADER_TYPE = 1;
 
-  private record Header(Digest chainId, int epoch, long height, int bankCount, int pageCount)
+  private record Header(
+      Digest chainId, int epoch, long height, int bankCount, int pageCount, boolean hasDeadlines)
       implements Encodable {
     static Header read(ByteReader reader) {
       readPrefix(reader, HEADER_TYPE);
@@ -37,8 +43,16 @@ public record SnapshotContent(
           reader.readEpoch(),
           reader.readCounter("height"),
           reader.readInt("bankCount", Ids.MAXIMUM_BANK_COUNT),
-          reader.readInt(
-              "pageCount", Ids.MAXIMUM_BANK_COUNT * LedgerLimits.MAXIMUM_PAGES_PER_BANK));
+          reader.readInt("pageCount", Ids.MAXIMUM_BANK_COUNT * LedgerLimits.MAXIMUM_PAGES_PER_BANK),
+          readDeadlineFlag(reader));
+    }
+
+    /** The byte is absent instead of 0, so a state of version 0.1.0 keeps its root. */
+    private static boolean readDeadlineFlag(ByteReader reader) {
+      boolean isPresent = reader.hasRemaining();
+      InvalidDataException.require(
+          !isPresent || reader.readBoolean(), "the state header has a trailing zero byte");
+      return isPresent;
     }
 
     @Override
@@ -51,6 +65,9 @@ public record SnapshotContent(
           .writeLong(height)
           .writeInt(bankCount)
           .writeInt(pageCount);
+      if (hasDeadlines) {
+        writer.writeBoolean(true);
+      }
     }
   }
 
@@ -76,13 +93,15 @@ public record SnapshotContent(
     }
     InvalidDataException.require(
         !iterator.hasNext(), "snapshot has chunks after its %d pages", header.pageCount);
-    return new SnapshotContent(header.chainId, header.epoch, header.height, banks, pages);
+    return new SnapshotContent(
+        header.chainId, header.epoch, header.height, header.hasDeadlines, banks, pages);
   }
 
   /** Returns the chunks that precede the pages. */
   List<byte[]> encodeLeadingChunks() {
     List<byte[]> chunks = new ArrayList<>();
-    chunks.add(new Header(chainId, epoch, height, banks.size(), pages.size()).encode());
+    chunks.add(
+        new Header(chainId, epoch, height, banks.size(), pages.size(), hasDeadlines).encode());
     for (int bank = 0; bank < banks.size(); bank++) {
       byte[] registry = banks.get(bank).encode();
       for (int start = 0; start <= registry.length; start += Fragment.LENGTH) {

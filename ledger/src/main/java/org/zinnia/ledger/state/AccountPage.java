@@ -83,7 +83,7 @@ public final class AccountPage {
     return accountId & -SIZE;
   }
 
-  /** Returns a frozen page, or throws if {@code chunk} is empty or exceeds a credit limit. */
+  /** Returns a frozen page, or throws if {@code chunk} is empty or not canonical. */
   public static AccountPage fromChunk(AccountProof.Page chunk) {
     int openCount =
         chunk.runs().stream().filter(run -> run.currency() != 0).mapToInt(Run::count).sum();
@@ -107,12 +107,10 @@ public final class AccountPage {
       start += run.count();
     }
     boolean isValid = !page.isEmpty() && page.toChunk().runs().equals(chunk.runs());
-    for (int slot = 0; slot < SIZE; slot++) {
-      isValid &= page.getBalance(slot) >= -page.getTerms(slot).creditLimit();
-    }
+
     InvalidDataException.require(
         isValid,
-        "the page of account %s is empty, repeats a run or exceeds a credit limit",
+        "the page of account %s is empty or repeats a run",
         Ids.formatAccountId(chunk.firstAccountId()));
     page.freeze();
     return page;

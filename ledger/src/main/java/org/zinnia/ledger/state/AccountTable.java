@@ -16,7 +16,7 @@ import org.zinnia.protocol.entry.Outcome;
 public final class AccountTable {
   private static final int SLOT_BITS = Integer.numberOfTrailingZeros(AccountPage.SIZE);
 
-  private final SparseArray<AccountPage>[] pagesByBank;
+  private SparseArray<AccountPage>[] pagesByBank;
 
   /** Written so that the compiler keeps the loads of {@link #prefetchAccounts}. */
   @SuppressWarnings("UnusedVariable")
@@ -31,6 +31,27 @@ public final class AccountTable {
   public @Nullable Account getAccount(long accountId) {
     AccountPage page = findPage(accountId);
     return page == null ? null : page.getAccount(accountId);
+  }
+
+  void addBank() {
+    pagesByBank = Arrays.copyOf(pagesByBank, pagesByBank.length + 1);
+    pagesByBank[pagesByBank.length - 1] = new SparseArray<>();
+  }
+
+  boolean isFundingAccount(long accountId) {
+    AccountPage page = findPage(accountId);
+    return page != null && page.getTerms(AccountPage.getSlot(accountId)).creditLimit() > 0;
+  }
+
+  /** The account must be open. Its balance stays, also beyond the new limit. */
+  public void setCreditLimit(long accountId, long creditLimit) {
+    AccountPage page = getWritablePage(accountId);
+    int slot = AccountPage.getSlot(accountId);
+    page.setAccounts(
+        slot,
+        slot + 1,
+        new AccountTerms(page.getTerms(slot).currency(), creditLimit),
+        page.getBalance(slot));
   }
 
   public boolean hasBank(long accountId) {

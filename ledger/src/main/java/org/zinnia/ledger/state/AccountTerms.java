@@ -2,7 +2,7 @@ package org.zinnia.ledger.state;
 
 import org.zinnia.protocol.entry.Currency;
 
-/** What never changes about an open account. */
+/** What no transfer changes about an open account. */
 public record AccountTerms(int currency, long creditLimit) {
   static final AccountTerms NOT_OPEN = new AccountTerms(0, 0);
 

@@ -11,6 +11,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation.ApproveFundingAccount;
+import org.zinnia.protocol.receipt.BankControls;
 
 /**
  * All replicated state of one bank except its accounts, as a snapshot stores it.
@@ -20,9 +21,12 @@ import org.zinnia.protocol.entry.Operation.ApproveFundingAccount;
  * @param gateways in ascending order of id, so the admin identity is first
  */
 public record BankRecord(
-    List<AdminKey> adminKeys, List<ApproveFundingAccount> approvals, List<GatewayRecord> gateways)
+    List<AdminKey> adminKeys,
+    List<ApproveFundingAccount> approvals,
+    List<GatewayRecord> gateways,
+    BankControls controls)
     implements Encodable {
-  /** An admin key and the height of the block that installed it. */
+  /** An admin key and the height of the block that installed it, or after which a reset did. */
   public record AdminKey(long height, PublicKey key) implements Encodable {
     static AdminKey read(ByteReader reader) {
       return new AdminKey(reader.readCounter("admin key height"), reader.readKey());
@@ -38,13 +42,15 @@ public record BankRecord(
     return new BankRecord(
         List.of(new AdminKey(0, adminKey)),
         List.of(),
-        List.of(GatewayRecord.createUnused(Ids.createAdminId(bank), adminKey, 0)));
+        List.of(GatewayRecord.createUnused(Ids.createAdminId(bank), adminKey, 0)),
+        BankControls.EMPTY);
   }
 
   public static BankRecord read(ByteReader reader, int bank) {
     BankRecord record =
         new BankRecord(
-            reader.readList("adminKeys", LedgerLimits.MAXIMUM_ADMIN_KEYS_PER_BANK, AdminKey::read),
+            // A reset ignores the limit of admin keys, which a stolen key can reach.
+            reader.readList("adminKeys", Integer.MAX_VALUE, AdminKey::read),
             reader.readList(
                 "approvals",
                 LedgerLimits.MAXIMUM_APPROVALS_PER_BANK,
@@ -52,9 +58,14 @@ public record BankRecord(
                     new ApproveFundingAccount(
                         element.readLong(), element.readInt(), element.readLong())),
             reader.readList(
-                "gateways", LedgerLimits.MAXIMUM_GATEWAYS_PER_BANK + 1, GatewayRecord::read));
+                "gateways", LedgerLimits.MAXIMUM_GATEWAYS_PER_BANK + 1, GatewayRecord::read),
+            BankControls.read(reader));
     record.verifyAdmin(bank);
     record.verifyGatewayIds(bank);
+    InvalidDataException.require(
+        record.controls.equals(new Bank(record).listControls()),
+        "the limits or decisions of bank %d are not canonical",
+        bank);
     InvalidDataException.require(
         new HashSet<>(record.approvals).size() == record.approvals.size(),
         "bank %d repeats an approval",
@@ -73,7 +84,8 @@ public record BankRecord(
                     .writeLong(approval.accountId())
                     .writeInt(approval.currency())
                     .writeLong(approval.creditLimit()))
-        .writeList(gateways);
+        .writeList(gateways)
+        .write(controls);
   }
 
   private void verifyAdmin(int bank) {

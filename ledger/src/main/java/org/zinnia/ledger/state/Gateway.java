@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 
@@ -13,6 +14,7 @@ public final class Gateway {
   private final int gatewayId;
   private final long registrationHeight;
   private final SequenceSet usedSequences;
+  private final Allowance allowance = new Allowance(GatewayLimits.UNRESTRICTED);
   private PublicKey key;
   private boolean isRevoked;
 
@@ -28,6 +30,10 @@ public final class Gateway {
 
   public Bank getBank() {
     return bank;
+  }
+
+  public Allowance getAllowance() {
+    return allowance;
   }
 
   public int getId() {

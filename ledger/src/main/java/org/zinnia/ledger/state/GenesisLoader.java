@@ -21,7 +21,7 @@ public final class GenesisLoader {
         Ids.MAXIMUM_BANK_COUNT);
     List<BankRecord> banks = new ArrayList<>();
     members.forEach(member -> banks.add(BankRecord.createInitial(banks.size(), member.adminKey())));
-    LedgerState state = new LedgerState(banks, List.of());
+    LedgerState state = new LedgerState(banks, List.of(), false);
     genesis.gateways().forEach(gateway -> addGateway(state, gateway));
     genesis.accounts().forEach(range -> addAccounts(state.getAccounts(), range));
     state.getAccounts().freezePages();

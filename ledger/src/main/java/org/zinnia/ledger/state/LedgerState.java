@@ -1,22 +1,37 @@
 package org.zinnia.ledger.state;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Operation.ApproveFundingAccount;
+import org.zinnia.protocol.epoch.BankChanges;
 
 /** The banks and their accounts. */
 public final class LedgerState {
-  private final Bank[] banks;
   private final AccountTable accounts;
+  private final UndoLog undoLog = new UndoLog();
+  private Bank[] banks;
+
+  /** The banks that an admin quorum counts. New ones join when the old approvals expire. */
+  private int votingBankCount;
+
+  private boolean hasDeadlines;
 
   /** Shares {@code frozenPages}. */
-  public LedgerState(List<BankRecord> bankRecords, List<AccountPage> frozenPages) {
+  public LedgerState(
+      List<BankRecord> bankRecords, List<AccountPage> frozenPages, boolean hasDeadlines) {
+    this.hasDeadlines = hasDeadlines;
     banks = bankRecords.stream().map(Bank::new).toArray(Bank[]::new);
+    votingBankCount = banks.length;
     accounts = new AccountTable(banks.length);
     frozenPages.forEach(accounts::putPage);
   }
@@ -27,6 +42,39 @@ public final class LedgerState {
 
   public AccountTable getAccounts() {
     return accounts;
+  }
+
+  public UndoLog getUndoLog() {
+    return undoLog;
+  }
+
+  public int getAdminQuorum() {
+    return Thresholds.getQuorum(votingBankCount);
+  }
+
+  /** Returns whether a transfer may have a deadline. */
+  public boolean hasDeadlines() {
+    return hasDeadlines;
+  }
+
+  public void enableDeadlines() {
+    boolean hadDeadlines = hasDeadlines;
+    undoLog.addAction(() -> hasDeadlines = hadDeadlines);
+    hasDeadlines = true;
+  }
+
+  /** Applies a decision's changes after its winner, which is at {@code height}. It has no undo. */
+  public void applyBankChanges(BankChanges changes, long height) {
+    for (BankChanges.KeyReset reset : changes.keyResets()) {
+      banks[reset.bank()].addAdminKey(new BankRecord.AdminKey(height, reset.key()));
+      getGateway(Ids.createAdminId(reset.bank())).setKey(reset.key());
+    }
+    for (Member member : changes.newMembers()) {
+      int bank = banks.length;
+      banks = Arrays.copyOf(banks, bank + 1);
+      banks[bank] = new Bank(BankRecord.createInitial(bank, member.adminKey()));
+      accounts.addBank();
+    }
   }
 
   public @Nullable Gateway findGateway(int gatewayId) {
@@ -48,14 +96,26 @@ public final class LedgerState {
     return gateway != null && gateway.isUsed(sequence);
   }
 
-  /** Removes all funding approvals, and returns the action that restores them. */
-  public Runnable expireApprovals() {
+  /**
+   * Removes all approvals, and returns the action that restores them. An admin quorum then counts
+   * {@code bankCount} banks.
+   */
+  public Runnable expireApprovals(int bankCount) {
+    int oldBankCount = votingBankCount;
+    votingBankCount = bankCount;
+    List<Map<ByteBuffer, Operation>> expiredDecisions =
+        getBanks().stream()
+            .<Map<ByteBuffer, Operation>>map(bank -> new TreeMap<>(bank.getDecisionApprovals()))
+            .toList();
+    getBanks().forEach(bank -> bank.getDecisionApprovals().clear());
     List<List<ApproveFundingAccount>> expired =
         getBanks().stream().map(bank -> List.copyOf(bank.getApprovals())).toList();
     getBanks().forEach(bank -> bank.getApprovals().clear());
     return () -> {
+      votingBankCount = oldBankCount;
       for (int bank = 0; bank < banks.length; bank++) {
         banks[bank].getApprovals().addAll(expired.get(bank));
+        banks[bank].getDecisionApprovals().putAll(expiredDecisions.get(bank));
       }
     };
   }

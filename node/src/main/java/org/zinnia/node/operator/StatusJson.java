@@ -73,7 +73,7 @@ final class StatusJson {
     ReplicaStatus status = host.getStatus();
     ObjectNode json = NODES.objectNode().put("epoch", status.epoch());
     ArrayNode members = json.putArray("members");
-    for (Member member : host.getHead().history().getGenesis().members()) {
+    for (Member member : host.getHead().history().getMembers()) {
       int bank = members.size();
       ReplicaIdentity seat = status.committee().getSeats().get(bank);
       members

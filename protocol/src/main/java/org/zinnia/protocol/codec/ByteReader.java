@@ -34,6 +34,10 @@ public final class ByteReader {
     return value;
   }
 
+  public boolean hasRemaining() {
+    return buffer.hasRemaining();
+  }
+
   public int readByte() {
     return requireBytes(1).get() & 0xff;
   }
@@ -112,7 +116,11 @@ public final class ByteReader {
   }
 
   public <T> List<T> readList(String fieldName, int maximumCount, Function<ByteReader, T> decoder) {
-    int count = readInt(fieldName, maximumCount);
+    return readElements(readInt(fieldName, maximumCount), decoder);
+  }
+
+  /** Reads the elements of a list whose count has been read. */
+  public <T> List<T> readElements(int count, Function<ByteReader, T> decoder) {
     requireBytes(count);
     List<T> values = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {

@@ -20,7 +20,8 @@ public enum Domain {
   TLS_IDENTITY,
   LEADER_ORDER,
   SEAT,
-  CHAIN_MEMBER;
+  CHAIN_MEMBER,
+  ADMIN_KEY_RESET;
 
   public static final int FORMAT_VERSION = 1;
 

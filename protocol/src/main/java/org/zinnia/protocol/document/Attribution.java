@@ -30,11 +30,12 @@ public record Attribution(List<Culprit> confirmed, List<Culprit> unconfirmed) {
       int bank, PublicKey key, EpochHistory history, EpochHistory anchor) {
     int firstEpoch = findFirstEpoch(bank, key, history);
     return firstEpoch <= anchor.getEpoch()
-        || history
-            .getCommittee(firstEpoch - 1)
-            .getAdminKeys()
-            .get(bank)
-            .equals(anchor.getCommittee().getAdminKeys().get(bank));
+        || (bank < anchor.getBankCount()
+            && history
+                .getCommittee(firstEpoch - 1)
+                .getAdminKeys()
+                .get(bank)
+                .equals(anchor.getCommittee().getAdminKeys().get(bank)));
   }
 
   /** Returns the first epoch in which the seat of {@code bank} has {@code key}, or throws. */

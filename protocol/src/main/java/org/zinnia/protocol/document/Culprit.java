@@ -17,7 +17,7 @@ public record Culprit(int bank, String name, PublicKey key) {
     for (PublicKey key : Proof.collectKeys(proofs)) {
       Integer bank = history.findBank(key);
       if (bank != null) {
-        culprits.add(new Culprit(bank, history.getGenesis().members().get(bank).name(), key));
+        culprits.add(new Culprit(bank, history.getMembers().get(bank).name(), key));
       }
     }
     culprits.sort(Comparator.comparingInt(Culprit::bank));

@@ -202,10 +202,15 @@ public final class Findings {
 
   private static String describeOperation(Operation operation) {
     return operation instanceof Operation.Transfer transfer
-        ? "a transfer of %d minor units from account %s to account %s with reference %s"
+        ? "a transfer of %d minor units from account %s to account %s with reference %s%s"
             .formatted(
-                transfer.amount(), Ids.formatAccountId(transfer.debitAccount()),
-                Ids.formatAccountId(transfer.creditAccount()), transfer.reference())
+                transfer.amount(),
+                Ids.formatAccountId(transfer.debitAccount()),
+                Ids.formatAccountId(transfer.creditAccount()),
+                transfer.reference(),
+                transfer.notAfterMillis() == null
+                    ? ""
+                    : " and the deadline " + Instant.ofEpochMilli(transfer.notAfterMillis()))
         : "the operation " + RecordMapper.toJson(operation);
   }
 }

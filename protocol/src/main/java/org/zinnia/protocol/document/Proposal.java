@@ -15,6 +15,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.SeatChange;
@@ -48,15 +49,21 @@ public sealed interface Proposal {
       int number,
       List<SeatChange> seats,
       @OmittedIfNull @Nullable List<Signature> seatSignatures,
-      @OmittedIfNull @Nullable List<MemberDocument> members)
+      @OmittedIfNull @Nullable List<MemberDocument> members,
+      @OmittedIfNull @Nullable BankChanges banks)
       implements Proposal {
+    /** Returns a change that adds banks or resets admin keys, and keeps the seats. */
+    public static ChangeSeats ofBanks(int epoch, int number, BankChanges banks) {
+      return new ChangeSeats(epoch, number, List.of(), null, null, banks);
+    }
+
     /** Returns whether a seat has an occupant that its bank or its replica key has not signed. */
     public boolean hasUnsignedSeat() {
       return (seatSignatures == null || members == null) && !listOccupiedSeats().isEmpty();
     }
 
     public CommitteeChange toChange(List<AdminSignature> signatures) {
-      return new CommitteeChange(epoch, number, seats, signatures);
+      return new CommitteeChange(epoch, number, seats, banks, signatures);
     }
 
     @Override
@@ -154,20 +161,59 @@ public sealed interface Proposal {
     }
   }
 
-  /** Each signature makes one log entry of its bank's admin identity. */
-  record OpenFundingAccount(int epoch, long accountId, int currency, long creditLimit)
-      implements Proposal {
+  /** A proposal of which each signature makes one log entry of its bank's admin identity. */
+  interface LedgerProposal {
+    int epoch();
+
+    Operation approval();
+
     /**
      * The sequence number is a 61-bit hash of the terms, plus the epoch, because approvals expire.
      * An offline signer therefore needs no state, and a bank that approves the same terms again in
      * one epoch repeats the same entry.
      */
-    public EntryContent createContent(int bank) {
-      Operation approval = new Operation.ApproveFundingAccount(accountId, currency, creditLimit);
+    default EntryContent createContent(int bank) {
       return new EntryContent(
           Ids.createAdminId(bank),
-          (Digest.compute(approval.encode()).word0() >>> 3) + epoch,
-          approval);
+          (Digest.compute(approval().encode()).word0() >>> 3) + epoch(),
+          approval());
+    }
+  }
+
+  /** A suspension, a resumption, a new credit limit, or the start of deadlines. */
+  record Decide(int epoch, Operation approval) implements Proposal, LedgerProposal {
+    @Override
+    public byte[] createSignedBytes(Digest chainId, int bank) {
+      return Entry.createSignedBytes(chainId, epoch, createContent(bank));
+    }
+
+    /** Any other operation would make the signers execute it for their own banks. */
+    @Override
+    public void verifyContent(EpochHistory history) {
+      switch (approval) {
+        case Operation.ApproveSuspension suspension -> requireBank(suspension.bank(), history);
+        case Operation.ApproveCreditLimit change -> {
+          requireBank(Ids.getAccountBank(change.accountId()), history);
+          InvalidDataException.require(
+              change.creditLimit() >= 0, "the credit limit %d is negative", change.creditLimit());
+        }
+        case Operation.ApproveDeadlines unused -> {}
+        default ->
+            throw new InvalidDataException(approval + " is not a decision of the consortium");
+      }
+    }
+
+    private static void requireBank(int bank, EpochHistory history) {
+      InvalidDataException.require(
+          bank >= 0 && bank < history.getBankCount(), "there is no bank %d", bank);
+    }
+  }
+
+  record OpenFundingAccount(int epoch, long accountId, int currency, long creditLimit)
+      implements Proposal, LedgerProposal {
+    @Override
+    public Operation approval() {
+      return new Operation.ApproveFundingAccount(accountId, currency, creditLimit);
     }
 
     @Override
@@ -178,9 +224,7 @@ public sealed interface Proposal {
     @Override
     public void verifyContent(EpochHistory history) {
       InvalidDataException.require(
-          Integer.compareUnsigned(
-                  Ids.getAccountBank(accountId), history.getGenesis().members().size())
-              < 0,
+          Integer.compareUnsigned(Ids.getAccountBank(accountId), history.getBankCount()) < 0,
           "account %s belongs to no bank",
           Ids.formatAccountId(accountId));
       InvalidDataException.require(

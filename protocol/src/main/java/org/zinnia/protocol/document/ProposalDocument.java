@@ -23,8 +23,9 @@ public record ProposalDocument(
     Digest chainId, Proposal proposal, List<Approval> approvals, List<EpochRecord> epochRecords)
     implements Document {
   /**
-   * {@code key} is the bank's admin key at the start of the epoch. For a funding account it is the
-   * key in force when the entry executes, which only a replica can confirm.
+   * {@code key} is the bank's admin key at the start of the epoch. For a {@link
+   * Proposal.LedgerProposal} it is the key in force when the entry executes, which only a replica
+   * can confirm.
    */
   public record Approval(int bank, PublicKey key, Signature signature) {}
 
@@ -83,7 +84,7 @@ public record ProposalDocument(
   }
 
   public static int getRequiredCount(EpochHistory history) {
-    return Thresholds.getQuorum(history.getGenesis().members().size());
+    return Thresholds.getQuorum(history.getBankCount());
   }
 
   /** Returns the history up to the proposal's epoch, or throws. Signatures may still be missing. */
@@ -125,7 +126,11 @@ public record ProposalDocument(
     List<PublicKey> recordedKeys = epochRecords.getLast().decision().adminKeys();
     List<PublicKey> trustedKeys = anchor.getCommittee().getAdminKeys();
     BankSet banks =
-        getSigners().filter(bank -> !recordedKeys.get(bank).equals(trustedKeys.get(bank)));
+        getSigners()
+            .filter(
+                bank ->
+                    bank >= trustedKeys.size()
+                        || !recordedKeys.get(bank).equals(trustedKeys.get(bank)));
     return banks.isEmpty()
         ? List.of()
         : List.of(
@@ -138,7 +143,7 @@ public record ProposalDocument(
     int bank = approval.bank;
     InvalidDataException.require(bank >= 0 && bank < adminKeys.size(), "there is no bank %d", bank);
     InvalidDataException.require(
-        proposal instanceof Proposal.OpenFundingAccount || approval.key.equals(adminKeys.get(bank)),
+        proposal instanceof Proposal.LedgerProposal || approval.key.equals(adminKeys.get(bank)),
         "key %s was not the admin key of bank %d when epoch %d began",
         approval.key,
         bank,

@@ -1,13 +1,17 @@
 package org.zinnia.protocol.document;
 
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.SeatChange;
 
@@ -23,6 +27,7 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
       case Proposal.ChangeSeats change -> describeChange(change, lines);
       case Proposal.WaiveSupermajority waiver -> describeWaiver(waiver, lines);
       case Proposal.OpenFundingAccount funding -> describeFundingAccount(funding, lines);
+      case Proposal.Decide decision -> describeDecision(decision.approval(), lines);
     }
     describeSignatures(lines);
     return lines;
@@ -36,6 +41,9 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
             .formatted(change.number(), change.epoch() + 1));
     if (change.seats().isEmpty()) {
       lines.add("No seat changes. Rotated admin keys sign proposals from the new epoch on.");
+    }
+    if (change.banks() != null) {
+      describeBanks(change.banks(), lines);
     }
     for (SeatChange seat : change.seats()) {
       SeatChange.Occupant occupant = seat.occupant();
@@ -79,6 +87,61 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
                 Thresholds.getFaultBound(size)));
   }
 
+  private void describeBanks(BankChanges changes, List<String> lines) {
+    int bank = history.getBankCount();
+    for (Member member : changes.newMembers()) {
+      lines.add(
+          "  Add bank %d (%s), BIC %s, without a seat."
+              .formatted(bank++, member.name(), member.bic()));
+      lines.add("    admin key " + member.adminKey().toHex());
+    }
+    for (BankChanges.KeyReset reset : changes.keyResets()) {
+      lines.add(
+          "  Reset the admin key of %s. %s"
+              .formatted(
+                  describeBank(reset.bank()),
+                  reset.consent() == null
+                      ? "It has no seat, so no key of that bank has confirmed this."
+                      : "Its seat's replica key has signed this."));
+      lines.add("    admin key " + reset.key().toHex());
+    }
+    lines.add(
+        "Whoever holds a key above controls that bank's accounts; confirm it with the bank over another channel.");
+    lines.add(
+        "An admin quorum is then %d of %d banks. Gateways of version 0.1.0 stop working."
+            .formatted(Thresholds.getQuorum(bank), bank));
+  }
+
+  private void describeDecision(Operation approval, List<String> lines) {
+    switch (approval) {
+      case Operation.ApproveSuspension(int bank, boolean isSuspended, long versionMillis) -> {
+        lines.add(
+            (isSuspended
+                    ? "Suspend %s. Its transfers stop; it keeps its seat and can receive."
+                    : "Resume %s. Its waiting transfers execute, unless it has cancelled them.")
+                .formatted(describeBank(bank)));
+        lines.add(describeVersion(versionMillis));
+      }
+      case Operation.ApproveCreditLimit(long accountId, long creditLimit, long versionMillis) -> {
+        lines.add(
+            "Set the credit limit of account %s of %s to %d minor units."
+                .formatted(
+                    Ids.formatAccountId(accountId),
+                    describeBank(Ids.getAccountBank(accountId)),
+                    creditLimit));
+        lines.add(describeVersion(versionMillis));
+      }
+      default ->
+          lines.add(
+              "Allow transfers with a deadline, for good. The event feed of a version 0.1.0 gateway fails when its bank receives one.");
+    }
+  }
+
+  private static String describeVersion(long versionMillis) {
+    return "It is dated %s, and replaces any such decision with an earlier date."
+        .formatted(Instant.ofEpochMilli(versionMillis));
+  }
+
   private void describeWaiver(Proposal.WaiveSupermajority waiver, List<String> lines) {
     Committee committee = history.getCommittee();
     BankSet proven = waiver.findProvenSeats(committee);
@@ -103,7 +166,7 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
                 Ids.formatAccountId(funding.accountId()),
                 describeBank(Ids.getAccountBank(funding.accountId()))));
     lines.add(
-        "That bank can then pay out up to %s that the account does not hold. The limit never changes."
+        "That bank can then pay out up to %s that the account does not hold."
             .formatted(
                 Findings.describeAmount(
                     BigInteger.valueOf(funding.creditLimit()), funding.currency())));
@@ -135,6 +198,6 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
   }
 
   private String describeBank(int bank) {
-    return "bank %d (%s)".formatted(bank, history.getGenesis().members().get(bank).name());
+    return "bank %d (%s)".formatted(bank, history.getMembers().get(bank).name());
   }
 }

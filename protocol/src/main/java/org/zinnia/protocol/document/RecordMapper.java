@@ -20,6 +20,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -234,7 +235,8 @@ public final class RecordMapper {
     try {
       Constructor<?> constructor = type.getDeclaredConstructor(types);
       constructor.setAccessible(true);
-      return constructor.newInstance(values);
+      Object value = constructor.newInstance(values);
+      return value instanceof Operation.Malformed malformed ? malformed.decodeNewerCode() : value;
     } catch (ReflectiveOperationException exception) {
       throw unwrapException(exception);
     }

@@ -46,8 +46,9 @@ public record SeatDocument(
 
   @Override
   public List<String> verify(EpochHistory anchor) {
+    Documents.requireChain(chainId, anchor);
     InvalidDataException.require(
-        bank >= 0 && bank < anchor.getGenesis().members().size(), "there is no bank %d", bank);
+        bank >= 0 && bank < anchor.getBankCount(), "there is no bank %d", bank);
     occupant.verifyReadiness(anchor.getVerifier(), epoch, bank);
     String readiness =
         "Replica key %s states that it has reached height %d and is ready for the seat of bank %d after epoch %d."

@@ -29,13 +29,22 @@ record TextFormat(Function<Object, String> formatter, Function<String, Object> p
 
   private static final Map<Class<?>, TextFormat> BY_TYPE =
       Map.of(
-          String.class, of(String.class, text -> text, text -> text),
-          long.class, of(Long.class, Object::toString, Long::valueOf),
-          byte[].class, of(byte[].class, HexFormat.of()::formatHex, HexFormat.of()::parseHex),
-          UUID.class, of(UUID.class, UUID::toString, UUID::fromString),
-          Digest.class, of(Digest.class, Digest::toHex, Digest::fromHex),
-          PublicKey.class, of(PublicKey.class, PublicKey::toHex, PublicKey::fromHex),
-          Signature.class, of(Signature.class, Signature::toHex, Signature::fromHex));
+          String.class,
+          of(String.class, text -> text, text -> text),
+          long.class,
+          of(Long.class, Object::toString, Long::valueOf),
+          Long.class,
+          of(Long.class, Object::toString, Long::valueOf),
+          byte[].class,
+          of(byte[].class, HexFormat.of()::formatHex, HexFormat.of()::parseHex),
+          UUID.class,
+          of(UUID.class, UUID::toString, UUID::fromString),
+          Digest.class,
+          of(Digest.class, Digest::toHex, Digest::fromHex),
+          PublicKey.class,
+          of(PublicKey.class, PublicKey::toHex, PublicKey::fromHex),
+          Signature.class,
+          of(Signature.class, Signature::toHex, Signature::fromHex));
 
   /** Returns null if a record component of this type and name is not written as a string. */
   static @Nullable TextFormat find(Class<?> type, String componentName) {

@@ -240,16 +240,33 @@ public final class Batch implements Encodable {
     return entries[index * entryLength + OPERATION_OFFSET] & 0xff;
   }
 
+  /** Returns whether the entry is a transfer, with or without a deadline. */
+  public boolean isTransfer(int index) {
+    return getOperationKind(index) == Operation.TRANSFER || hasDeadline(index);
+  }
+
+  public boolean hasDeadline(int index) {
+    return getOperationKind(index) == Operation.TRANSFER_WITH_DEADLINE;
+  }
+
+  /** The entry must have a deadline. */
+  public long getNotAfterMillis(int index) {
+    return getOperationWord(index, 1) >>> (Long.SIZE - Operation.Transfer.DEADLINE_BITS);
+  }
+
   public long getDebitAccount(int index) {
-    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + 1);
+    return hasDeadline(index)
+        ? getOperationWord(index, 4) & Operation.Transfer.SHORT_ACCOUNT_MASK
+        : getOperationWord(index, 1);
   }
 
   public long getCreditAccount(int index) {
-    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + 9);
+    long word = getOperationWord(index, 9);
+    return hasDeadline(index) ? word & Operation.Transfer.SHORT_ACCOUNT_MASK : word;
   }
 
   public long getAmount(int index) {
-    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + 17);
+    return getOperationWord(index, 17);
   }
 
   public UUID getReference(int index) {
@@ -315,5 +332,9 @@ public final class Batch implements Encodable {
           entries, (start + index) * entryLength, target, index * Entry.LENGTH, entryLength);
     }
     return target;
+  }
+
+  private long getOperationWord(int index, int offset) {
+    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + offset);
   }
 }

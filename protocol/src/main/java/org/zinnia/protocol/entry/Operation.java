@@ -1,13 +1,16 @@
 package org.zinnia.protocol.entry;
 
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.crypto.PublicKey;
 
 /** What an entry asks for: a kind byte and a 40-byte body, padded with zeros. */
@@ -22,9 +25,86 @@ public sealed interface Operation extends Encodable {
   int ROTATE_ADMIN_KEY = 6;
   int APPROVE_FUNDING_ACCOUNT = 7;
 
-  /** Moves {@code amount} minor units. A repayment reuses the {@code reference}. */
-  record Transfer(long debitAccount, long creditAccount, long amount, UUID reference)
-      implements Operation {}
+  /** The highest code that version 0.1.0 decodes. Under its rules any higher one is malformed. */
+  int LAST_ORIGINAL_CODE = APPROVE_FUNDING_ACCOUNT;
+
+  int TRANSFER_WITH_DEADLINE = 8;
+  int LIMIT_GATEWAY = 9;
+  int APPROVE_SUSPENSION = 10;
+  int APPROVE_CREDIT_LIMIT = 11;
+  int APPROVE_DEADLINES = 12;
+
+  /**
+   * Moves {@code amount} minor units. A repayment reuses the {@code reference}.
+   *
+   * @param notAfterMillis if not null, no block with a later time executes the transfer
+   */
+  record Transfer(
+      long debitAccount,
+      long creditAccount,
+      long amount,
+      UUID reference,
+      @OmittedIfNull @Nullable Long notAfterMillis)
+      implements Operation {
+    /** A deadline takes the 3 highest bytes of each account id, which no bank uses. */
+    static final int SHORT_ACCOUNT_BITS = 40;
+
+    static final long SHORT_ACCOUNT_MASK = (1L << SHORT_ACCOUNT_BITS) - 1;
+    static final int DEADLINE_BITS = 48;
+
+    /** Throws {@link IllegalArgumentException} for a deadline that has no encoding. */
+    public Transfer {
+      if (notAfterMillis != null && notAfterMillis >>> DEADLINE_BITS != 0) {
+        throw new IllegalArgumentException(
+            "notAfterMillis=" + notAfterMillis + " is not in 0..2^48 - 1");
+      }
+      if (notAfterMillis != null && (debitAccount | creditAccount) >>> SHORT_ACCOUNT_BITS != 0) {
+        throw new IllegalArgumentException(
+            "a transfer with a deadline needs bank ids below 256, but has debitAccount=%s and creditAccount=%s"
+                .formatted(Ids.formatAccountId(debitAccount), Ids.formatAccountId(creditAccount)));
+      }
+    }
+
+    public Transfer(long debitAccount, long creditAccount, long amount, UUID reference) {
+      this(debitAccount, creditAccount, amount, reference, null);
+    }
+
+    /**
+     * Returns this transfer with {@code notAfter}, rounded down to a millisecond, as its deadline.
+     */
+    public Transfer withDeadline(Instant notAfter) {
+      return new Transfer(debitAccount, creditAccount, amount, reference, notAfter.toEpochMilli());
+    }
+
+    private static Transfer readWithDeadline(ByteReader body) {
+      long high = body.readLong();
+      long low = body.readLong();
+      return new Transfer(
+          (high << (Long.SIZE - SHORT_ACCOUNT_BITS) | low >>> SHORT_ACCOUNT_BITS)
+              & SHORT_ACCOUNT_MASK,
+          low & SHORT_ACCOUNT_MASK,
+          body.readLong(),
+          new UUID(body.readLong(), body.readLong()),
+          high >>> (Long.SIZE - DEADLINE_BITS));
+    }
+
+    private void writeBody(ByteWriter writer) {
+      if (notAfterMillis == null) {
+        writer.writeByte(TRANSFER).writeLong(debitAccount).writeLong(creditAccount);
+      } else {
+        writer
+            .writeByte(TRANSFER_WITH_DEADLINE)
+            .writeLong(
+                notAfterMillis << (Long.SIZE - DEADLINE_BITS)
+                    | debitAccount >>> (Long.SIZE - SHORT_ACCOUNT_BITS))
+            .writeLong(debitAccount << SHORT_ACCOUNT_BITS | creditAccount);
+      }
+      writer
+          .writeLong(amount)
+          .writeLong(reference.getMostSignificantBits())
+          .writeLong(reference.getLeastSignificantBits());
+    }
+  }
 
   /** Consumes a sequence number, which turns an unknown outcome into a known one. */
   record Cancel() implements Operation {}
@@ -52,8 +132,35 @@ public sealed interface Operation extends Encodable {
     }
   }
 
+  record LimitGateway(int gatewayId, GatewayLimits limits) implements Operation {}
+
+  /**
+   * One bank's approval to stop or resume the transfers that {@code bank} sends.
+   *
+   * @param versionMillis the time of the proposal; the latest decision holds
+   */
+  record ApproveSuspension(int bank, boolean isSuspended, long versionMillis)
+      implements Operation {}
+
+  /** One bank's approval of an open account's new credit limit, versioned like a suspension. */
+  record ApproveCreditLimit(long accountId, long creditLimit, long versionMillis)
+      implements Operation {}
+
+  /** One bank's approval of transfers with a deadline, on a chain that version 0.1.0 started. */
+  record ApproveDeadlines() implements Operation {}
+
   /** Bytes that are no operation. Such an entry is rejected, so it can still have a receipt. */
-  record Malformed(String hex) implements Operation {}
+  record Malformed(String hex) implements Operation {
+    /** Returns the operation that these bytes are now, if version 0.1.0 did not know their code. */
+    public Operation decodeNewerCode() {
+      byte[] bytes = HexFormat.of().parseHex(hex);
+      boolean isNewer =
+          bytes.length == LENGTH
+              && bytes[0] > LAST_ORIGINAL_CODE
+              && HexFormat.of().formatHex(bytes).equals(hex);
+      return isNewer ? ByteReader.decode(bytes, Operation::read) : this;
+    }
+  }
 
   static Operation read(ByteReader reader) {
     byte[] bytes = reader.readBytes(LENGTH);
@@ -73,6 +180,17 @@ public sealed interface Operation extends Encodable {
           case ROTATE_ADMIN_KEY -> new RotateAdminKey(body.readKey());
           case APPROVE_FUNDING_ACCOUNT ->
               new ApproveFundingAccount(body.readLong(), body.readInt(), body.readLong());
+          case TRANSFER_WITH_DEADLINE -> Transfer.readWithDeadline(body);
+          // The role follows the code, the gateway id and the version.
+          case LIMIT_GATEWAY ->
+              Byte.toUnsignedInt(bytes[1 + 2 * Integer.BYTES]) < GatewayLimits.Role.values().length
+                  ? new LimitGateway(body.readInt(), GatewayLimits.read(body))
+                  : null;
+          case APPROVE_SUSPENSION ->
+              new ApproveSuspension(body.readByte(), body.readByte() != 0, body.readLong());
+          case APPROVE_CREDIT_LIMIT ->
+              new ApproveCreditLimit(body.readLong(), body.readLong(), body.readLong());
+          case APPROVE_DEADLINES -> new ApproveDeadlines();
           default -> null;
         };
     boolean isCanonical =
@@ -87,14 +205,7 @@ public sealed interface Operation extends Encodable {
   default void write(ByteWriter writer) {
     int end = writer.getLength() + LENGTH;
     switch (this) {
-      case Transfer transfer ->
-          writer
-              .writeByte(TRANSFER)
-              .writeLong(transfer.debitAccount)
-              .writeLong(transfer.creditAccount)
-              .writeLong(transfer.amount)
-              .writeLong(transfer.reference.getMostSignificantBits())
-              .writeLong(transfer.reference.getLeastSignificantBits());
+      case Transfer transfer -> transfer.writeBody(writer);
       case Cancel unused -> writer.writeByte(CANCEL);
       case RegisterGateway(int gatewayId, PublicKey key) ->
           writer.writeByte(REGISTER_GATEWAY).writeInt(gatewayId).writeKey(key);
@@ -108,6 +219,21 @@ public sealed interface Operation extends Encodable {
               .writeLong(accountId)
               .writeInt(currency)
               .writeLong(creditLimit);
+      case LimitGateway(int gatewayId, GatewayLimits limits) ->
+          writer.writeByte(LIMIT_GATEWAY).writeInt(gatewayId).write(limits);
+      case ApproveSuspension(int bank, boolean isSuspended, long versionMillis) ->
+          writer
+              .writeByte(APPROVE_SUSPENSION)
+              .writeByte(bank)
+              .writeBoolean(isSuspended)
+              .writeLong(versionMillis);
+      case ApproveCreditLimit(long accountId, long creditLimit, long versionMillis) ->
+          writer
+              .writeByte(APPROVE_CREDIT_LIMIT)
+              .writeLong(accountId)
+              .writeLong(creditLimit)
+              .writeLong(versionMillis);
+      case ApproveDeadlines unused -> writer.writeByte(APPROVE_DEADLINES);
       case Malformed(String hex) -> writer.writeBytes(HexFormat.of().parseHex(hex));
     }
     while (writer.getLength() < end) {

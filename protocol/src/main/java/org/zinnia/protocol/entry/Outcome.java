@@ -30,8 +30,10 @@ public enum Outcome implements Encodable {
   SKIPPED_SEQUENCE_USED,
   SKIPPED_UNKNOWN_KEY,
   SKIPPED_INVALID_SIGNATURE,
-  /** In a replay the entry lacks funds for now. Otherwise it exceeds the block's limit of keys. */
-  SKIPPED_DEFERRED;
+  /** In a replay the entry lacks funds for now. Otherwise it exceeds a limit of its block. */
+  SKIPPED_DEFERRED,
+  SKIPPED_BANK_SUSPENDED,
+  SKIPPED_DEADLINE_PASSED;
 
   private static final Outcome[] CONSTANTS = values();
 

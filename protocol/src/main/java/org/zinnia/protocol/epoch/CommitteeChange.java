@@ -4,12 +4,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -19,31 +21,54 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 
-/** A governance document that closes {@code epoch} and changes seats. The highest number wins. */
+/**
+ * A governance document that closes {@code epoch} and changes seats or banks. The highest number
+ * wins.
+ */
 public record CommitteeChange(
-    int epoch, int number, List<SeatChange> seats, List<AdminSignature> signatures)
+    int epoch,
+    int number,
+    List<SeatChange> seats,
+    @OmittedIfNull @Nullable BankChanges banks,
+    List<AdminSignature> signatures)
     implements Encodable {
+  /** Added to the count of seats if {@code banks} follows them. */
+  private static final int HAS_BANKS = 256;
+
+  public CommitteeChange(
+      int epoch, int number, List<SeatChange> seats, List<AdminSignature> signatures) {
+    this(epoch, number, seats, null, signatures);
+  }
 
   public static CommitteeChange read(ByteReader reader) {
+    int epoch = reader.readEpoch();
+    int number = reader.readInt("number", Integer.MAX_VALUE);
+    int count = reader.readInt("seats", HAS_BANKS + Ids.MAXIMUM_BANK_COUNT);
+    InvalidDataException.require(
+        count % HAS_BANKS <= Ids.MAXIMUM_BANK_COUNT,
+        "seats=%d is outside 0..%d",
+        count,
+        Ids.MAXIMUM_BANK_COUNT);
     return new CommitteeChange(
-        reader.readEpoch(), reader.readInt("number", Integer.MAX_VALUE),
-        reader.readList("seats", Ids.MAXIMUM_BANK_COUNT, SeatChange::read),
-            AdminSignature.readList(reader));
+        epoch,
+        number,
+        reader.readElements(count % HAS_BANKS, SeatChange::read),
+        count < HAS_BANKS ? null : BankChanges.read(reader),
+        AdminSignature.readList(reader));
+  }
+
+  /** Returns {@link BankChanges#NONE} if {@code change} is null or changes only seats. */
+  public static BankChanges getBankChanges(@Nullable CommitteeChange change) {
+    return change == null || change.banks == null ? BankChanges.NONE : change.banks;
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeInt(epoch).writeInt(number).writeList(seats).writeList(signatures);
+    writeTerms(writer).writeList(signatures);
   }
 
   public byte[] createSignedBytes(Digest chainId) {
-    return Domain.COMMITTEE_CHANGE
-        .createWriter()
-        .write(chainId)
-        .writeInt(epoch)
-        .writeInt(number)
-        .writeList(seats)
-        .toBytes();
+    return writeTerms(Domain.COMMITTEE_CHANGE.createWriter().write(chainId)).toBytes();
   }
 
   /** Returns the seats of {@code committee} after this change. */
@@ -153,6 +178,9 @@ public record CommitteeChange(
       }
     }
     verifyFreshSeatLimit(committee, BankSet.EMPTY);
+    if (banks != null) {
+      banks.verify(history, epoch);
+    }
     Collection<ReplicaIdentity> result = applyTo(committee).values();
     InvalidDataException.require(!result.isEmpty(), "the change leaves no seat");
     InvalidDataException.require(
@@ -160,6 +188,15 @@ public record CommitteeChange(
             && result.stream().map(ReplicaIdentity::transportKey).distinct().count()
                 == result.size(),
         "two seats would share a key");
+  }
+
+  private ByteWriter writeTerms(ByteWriter writer) {
+    writer
+        .writeInt(epoch)
+        .writeInt(number)
+        .writeInt(seats.size() + (banks == null ? 0 : HAS_BANKS));
+    seats.forEach(writer::write);
+    return banks == null ? writer : writer.write(banks);
   }
 
   private void verifyOccupant(EpochHistory history, int bank, SeatChange.Occupant occupant) {

@@ -27,7 +27,7 @@ import org.zinnia.protocol.evidence.Proof;
  *
  * @param reports in ascending order of bank id
  * @param displaced in replay order
- * @param adminKeys each bank's admin key after the winner
+ * @param adminKeys each bank's admin key after the winner and the change
  */
 public record Decision(
     List<Report> reports,
@@ -64,6 +64,10 @@ public record Decision(
   @Override
   public int getType() {
     return DECISION;
+  }
+
+  public BankChanges getBankChanges() {
+    return CommitteeChange.getBankChanges(change);
   }
 
   /** Returns the height of the highest block with a reported ATTEST certificate, or 0. */

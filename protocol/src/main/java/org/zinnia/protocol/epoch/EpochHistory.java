@@ -13,6 +13,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.evidence.Proof;
@@ -148,6 +149,19 @@ public final class EpochHistory {
     return genesis;
   }
 
+  /** Returns the banks of the newest epoch by id, each as it joined. */
+  public List<Member> getMembers() {
+    return Stream.concat(
+            genesis.members().stream(),
+            records.stream()
+                .flatMap(record -> record.decision().getBankChanges().newMembers().stream()))
+        .toList();
+  }
+
+  public int getBankCount() {
+    return getCommittee().getAdminKeys().size();
+  }
+
   public Digest getChainId() {
     return verifier.chainId();
   }
@@ -213,11 +227,17 @@ public final class EpochHistory {
     if (decision.change() != null) {
       verifyChange(decision.change(), getEpoch());
     }
+    BankChanges banks = decision.getBankChanges();
+    List<PublicKey> adminKeys = decision.adminKeys();
+    int bankCount = getBankCount() + banks.newMembers().size();
     InvalidDataException.require(
-        decision.adminKeys().size() == genesis.members().size(),
+        adminKeys.size() == bankCount,
         "the decision has %d admin keys, expected %d",
-        decision.adminKeys().size(),
-        genesis.members().size());
+        adminKeys.size(),
+        bankCount);
+    InvalidDataException.require(
+        banks.applyTo(adminKeys.subList(0, getBankCount())).equals(adminKeys),
+        "the decision lacks an admin key that its change installs");
     Committee next = decision.createNextCommittee(getCommittee());
     // The quorum of an empty committee is 0, so it would accept a certificate without signatures.
     InvalidDataException.require(next.getSize() > 0, "the decision leaves no seat");

@@ -8,6 +8,7 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
@@ -50,7 +51,8 @@ public record RegistryProof(
   public record Interval(long start, long end) {}
 
   /** What the registry says of one gateway. */
-  public record Gateway(int gatewayId, boolean isRevoked, List<Interval> usedSequences) {
+  public record Gateway(
+      int gatewayId, boolean isRevoked, List<Interval> usedSequences, GatewayLimits limits) {
     static Gateway read(ByteReader reader) {
       int gatewayId = reader.readInt();
       reader.readKey();
@@ -62,7 +64,8 @@ public record RegistryProof(
           reader.readList(
               "intervals",
               Integer.MAX_VALUE,
-              element -> new Interval(element.readLong(), element.readLong())));
+              element -> new Interval(element.readLong(), element.readLong())),
+          GatewayLimits.UNRESTRICTED);
     }
 
     /** Returns whether no entry has executed under {@code sequence}, and none ever can. */
@@ -97,7 +100,7 @@ public record RegistryProof(
 
   /** Like the other overload, with the first admin key that {@code history} has for the bank. */
   public @Nullable Gateway verifyGateway(Digest stateRoot, int gatewayId, EpochHistory history) {
-    List<Member> members = history.getGenesis().members();
+    List<Member> members = history.getMembers();
     int bank = Ids.getGatewayBank(gatewayId);
     InvalidDataException.require(bank < members.size(), "bank %d is not a member", bank);
     return verifyGateway(stateRoot, gatewayId, members.get(bank).adminKey());
@@ -155,6 +158,16 @@ public record RegistryProof(
         adminKeys.indexOf(genesisAdminKey) == 0,
         "the registry does not start with the bank's first admin key");
     reader.readList("approvals", Integer.MAX_VALUE, element -> element.readBytes(APPROVAL_LENGTH));
-    return reader.readList("gateways", Integer.MAX_VALUE, Gateway::read);
+    List<Gateway> gateways = reader.readList("gateways", Integer.MAX_VALUE, Gateway::read);
+    BankControls controls = BankControls.read(reader);
+    return gateways.stream()
+        .map(
+            gateway ->
+                new Gateway(
+                    gateway.gatewayId,
+                    gateway.isRevoked,
+                    gateway.usedSequences,
+                    controls.getLimits(gateway.gatewayId)))
+        .toList();
   }
 }

@@ -1,12 +1,16 @@
 package org.zinnia.protocol.entry;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
 import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
 import static org.zinnia.protocol.fixture.Scenario.FIRST;
 
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -15,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.fixture.Keys;
 import org.zinnia.protocol.hash.MerkleTree;
 
@@ -66,5 +71,34 @@ class EntryTest {
 
     assertThat(signedAgain.signature()).isNotEqualTo(entry.signature());
     assertThat(tree.getRoot()).isEqualTo(entry.content().hashResult(Outcome.APPLIED));
+  }
+
+  @Test
+  void readsATransferWithADeadlineInPlaceAndFromAnOlderDocument() {
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(255, -2),
+            Ids.createAccountId(129, -3),
+            7,
+            new UUID(1, 2),
+            (1L << 48) - 5);
+    var entry =
+        new Entry(0, new EntryContent(1, 2, transfer), Signature.of(new byte[Signature.LENGTH]));
+    Batch batch = Batch.of(0, 0, List.of(entry));
+
+    assertThat(batch.getEntry(0)).isEqualTo(entry);
+    assertThat(
+            new Operation.Transfer(
+                batch.getDebitAccount(0),
+                batch.getCreditAccount(0),
+                batch.getAmount(0),
+                batch.getReference(0),
+                batch.getNotAfterMillis(0)))
+        .isEqualTo(transfer);
+    assertThat(
+            new Operation.Malformed(HexFormat.of().formatHex(transfer.encode())).decodeNewerCode())
+        .isEqualTo(transfer);
+    assertThatThrownBy(() -> transfer.withDeadline(Instant.ofEpochMilli(-1)))
+        .hasMessageContaining("notAfterMillis=-1");
   }
 }

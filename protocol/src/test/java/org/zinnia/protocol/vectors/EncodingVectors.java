@@ -16,6 +16,7 @@ import static org.zinnia.protocol.fixture.Scenario.createSurvivingReceipt;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Payload;
 import org.zinnia.protocol.chain.Statement;
@@ -27,9 +28,12 @@ import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BankChanges;
+import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.protocol.fixture.Consortium;
@@ -70,6 +74,20 @@ final class EncodingVectors {
     addValue("rotate_admin_key", new Operation.RotateAdminKey(key));
     addValue(
         "approve_funding_account", new Operation.ApproveFundingAccount(accountId, currency, 5000));
+    addValue(
+        "transfer_with_deadline",
+        new Operation.Transfer(
+            Ids.createAccountId(127, -2), accountId, 5, new UUID(1, 2), 1_800_000_000_123L));
+    addValue(
+        "limit_gateway",
+        new Operation.LimitGateway(
+            Consortium.GATEWAY_ID,
+            new GatewayLimits(3, GatewayLimits.Role.PAYING, 10, -1, 500, 9000, 86_400)));
+    addValue("approve_suspension", new Operation.ApproveSuspension(2, true, 1_800_000_000_000L));
+    addValue(
+        "approve_credit_limit",
+        new Operation.ApproveCreditLimit(accountId, 7000, 1_800_000_000_000L));
+    addValue("approve_deadlines", new Operation.ApproveDeadlines());
     addValue("malformed", new Operation.Malformed("ff".repeat(Operation.LENGTH)));
   }
 
@@ -108,6 +126,14 @@ final class EncodingVectors {
         SeatChange.Occupant.createReadinessBytes(
             CHAIN_ID, 1, seat.bank(), seat.occupant().checkpoint()));
     addSigned("committee_change", RETIREMENT, RETIREMENT.createSignedBytes(CHAIN_ID));
+    var banks =
+        new BankChanges(
+            List.of(member),
+            List.of(
+                BankChanges.KeyReset.create(
+                    CONSORTIUM.getHistory(), 3, member.adminKey(), Keys.getReplicaKey(3))));
+    var bankChange = new CommitteeChange(0, 1, List.of(), banks, List.of());
+    addSigned("committee_change_of_banks", bankChange, bankChange.createSignedBytes(CHAIN_ID));
     addSigned("waiver", WAIVER, WAIVER.createSignedBytes(CHAIN_ID));
     addHashed("decision", decision, decision.computeDigest());
   }

@@ -39,7 +39,8 @@ final class VectorGenerator {
             EpochVectors.createVectors(),
             ReversalVectors.createVectors(),
             ClosedEpochVectors.createVectors(),
-            UnusedSequenceVectors.createVectors())
+            UnusedSequenceVectors.createVectors(),
+            BankChangeVectors.createVectors())
         .flatMap(Function.identity());
   }
 

@@ -187,7 +187,8 @@ public final class Payer implements AutoCloseable {
                     random.nextInt(Consortium.TRADING_BANK_COUNT),
                     random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
                 1 + random.nextInt(MAXIMUM_AMOUNT),
-                new UUID(-1, orders.size())),
+                new UUID(-1, orders.size()),
+                random.nextInt(4) == 0 ? process.getNowMillis() + random.nextInt(6_000) : null),
             gatewayId);
     orders.add(order);
     submitOrder(order);

@@ -68,6 +68,18 @@ public enum Invariant {
   SAVED_ENTRY_KEEPS_ITS_AUTHORITY(Invariant::getSupermajorityBound),
   /** No entry of a gateway is applied after its final revocation. */
   FINAL_REVOCATION_HOLDS(Invariant::getSupermajorityBound),
+  /**
+   * No transfer is applied beyond its gateway's limits or in a suspension, unless it was saved on
+   * another branch.
+   */
+  CONTROLS_HOLD(Invariant::getSupermajorityBound),
+  /** No transfer is applied after its deadline, unless it was saved in time. */
+  DEADLINE_HOLDS(Invariant::getSupermajorityBound),
+  /**
+   * A seat consents to the reset of its bank's admin key, and ends only by proof or its bank's
+   * signature.
+   */
+  RESET_TAKES_NO_SEAT(Invariant::getSupermajorityBound),
   /** A replay reads the divergent suffix, and one committed block for each displaced rejection. */
   REPLAY_COST_IS_BOUNDED(Invariant::getSupermajorityBound),
   /** A payer who follows the documentation pays no order twice. */

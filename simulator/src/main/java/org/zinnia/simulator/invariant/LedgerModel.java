@@ -19,6 +19,10 @@ import org.zinnia.simulator.world.Host;
 final class LedgerModel {
   private final ClusterOptions options;
   private final Map<Long, Long> balances = new TreeMap<>();
+
+  /** The highest limit that any bank has approved. */
+  private final Map<Long, Long> creditLimits = new TreeMap<>();
+
   private final Set<List<Long>> usedNumbers = new HashSet<>();
 
   LedgerModel(ClusterOptions options, Genesis genesis) {
@@ -37,6 +41,9 @@ final class LedgerModel {
           EntryContent content = batch.getEntry(index).content();
           boolean isFirstUse =
               usedNumbers.add(List.of((long) content.gatewayId(), content.sequence()));
+          if (content.operation() instanceof Operation.ApproveCreditLimit approval) {
+            creditLimits.merge(approval.accountId(), approval.creditLimit(), Math::max);
+          }
           boolean isCorrect =
               !(content.operation() instanceof Operation.Transfer transfer)
                   || applyTransfer(transfer, outcome, header.hasFlag(BlockHeader.REPLAY));
@@ -62,12 +69,13 @@ final class LedgerModel {
 
   /** A replay repeats an earlier rejection even if the funds now suffice. */
   private boolean applyTransfer(Operation.Transfer transfer, Outcome outcome, boolean isReplay) {
-    boolean hasFunds = balances.getOrDefault(transfer.debitAccount(), 0L) >= transfer.amount();
+    long balance = balances.getOrDefault(transfer.debitAccount(), 0L);
+    boolean hasFunds = balance >= transfer.amount();
     if (outcome != Outcome.APPLIED) {
       return outcome != Outcome.REJECTED_INSUFFICIENT_FUNDS || isReplay || !hasFunds;
     }
     balances.merge(transfer.debitAccount(), -transfer.amount(), Long::sum);
     balances.merge(transfer.creditAccount(), transfer.amount(), Long::sum);
-    return hasFunds;
+    return balance + creditLimits.getOrDefault(transfer.debitAccount(), 0L) >= transfer.amount();
   }
 }

@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BlockSource;
@@ -15,6 +17,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -38,6 +41,7 @@ final class ReplayAudit implements BlockSource {
   private final Cluster cluster;
   private final ClusterOptions options;
   private final MemoryDisk disk;
+  private final EpochHistory history;
   private final List<EpochRecord> records;
   private final Ledger ledger;
   private final Map<EntryId, Result> results = new LinkedHashMap<>();
@@ -48,17 +52,27 @@ final class ReplayAudit implements BlockSource {
     this.cluster = cluster;
     options = cluster.getOptions();
     disk = reference.getDisk();
-    EpochHistory history = reference.getReplica().getHead().history();
+    history = reference.getReplica().getHead().history();
     records = history.getRecords();
     ledger = Ledger.fromGenesis(history.getGenesis(), history.getVerifier());
   }
 
   void checkReplays(Collection<BlockId> checkpoints) {
+    Map<EntryContent, Long> savedTimes = new HashMap<>();
+    records.stream()
+        .flatMap(record -> record.decision().displaced().stream())
+        .filter(DisplacedSegment::isCommitted)
+        .flatMap(segment -> listResults(segment).stream())
+        .filter(result -> result.outcome == Outcome.APPLIED)
+        .forEach(
+            result -> savedTimes.merge(result.content, result.header.timestampMillis(), Math::min));
+    new ControlAudit(options, history, savedTimes).checkHistory(disk);
     if (records.stream().allMatch(record -> record.decision().displaced().isEmpty())) {
       return;
     }
     executeHistory();
     records.forEach(record -> checkSavedEntries(record.decision()));
+    records.forEach(record -> checkAttestedLimits(record.decision()));
     checkFinalRevocations(checkpoints);
   }
 
@@ -126,6 +140,16 @@ final class ReplayAudit implements BlockSource {
               ? winnerHeight - Math.max(segment.forkHeight(), decision.findAttestedHeight())
               : 0;
       limit += ledger.isReplaying() ? winnerHeight - segment.forkHeight() : 0;
+      // The attested limits of a gateway whose limits changed again are only in a block.
+      boolean hasLaterLimit =
+          hasApplied(
+              decision.findAttestedHeight(),
+              winnerHeight,
+              content -> content.operation() instanceof Operation.LimitGateway);
+      limit +=
+          segment.isCommitted() && hasLaterLimit
+              ? Math.max(0, decision.findAttestedHeight() - segment.forkHeight())
+              : 0;
     }
     return limit;
   }
@@ -139,12 +163,11 @@ final class ReplayAudit implements BlockSource {
               case Operation.RevokeGateway(int gatewayId) -> isRevoked(gatewayId);
               case Operation.RotateAdminKey _ -> true;
               default ->
-                  current != null
-                      && (current.outcome != Outcome.REJECTED_GATEWAY_REVOKED
-                          || hasWithdrawal(
-                              saved.content.gatewayId(),
-                              segment.forkHeight(),
-                              decision.findAttestedHeight()));
+                  !lacksAuthority(saved, current)
+                      || hasWithdrawal(
+                          saved.content.gatewayId(),
+                          segment.forkHeight(),
+                          decision.findAttestedHeight());
             };
         Invariant.SAVED_ENTRY_KEEPS_ITS_AUTHORITY.check(
             options,
@@ -159,21 +182,91 @@ final class ReplayAudit implements BlockSource {
     }
   }
 
-  /** Returns whether the gateway was revoked, or its admin key rotated, between the two heights. */
+  /**
+   * A limit can also reject a copy on the winner or on another displaced branch, and that outcome
+   * stays.
+   */
+  private boolean lacksAuthority(Result saved, @Nullable Result current) {
+    if (current == null || current.outcome == Outcome.REJECTED_GATEWAY_REVOKED) {
+      return true;
+    }
+    return (current.outcome == Outcome.REJECTED_LIMIT_EXCEEDED
+            || current.outcome == Outcome.REJECTED_NOT_AUTHORIZED)
+        && current.header.hasFlag(BlockHeader.REPLAY)
+        && records.stream()
+                .flatMap(record -> record.decision().displaced().stream())
+                .flatMap(segment -> listResults(segment).stream())
+                .filter(other -> getId(other).equals(getId(saved)))
+                .count()
+            == 1;
+  }
+
+  /**
+   * Returns whether a revocation, a key rotation, a limit or a suspension between the two heights
+   * concerns the gateway.
+   */
   private boolean hasWithdrawal(int gatewayId, long forkHeight, long attestedHeight) {
+    int bank = Ids.getGatewayBank(gatewayId);
+    return hasApplied(
+        forkHeight,
+        attestedHeight,
+        content ->
+            switch (content.operation()) {
+              case Operation.RotateAdminKey _ -> content.gatewayId() == Ids.createAdminId(bank);
+              case Operation.RevokeGateway revocation -> revocation.gatewayId() == gatewayId;
+              case Operation.LimitGateway limit -> limit.gatewayId() == gatewayId;
+              case Operation.ApproveSuspension approval ->
+                  approval.isSuspended()
+                      && approval.bank() == bank
+                      && Ids.getGatewayIndex(gatewayId) != 0;
+              default -> false;
+            });
+  }
+
+  private boolean hasApplied(long startHeight, long endHeight, Predicate<EntryContent> condition) {
+    return streamApplied(startHeight, endHeight).anyMatch(condition);
+  }
+
+  /**
+   * Returns the applied entries above {@code startHeight} and up to {@code endHeight}, in order.
+   */
+  private Stream<EntryContent> streamApplied(long startHeight, long endHeight) {
     return results.values().stream()
         .filter(
             result ->
-                result.header.height() > forkHeight && result.header.height() <= attestedHeight)
-        .filter(result -> result.outcome == Outcome.APPLIED)
-        .filter(
-            result ->
-                result.content.gatewayId() == Ids.createAdminId(Ids.getGatewayBank(gatewayId)))
-        .map(result -> result.content.operation())
-        .anyMatch(
-            operation ->
-                operation instanceof Operation.RotateAdminKey
-                    || operation.equals(new Operation.RevokeGateway(gatewayId)));
+                result.header.height() > startHeight
+                    && result.header.height() <= endHeight
+                    && result.outcome == Outcome.APPLIED)
+        .map(Result::content);
+  }
+
+  /**
+   * The limits that the winner set up to its attested block apply to a commit-certified segment.
+   */
+  private void checkAttestedLimits(Decision decision) {
+    for (DisplacedSegment segment : decision.displaced()) {
+      Map<Integer, GatewayLimits> limits = new HashMap<>();
+      streamApplied(segment.forkHeight(), decision.findAttestedHeight())
+          .forEach(
+              content -> {
+                if (content.operation() instanceof Operation.LimitGateway limit) {
+                  limits.put(limit.gatewayId(), limit.limits());
+                }
+              });
+      for (Result saved : segment.isCommitted() ? listResults(segment) : List.<Result>of()) {
+        Result current = results.get(getId(saved));
+        GatewayLimits attested = limits.get(saved.content.gatewayId());
+        Invariant.CONTROLS_HOLD.check(
+            options,
+            attested == null
+                || current == null
+                || current.outcome != Outcome.APPLIED
+                || !current.header.hasFlag(BlockHeader.REPLAY)
+                || !(current.content.operation() instanceof Operation.Transfer transfer)
+                || ControlAudit.permitsTransfer(attested, transfer),
+            () -> "%s is replayed despite the attested %s".formatted(saved.content, attested));
+      }
+    }
   }
 
   /**

@@ -23,7 +23,6 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
@@ -134,8 +133,7 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
         (batch, index, outcome, _) ->
             results.add(
                 new ExportedBlock.Result(
-                    batch.getOperationKind(index) == Operation.TRANSFER
-                            || outcome == Outcome.CANCELLED
+                    batch.isTransfer(index) || outcome == Outcome.CANCELLED
                         ? shape.toGatewayNumber(batch.getGatewayId(index))
                         : -1,
                     batch.getSequence(index),

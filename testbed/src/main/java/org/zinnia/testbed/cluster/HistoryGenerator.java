@@ -20,6 +20,7 @@ import org.zinnia.consensus.finality.Checkpointer;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.consensus.signer.VotingState;
 import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.block.Block;
@@ -194,7 +195,8 @@ public final class HistoryGenerator {
   private FullBlock createBlock(List<Batch> batches) {
     int entryCount = batches.stream().mapToInt(Batch::getEntryCount).sum();
     // Code 0 is APPLIED, which tells the ledger that each signature is valid.
-    byte[] outcomes = ledger.executeCertified(batches, new byte[entryCount]);
+    byte[] outcomes =
+        ledger.executeCertified(batches, new byte[entryCount], 0, RuleVersion.ORIGINAL);
     EntryPayload payload =
         new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
     long height = tip.height() + 1;

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.consensus.finality.Checkpointer;
 import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
@@ -49,7 +50,12 @@ class HistoryGeneratorTest {
         assertThat(block.getHeader().getParentId()).isEqualTo(parent.computeId());
         assertThat(block.getHeader().historyRoot()).isEqualTo(history.computeRoot());
         // This verifies every signature, with the library's verifier.
-        assertThat(ledger.execute(block.batches())).isEqualTo(block.getOutcomes());
+        assertThat(
+                ledger.execute(
+                    block.batches(),
+                    block.getHeader().timestampMillis(),
+                    RuleVersion.of(block.getHeader())))
+            .isEqualTo(block.getOutcomes());
         assertThat(block.getHeader().resultsRoot())
             .isEqualTo(ResultsTree.build(block.batches(), block.getOutcomes()).getRoot());
         parent = block.getHeader();

@@ -53,6 +53,7 @@ public record Admission(
       case SKIPPED_WRONG_EPOCH -> Wire.Refusal.Reason.REASON_WRONG_EPOCH;
       case SKIPPED_SEQUENCE_GAP -> Wire.Refusal.Reason.REASON_SEQUENCE_GAP;
       case SKIPPED_UNKNOWN_KEY -> Wire.Refusal.Reason.REASON_UNKNOWN_KEY;
+      case SKIPPED_BANK_SUSPENDED -> Wire.Refusal.Reason.REASON_BANK_SUSPENDED;
       default -> Wire.Refusal.Reason.REASON_INVALID_SIGNATURE;
     };
   }

@@ -30,6 +30,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.receipt.BankControls;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -163,10 +164,14 @@ public final class StateQueries {
       return response.setView(view).build();
     }
     LedgerSnapshot snapshot = requireCheckpoint(head).snapshot();
-    snapshot
-        .listGateways(principal.getBank())
-        .forEach(gateway -> response.addGateways(encodeGateway(gateway)));
+    BankControls controls = snapshot.getControls(principal.getBank());
+    for (GatewayState gateway : snapshot.listGateways(principal.getBank())) {
+      response.addGateways(
+          encodeGateway(gateway)
+              .setLimits(WireCodec.encodeValue(controls.getLimits(gateway.gatewayId()))));
+    }
     return response
+        .setBankSuspended(controls.isSuspended())
         .setView(views.createView(head, request.getKnownEpoch()).setHeight(snapshot.getHeight()))
         .build();
   }

@@ -195,7 +195,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
             && reason != Wire.Refusal.Reason.REASON_INVALID_SIGNATURE;
     int retryAfterMillis =
         switch (reason) {
-          case REASON_NOT_WRITABLE -> NOT_WRITABLE_RETRY_AFTER_MILLIS;
+          case REASON_NOT_WRITABLE, REASON_BANK_SUSPENDED -> NOT_WRITABLE_RETRY_AFTER_MILLIS;
           case REASON_OVERLOADED ->
               isRedirected
                   ? GatewayRedirector.computeAbsenceMillis(principal.gatewayId())

@@ -20,14 +20,13 @@ import org.zinnia.protocol.document.Proposal;
 import org.zinnia.protocol.document.ProposalDocument;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.AdminSignature;
 import org.zinnia.protocol.receipt.Receipt;
 
-/**
- * Submits each approval of a funding account by itself, so that a refused one holds up no other.
- */
-public final class FundingSubmission {
+/** Submits each approval of a proposal by itself, so that a refused one holds up no other. */
+public final class ApprovalSubmission {
   private static final long POLL_MILLIS = 250;
 
   private final GovernanceClient client;
@@ -35,7 +34,7 @@ public final class FundingSubmission {
   private final int requiredCount;
   private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
 
-  public FundingSubmission(ClientRuntime runtime, Duration timeout) {
+  public ApprovalSubmission(ClientRuntime runtime, Duration timeout) {
     client = new GovernanceClient(runtime);
     this.timeout = timeout;
     requiredCount = ProposalDocument.getRequiredCount(runtime.getHistory());
@@ -45,7 +44,7 @@ public final class FundingSubmission {
    * Returns once final receipts show an admin quorum of applied approvals, or throws {@link
    * CommandException}.
    */
-  public void submitApprovals(Proposal.OpenFundingAccount funding, List<AdminSignature> signatures)
+  public void submitApprovals(Proposal.LedgerProposal proposal, List<AdminSignature> signatures)
       throws InterruptedException, ExecutionException {
     BankSet applied = BankSet.EMPTY;
     boolean isRejected = false;
@@ -54,7 +53,7 @@ public final class FundingSubmission {
       for (AdminSignature signature : signatures) {
         Entry entry =
             new Entry(
-                funding.epoch(), funding.createContent(signature.bank()), signature.signature());
+                proposal.epoch(), proposal.createContent(signature.bank()), signature.signature());
         results.submit(() -> submitEntry(signature.bank(), entry));
       }
       for (int count = 0; count < signatures.size() && applied.size() < requiredCount; count++) {
@@ -79,7 +78,11 @@ public final class FundingSubmission {
 
   /** Returns only a final receipt, because a recovery can change any other. */
   private Optional<Receipt> submitEntry(int bank, Entry entry) throws InterruptedException {
-    failures.putIfAbsent(bank, "no receipt");
+    failures.putIfAbsent(
+        bank,
+        entry.content().operation() instanceof Operation.ApproveCreditLimit
+            ? "no receipt; the account may not be open"
+            : "no receipt");
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());

@@ -1,0 +1,173 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.cli.TestConsortium.GENESIS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Gateway limits, deadlines and the consortium's decisions on a bank, on real sockets and files.
+ */
+class MemberControlsTest {
+  private static final String ADMIN = GENESIS + " --admin-key @bank0/admin.key";
+  private static final String GATEWAY = GENESIS + " --gateway 0:1 --key @bank0/gateway.key";
+  private static final String PAY = "transfer submit --from 0:0 --to 1:0 --amount ";
+
+  @TempDir Path directory;
+  private TestConsortium banks;
+  private int proposalCount;
+
+  @BeforeEach
+  void startChain() throws IOException {
+    banks = new TestConsortium(directory);
+    banks.startChain();
+  }
+
+  @AfterEach
+  void stopChain() throws IOException {
+    banks.close();
+  }
+
+  @Test
+  void limitsANewGateway() throws IOException {
+    String second = GENESIS + " --gateway 0:2 --key @second.key";
+    banks.runJson(0, "gateway add 0:2 --public-key " + banks.generateKey("second.key") + ADMIN);
+    decide("credit-limit 0:0 --credit-limit 500", 0, 1, 2);
+    assertThat(banks.runJson(1, PAY + 1 + second).get("reason").asString())
+        .isEqualTo("NOT_AUTHORIZED");
+
+    banks.runJson(
+        0, "gateway limit 0:2 --role funding --period-limit 1300 --period 20000d" + ADMIN);
+    banks.runJson(0, "gateway limit 0:2 --accounts 0 --transfer-limit 1200" + ADMIN);
+    banks.assertError(1, "gateway limit 0:2 --accounts 5-4" + ADMIN, "descends");
+    banks.assertError(
+        1, "gateway limit 0:3 --role read-only" + ADMIN, "not in the last checkpoint");
+    banks.runJson(1, PAY + 1201 + second);
+    banks.runJson(0, PAY + 1200 + second);
+    assertThat(banks.runJson(1, PAY + 101 + second).get("reason").asString())
+        .isEqualTo("LIMIT_EXCEEDED");
+    TestConsortium.waitUntil(
+        () ->
+            CommandRun.execute(directory, "gateway list" + GATEWAY)
+                .output()
+                .contains("role funding, accounts 0-0, transfer limit 1200, period limit 1300"));
+  }
+
+  @Test
+  void holdsASuspendedBanksTransfersAndCancelsLateOnes() throws IOException {
+    banks.assertError(
+        1, PAY + "1 --not-after 2030-01-01" + GATEWAY, "is not a time with an offset");
+    Files.writeString(
+        directory.resolve("payments.csv"),
+        """
+        id,debit_index,credit_bic,credit_index,amount,currency,not_after
+        late,0,BANKDEF1,0,0.01,EUR,2020-01-01T00:00Z
+        timely,0,BANKDEF1,0,0.02,EUR,2999-01-01 00:00:00+01:00
+        open,0,BANKDEF1,0,0.04,EUR,
+        """);
+    banks.runJson(1, "transfer submit @payments.csv" + GATEWAY);
+    assertThat(banks.runJson(0, "account get 0:0" + GATEWAY).get("balance").asString())
+        .isEqualTo("994");
+
+    decide("suspend-bank 0", 1, 2, 3);
+    assertThat(
+            banks
+                .runJson(1, PAY + "8 --not-after " + Instant.now().plusSeconds(1) + GATEWAY)
+                .get("outcome")
+                .asString())
+        .isEqualTo("CANCELLED");
+    banks.runJson(3, PAY + "16 --idempotency-key held --timeout 1" + GATEWAY);
+    TestConsortium.waitUntil(
+        () -> banks.runJson(0, "gateway list" + GATEWAY).get("bank_suspended").asBoolean());
+    decide("resume-bank 0", 1, 2, 3);
+    banks.runJson(0, PAY + "16 --idempotency-key held" + GATEWAY);
+
+    TestConsortium.waitUntil(
+        () ->
+            banks
+                .runJson(
+                    0, "account statement 1:0 --gateway 1:1 --key @bank1/gateway.key" + GENESIS)
+                .get("transfers")
+                .findValuesAsString("amount")
+                .equals(List.of("2", "4", "16")));
+  }
+
+  @Test
+  void resetsAStolenAdminKeyOnlyWithTheSeatsReplicaKey() throws IOException {
+    banks.generateKey("thief.key");
+    banks.runJson(0, "member rotate-admin-key 0 --new-key @thief.key" + ADMIN);
+    String reset = "reset-admin-key 0 --new-key " + banks.generateKey("bank0/next.key");
+    banks.assertError(
+        1,
+        "proposal create " + reset + " --output @refused.json" + GENESIS,
+        "replica key has not signed");
+
+    decide(reset + " --replica-key @bank0/replica.key", 1, 2, 3);
+
+    banks.waitUntilSigning(1, 4);
+    banks.assertError(
+        1, "gateway revoke 0:1 --admin-key @thief.key" + GENESIS, "not signed by the key");
+    banks.runJson(0, "gateway revoke 0:1 --admin-key @bank0/next.key" + GENESIS);
+  }
+
+  @Test
+  void addsABankThatPaysAndThenGetsASeat() throws IOException {
+    Files.createDirectory(directory.resolve("bank4"));
+    banks.generateKey("bank4/admin.key");
+    banks.createMachine(4, "bank4", "admin.key");
+    decide("add-bank @bank4/member.json", 0, 1, 2);
+    banks.waitUntilSigning(1, 4);
+    banks.assertError(
+        1,
+        "proposal create add-bank @bank4/member.json --output @again.json" + GENESIS,
+        "was used before");
+
+    String admin = GENESIS + " --admin-key @bank4/admin.key";
+    banks.runJson(
+        0, "gateway add 4:1 --public-key " + banks.generateKey("bank4/gateway.key") + admin);
+    banks.runJson(0, "account create 4:0 --currency EUR" + admin);
+    Files.writeString(
+        directory.resolve("payments.csv"),
+        "id,debit_index,credit_bic,credit_index,amount,currency\na,0,BANKDEF4,0,0.07,EUR\n");
+    banks.runJson(0, "transfer submit @payments.csv" + GATEWAY);
+    banks.runJson(
+        0,
+        "transfer submit --from 4:0 --to 1:0 --amount 7 --receipt @receipt.json --gateway 4:1 --key @bank4/gateway.key"
+            + GENESIS);
+    banks.runJson(0, "verify @receipt.json" + GENESIS);
+
+    banks.runJson(0, "trust export @anchor.json" + GENESIS);
+    Files.move(
+        directory.resolve("anchor.json"),
+        directory.resolve("genesis.json"),
+        StandardCopyOption.REPLACE_EXISTING);
+    banks.initializeNode("bank4", " --member @bank4/member.json");
+    banks.startNode("bank4");
+    banks.runJson(
+        0,
+        "member ready @bank4/member.json --fresh --config @bank4/node.toml --output @seat.json"
+            + GENESIS);
+    decide("committee-change @seat.json", 0, 1, 2, 4);
+
+    banks.waitUntilSigning(2, 5);
+    assertThat(banks.runJson(0, "member list" + GENESIS).at("/members/4/name").asString())
+        .isEqualTo("Bank4");
+    banks.runJson(0, PAY + 1 + GATEWAY);
+  }
+
+  private void decide(String arguments, int... signers) {
+    String file = "proposal" + proposalCount++ + ".json";
+    banks.runJson(0, "proposal create " + arguments + " --output @" + file + GENESIS);
+    banks.signProposal(file, signers);
+    banks.runJson(0, "proposal submit @" + file + GENESIS);
+  }
+}

@@ -1,0 +1,94 @@
+package org.zinnia.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.ledger.Fixtures.ADMIN;
+import static org.zinnia.ledger.Fixtures.CANCEL;
+import static org.zinnia.ledger.Fixtures.GATEWAY;
+import static org.zinnia.ledger.Fixtures.PAYEE;
+import static org.zinnia.ledger.Fixtures.PAYER;
+import static org.zinnia.ledger.Fixtures.createApprovals;
+import static org.zinnia.ledger.Fixtures.createBatches;
+import static org.zinnia.ledger.Fixtures.createEntry;
+import static org.zinnia.ledger.Fixtures.decodeOutcomes;
+import static org.zinnia.ledger.Fixtures.withholdCommit;
+import static org.zinnia.protocol.entry.Outcome.APPLIED;
+import static org.zinnia.protocol.entry.Outcome.CANCELLED;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_DUPLICATE_REPAYMENT;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_DEADLINE_PASSED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_USED;
+
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Operation;
+
+class DeadlineTest {
+  private final TestChain chain = new TestChain();
+
+  @Test
+  void skipsALateTransferSoThatACancelCanUseItsNumber() {
+    chain.timeMillis = 1_000;
+    assertThat(
+            chain.executeEntries(
+                payUntil(0, 1_000), payUntil(1, 999), createEntry(GATEWAY, 1, CANCEL)))
+        .containsExactly(APPLIED, SKIPPED_DEADLINE_PASSED, CANCELLED);
+    assertThat(chain.getBalance(PAYEE)).isEqualTo(110);
+  }
+
+  @Test
+  void waitsForAnAdminQuorumOnAnUpgradedChain() {
+    Entry[] approvals = createApprovals(1, new Operation.ApproveDeadlines());
+    chain.rules = RuleVersion.ORIGINAL;
+    assertThat(
+            chain.executeEntries(
+                payUntil(0, 9), createEntry(ADMIN, 0, new Operation.ApproveDeadlines())))
+        .containsOnly(REJECTED_MALFORMED);
+    chain.rules = RuleVersion.CURRENT;
+
+    assertThat(
+            chain.executeEntries(
+                approvals[0], approvals[1], payUntil(1, 9), approvals[2], payUntil(2, 9)))
+        .containsExactly(APPLIED, APPLIED, REJECTED_MALFORMED, APPLIED, APPLIED);
+    assertThat(
+            decodeOutcomes(
+                chain
+                    .restoreLedger(chain.ledger.takeSnapshot())
+                    .execute(createBatches(List.of(payUntil(3, 9)), 1), 0)))
+        .containsExactly(APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysALateTransferOnlyIfItWasSavedInTime(boolean isCommitted) {
+    var displaced = chain.displaceEntries(payUntil(0, 1_000), payUntil(1, 2_000));
+    chain.timeMillis = 2_000;
+    assertThat(chain.executeEntries(payUntil(0, 1_000)))
+        .as("a late copy")
+        .containsExactly(SKIPPED_DEADLINE_PASSED);
+    chain.timeMillis = 9_000;
+
+    assertThat(chain.replaySegments(isCommitted ? displaced : withholdCommit(displaced)))
+        .containsExactly(isCommitted ? APPLIED : SKIPPED_DEADLINE_PASSED, APPLIED);
+  }
+
+  @Test
+  void rejectsTheRepaymentOfATransferThatOnlyOneBranchCancelled() {
+    var displaced = chain.displaceEntries(createEntry(GATEWAY, 0, CANCEL), payUntil(1, 9_000));
+    chain.executeEntries(payUntil(0, 1_000));
+
+    assertThat(chain.replaySegments(displaced))
+        .containsExactly(SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
+  }
+
+  private static Entry payUntil(long sequence, long notAfterMillis) {
+    return createEntry(
+        GATEWAY,
+        sequence,
+        new Operation.Transfer(PAYER, PAYEE, 10, new UUID(1, 1), notAfterMillis));
+  }
+}
