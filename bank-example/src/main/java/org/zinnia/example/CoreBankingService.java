@@ -85,9 +85,11 @@ public final class CoreBankingService
         case "pay" ->
             service.addPayment(
                 arguments[6],
-                IdParser.parseAccountId(arguments[7]),
-                IdParser.parseAccountId(arguments[8]),
-                Long.parseLong(arguments[9]));
+                new Transfer(
+                    IdParser.parseAccountId(arguments[7]),
+                    IdParser.parseAccountId(arguments[8]),
+                    Long.parseLong(arguments[9]),
+                    UUID.nameUUIDFromBytes(arguments[6].getBytes(StandardCharsets.UTF_8))));
         case "reconcile" -> System.out.println("differences: " + service.reconcileBooks());
         default -> throw new IllegalArgumentException(USAGE);
       }
@@ -119,13 +121,10 @@ public final class CoreBankingService
   }
 
   /** A repeated {@code id} changes nothing. The pool rolls back a transaction that throws. */
-  void addPayment(String id, long debitAccount, long creditAccount, long amount)
-      throws SQLException {
-    UUID reference = UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8));
+  void addPayment(String id, Transfer transfer) throws SQLException {
     try (Connection connection = database.getConnection()) {
       connection.setAutoCommit(false);
-      if (orders.addOrder(
-          connection, id, new Transfer(debitAccount, creditAccount, amount, reference))) {
+      if (orders.addOrder(connection, id, transfer)) {
         executeUpdate(connection, "INSERT INTO payments VALUES (?, 'PENDING')", id);
       }
       connection.commit();

@@ -150,6 +150,7 @@ class BankFaultTest {
 
     for (TestBank bank : banks) {
       assertThat(bank.assertBooksEqualLedger()).as("epoch").isGreaterThanOrEqualTo(3);
+      assertThat(bank.countOrders("CANCELLED")).as("late orders").isPositive();
       System.out.printf(
           "%d applied, %d rejected, %d cancelled%n",
           bank.countOrders("APPLIED"), bank.countOrders("REJECTED"), bank.countOrders("CANCELLED"));

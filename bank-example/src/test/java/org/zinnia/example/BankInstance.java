@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import org.zinnia.client.LinkShaper;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.testbed.layout.ClusterDirectory;
 
 /**
@@ -61,13 +64,18 @@ final class BankInstance {
 
   private static void addPayment(CoreBankingService service, int bank, long interval) {
     var random = new SplittableRandom(31 * interval + bank);
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(bank, random.nextInt(BANK_ACCOUNT_COUNT)),
+            Ids.createAccountId(
+                BANKS.get(random.nextInt(BANKS.size())), random.nextInt(BANK_ACCOUNT_COUNT)),
+            random.nextInt(1, 1_000),
+            new UUID(bank, interval));
+    Instant deadline = Instant.ofEpochMilli(interval * INTERVAL_MILLIS + random.nextInt(3_000));
     try {
       service.addPayment(
           bank + "-" + interval,
-          Ids.createAccountId(bank, random.nextInt(BANK_ACCOUNT_COUNT)),
-          Ids.createAccountId(
-              BANKS.get(random.nextInt(BANKS.size())), random.nextInt(BANK_ACCOUNT_COUNT)),
-          random.nextInt(1, 1_000));
+          random.nextInt(3) == 0 ? transfer.withDeadline(deadline) : transfer);
     } catch (SQLException exception) {
       System.out.println("the payment failed with SQL state " + exception.getSQLState());
     }

@@ -5,10 +5,12 @@ import static org.zinnia.example.TestBank.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -23,6 +25,7 @@ import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation.Transfer;
 import org.zinnia.testbed.TestbedCommand;
 import org.zinnia.testbed.layout.ClusterDirectory;
 
@@ -93,14 +96,16 @@ class CoreBankingServiceTest {
     TestBank restarted = createInstance();
     startRelays(restarted);
     addPayments(restarted, 9, 15);
-    restarted.service.addPayment("overdraft", ACCOUNT, Ids.createAccountId(1, 0), 1_000);
+    restarted.service.addPayment("overdraft", createTransfer(1_000));
     waitUntil(() -> restarted.hasSavedOrders(0, 16));
     assertThat(restarted.countOrders("OPEN")).isEqualTo(8);
     stopNodes();
     startNodes(0, 1);
     startRelays(createInstance());
+    restarted.service.addPayment("late", createTransfer(16).withDeadline(Instant.ofEpochSecond(1)));
 
     assertThat(restarted.assertBooksEqualLedger()).isOne();
+    assertThat(restarted.countOrders("CANCELLED")).isOne();
     assertThat(restarted.countOrders("APPLIED")).isEqualTo(15);
     assertThat(restarted.countOrders("REJECTED")).isOne();
     assertThat(restarted.queryColumn("SELECT balance FROM accounts ORDER BY id"))
@@ -128,13 +133,17 @@ class CoreBankingServiceTest {
         });
   }
 
-  /** Pays each amount once: the even ones within the bank, and the odd ones to bank 1. */
+  /** Adds one payment for each amount. */
   private static void addPayments(TestBank instance, int firstAmount, int lastAmount)
       throws Exception {
     for (int amount = firstAmount; amount <= lastAmount; amount++) {
-      instance.service.addPayment(
-          "order-" + amount, ACCOUNT, Ids.createAccountId(amount % 2, 1), amount);
+      instance.service.addPayment("order-" + amount, createTransfer(amount));
     }
+  }
+
+  /** An even amount stays within the bank, and an odd one goes to bank 1. */
+  private static Transfer createTransfer(int amount) {
+    return new Transfer(ACCOUNT, Ids.createAccountId(amount % 2, 1), amount, new UUID(0, amount));
   }
 
   private void copyFaultyDisks(boolean isBackup) throws IOException {
