@@ -182,11 +182,12 @@ public final class Replica {
   }
 
   /**
-   * Sends a batch of this replica's gateways to all. Returns false if the replica is not writable,
-   * has no seat, or has too many uncommitted batches.
+   * Sends a batch of this replica's gateways to all. Returns false if the replica is neither
+   * writable nor {@linkplain ReplicaStatus#isReplayDerived at the end of a replay}, has no seat, or
+   * has too many uncommitted batches.
    */
   public boolean submitBatch(Batch batch) {
-    return statusTracker.isWritable()
+    return statusTracker.acceptsBatches()
         && batch.getEpoch() == context.getEpoch()
         && batch.getOrigin() == getBank()
         && parts.dissemination.submitBatch(batch);

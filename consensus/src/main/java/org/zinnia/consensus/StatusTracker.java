@@ -50,6 +50,17 @@ final class StatusTracker {
     return status != null && status.isWritable() && !isStale();
   }
 
+  /** The last status can be older than a freeze. */
+  boolean acceptsBatches() {
+    return isWritable()
+        || (status != null
+            && status.isReplayDerived()
+            && !epochs.isHalted()
+            && !epochs.isFrozen()
+            && parts.committer.isReconciled()
+            && !parts.executor.getLedger().isReplaying());
+  }
+
   /** Recomputes the status, and tells the listener if it changed in kind. */
   ReplicaStatus refreshStatus() {
     ReplicaStatus previous = status;

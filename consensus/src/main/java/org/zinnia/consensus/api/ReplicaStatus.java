@@ -67,4 +67,15 @@ public record ReplicaStatus(
   public boolean isWritable() {
     return state == ReplicaState.ACTIVE;
   }
+
+  /**
+   * Returns whether the ledger has executed the whole replay, which is not committed yet. The
+   * replica then takes batches, so that the leader can propose them directly after the replay.
+   */
+  public boolean isReplayDerived() {
+    return (state == ReplicaState.RECOVERING || state == ReplicaState.RECONFIGURING)
+        && recovery != null
+        && recovery.phase() == Phase.REPLAYING
+        && recovery.blocksRemaining() == 0;
+  }
 }

@@ -109,7 +109,7 @@ public final class Gateway {
       }
       collectReceipts(host);
     }
-    if (status.isWritable() && host.getReplica().getBank() >= 0) {
+    if ((status.isWritable() || status.isReplayDerived()) && host.getReplica().getBank() >= 0) {
       submitEntries(host, status.epoch());
     }
   }

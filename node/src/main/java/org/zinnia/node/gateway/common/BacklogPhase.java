@@ -18,6 +18,9 @@ public final class BacklogPhase {
   /** A small first block commits sooner, so the oldest entries get their receipts sooner. */
   static final int FIRST_BATCH_LIMIT = 128;
 
+  /** More would take the processors from the replicas that are still deriving the replay. */
+  static final int EARLY_ENTRY_COUNT = 512;
+
   private enum State {
     NONE,
     OUTAGE,
@@ -31,6 +34,7 @@ public final class BacklogPhase {
   private long deadlineMillis;
   private long lastBusyMillis;
   private long batchLimit = Integer.MAX_VALUE;
+  private boolean hasEarlyBatch;
   private volatile boolean isDeferringReads;
 
   /** Returns whether lookups must wait, and feeds must slow down. */
@@ -56,6 +60,7 @@ public final class BacklogPhase {
     if (state != State.OUTAGE && (writableEpoch >= 0 || holdsEntries)) {
       state = State.OUTAGE;
       outageStartMillis = nowMillis;
+      hasEarlyBatch = false;
       isDeferringReads = false;
     }
   }
@@ -89,6 +94,16 @@ public final class BacklogPhase {
     state = State.NONE;
     isDeferringReads = false;
     return true;
+  }
+
+  /**
+   * Returns how many held entries may be batched before the replay commits. Only the first call of
+   * an outage allows any.
+   */
+  public int takeEarlyLimit() {
+    int limit = hasEarlyBatch ? 0 : EARLY_ENTRY_COUNT;
+    hasEarlyBatch = true;
+    return limit;
   }
 
   /** Returns how many entries the next batch interval may admit. It doubles with each call. */

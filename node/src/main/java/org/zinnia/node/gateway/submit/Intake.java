@@ -33,6 +33,7 @@ import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -171,7 +172,10 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   @Override
   public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
     // An entry that becomes pending later finds this block through its used sequence number.
-    if (pending.hasEntries() && block.getHeader().resultCount() > 0) {
+    // That includes every entry of a replay block.
+    if (pending.hasEntries()
+        && block.getHeader().resultCount() > 0
+        && !block.getHeader().hasFlag(BlockHeader.REPLAY)) {
       committedBlocks.add(new CommittedBlock(block, results));
     }
   }
@@ -187,8 +191,12 @@ public final class Intake implements ReplicaListener, AutoCloseable {
       return;
     }
     // A replica that catches up commits a certified block's ancestors before it has their proof.
-    long endHeight = head.isStale() ? Long.MAX_VALUE : reader.getReadableHeight();
-    Predicate<CommittedBlock> isDue = entry -> entry.block.getHeader().height() <= endHeight;
+    long endHeight = reader.getReadableHeight();
+    int epoch = head.history().getEpoch();
+    Predicate<CommittedBlock> isDue =
+        entry ->
+            entry.block.getHeader().height() <= endHeight
+                || entry.block.getHeader().epoch() < epoch;
     List<CommittedBlock> blocks = committedBlocks.stream().filter(isDue).toList();
     committedBlocks.removeIf(isDue);
     executeTask(
@@ -266,10 +274,18 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   private void startInterval(int epoch, long nowMillis) {
-    pending.startInterval(
-        holdsEntries ? 0 : Math.min(backlog.takeBatchLimit(), batcher.getCapacity()),
-        backlog.isActive());
+    pending.startInterval(Math.min(takeBatchLimit(), batcher.getCapacity()), backlog.isActive());
     batcher.addQueuedEntries(epoch, nowMillis);
+  }
+
+  private int takeBatchLimit() {
+    if (!holdsEntries) {
+      return backlog.takeBatchLimit();
+    }
+    ReplicaStatus status = host.getStatus();
+    boolean canBatchEarly =
+        status.isReplayDerived() && status.epoch() == announcedEpoch && !host.isDiskLow();
+    return canBatchEarly && pending.hasQueuedEntries() ? backlog.takeEarlyLimit() : 0;
   }
 
   private void updateBacklog() {

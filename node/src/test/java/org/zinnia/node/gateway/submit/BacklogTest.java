@@ -53,6 +53,7 @@ class BacklogTest {
   private Intake intake;
   private SubmitSession session;
   private volatile ReplicaStatus status;
+  private long remainingBlockCount = 1;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
@@ -118,6 +119,24 @@ class BacklogTest {
     assertThat(LongStream.rangeClosed(1, store.getCommittedTip().height()))
         .flatMap(height -> store.getBlock(store.getCommittedId(height)).batches())
         .allMatch(batch -> batch.getEntryCount() <= 512);
+  }
+
+  @Test
+  void batchesTheFirstHeldEntriesOnceTheReplayIsDerived() {
+    showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.REPLAYING);
+    session.onNext(createRequest(1, 1_001).build());
+    waitUntil("the view", () -> !stream.responses.isEmpty());
+
+    remainingBlockCount = 0;
+    showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.REPLAYING);
+    waitUntil("the first receipts", () -> stream.listReceipts().size() >= 512);
+    long height = host.getStatus().committedTip().height();
+    waitUntil("further blocks", () -> host.getStatus().committedTip().height() > height + 1);
+    assertThat(stream.listReceipts()).hasSize(512);
+
+    showStatus(ReplicaState.ACTIVE, null);
+    waitUntil("all receipts", () -> stream.listReceipts().size() == 1_000);
+    assertThat(stream.listRefused()).isEmpty();
   }
 
   @Test
@@ -290,7 +309,8 @@ class BacklogTest {
         BankSet.EMPTY,
         phase == null
             ? null
-            : new ReplicaStatus.Recovery(phase, BankSet.EMPTY, 0, BankSet.EMPTY, 0),
+            : new ReplicaStatus.Recovery(
+                phase, BankSet.EMPTY, 0, BankSet.EMPTY, remainingBlockCount),
         0,
         null,
         0);
