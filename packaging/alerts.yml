@@ -92,6 +92,11 @@ groups:
         annotations:
           summary: "The data disk has {{ $value | humanize1024 }}B free."
           runbook: disk-full
+      - alert: ZinniaArchiveFailing
+        expr: increase(zinnia_storage_archive_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: The archive is unavailable or returns wrong data., runbook: disk-full}
       - alert: ZinniaStorageCorruption
         expr: zinnia_storage_corruptions_total > 0
         labels: {severity: ticket}

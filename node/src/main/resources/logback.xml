@@ -8,6 +8,9 @@
   </appender>
   <logger name="io.netty" level="WARN"/>
   <logger name="io.grpc" level="WARN"/>
+  <!-- At DEBUG these print the headers of each request, which have credentials. -->
+  <logger name="org.apache.hc" level="OFF"/>
+  <logger name="software.amazon.awssdk" level="OFF"/>
   <root level="${ZINNIA_LOG_LEVEL:-INFO}">
     <appender-ref ref="STDERR"/>
   </root>

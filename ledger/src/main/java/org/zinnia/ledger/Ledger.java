@@ -1,6 +1,8 @@
 package org.zinnia.ledger;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.BlockSource;
@@ -140,6 +142,20 @@ public final class Ledger {
         block.getOutcomes(),
         block.getHeader().timestampMillis(),
         RuleVersion.of(block.getHeader()));
+  }
+
+  /**
+   * Advances a genesis ledger to {@code newHeight}, as blocks would whose transfers leave every
+   * balance as it was. A generated history needs this to be built in parts.
+   *
+   * @param sequenceCounts how many numbers from 0 those blocks use, by gateway id
+   */
+  public void skipBalancedBlocks(long newHeight, Map<Integer, Long> sequenceCounts) {
+    sequenceCounts.forEach(
+        (gatewayId, count) ->
+            LongStream.range(0, count).forEach(state.getGateway(gatewayId)::consumeSequence));
+    height = newHeight;
+    lowestHeight = newHeight;
   }
 
   /** Undoes the last block, given the outcomes that its execution returned. */

@@ -22,6 +22,7 @@ import org.zinnia.node.operator.OperatorServer;
 import org.zinnia.node.operator.ReadinessRoute;
 import org.zinnia.node.operator.Route;
 import org.zinnia.node.operator.TimeSeries;
+import org.zinnia.node.runner.ArchiveMover;
 import org.zinnia.node.runner.NodeKeys;
 import org.zinnia.node.runner.NodeThreads;
 import org.zinnia.node.runner.RecoveryWarmUp;
@@ -34,7 +35,7 @@ import org.zinnia.protocol.epoch.EpochHistory;
 public final class Node implements AutoCloseable {
   private static final long DISK_CHECK_INTERVAL_SECONDS = 1;
   private static final long KEY_REGISTRATION_INTERVAL_SECONDS = 5;
-  private static final long ARCHIVE_INTERVAL_SECONDS = 60;
+
   private static final long HANDOVER_TIMEOUT_NANOS = 1_000_000_000;
   private static final long HANDOVER_POLL_NANOS = 10_000_000;
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -179,21 +180,8 @@ public final class Node implements AutoCloseable {
               RecoveryWarmUp.CHECK_INTERVAL_SECONDS,
               TimeUnit.SECONDS);
     }
-    if (runner.getConfig().archiveDirectory() != null) {
-      threads
-          .maintenanceExecutor()
-          .scheduleWithFixedDelay(
-              this::archiveSegments, 0, ARCHIVE_INTERVAL_SECONDS, TimeUnit.SECONDS);
-    }
-  }
-
-  private void archiveSegments() {
-    try {
-      runner.getStore().archiveSegments(runner.getConfig().retainedSegmentCount());
-    } catch (IOException | RuntimeException exception) {
-      LOG.atWarn()
-          .addKeyValue("reason", exception)
-          .log("cannot move segments to archive_directory");
+    if (runner.getConfig().archive() != null) {
+      servers.add(new ArchiveMover(runner));
     }
   }
 

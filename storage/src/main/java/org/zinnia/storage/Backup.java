@@ -2,21 +2,26 @@ package org.zinnia.storage;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.storage.archive.Archive;
+import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FaultInjector;
 import org.zinnia.storage.index.IndexTable;
+import org.zinnia.storage.index.SequenceFiles;
 import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.SegmentFiles;
 import org.zinnia.storage.log.SegmentScanner;
@@ -37,14 +42,10 @@ public final class Backup {
 
   /** Backs up a running or stopped replica, with everything that it had synced at the call. */
   public static Summary create(
-      Path dataDirectory, @Nullable Path archiveDirectory, Path backupDirectory)
+      Path dataDirectory, @Nullable ArchiveLocation archive, Path backupDirectory)
       throws IOException {
     copyDirectory(
-        new DataDirectory(dataDirectory),
-        archiveDirectory,
-        new DataDirectory(backupDirectory),
-        null,
-        0);
+        new DataDirectory(dataDirectory), archive, new DataDirectory(backupDirectory), null, 0);
     List<String> manifest = createManifest(new DataDirectory(backupDirectory));
     byte[] content = (String.join("\n", manifest) + "\n").getBytes(StandardCharsets.UTF_8);
     DISK.replaceFile(
@@ -57,9 +58,11 @@ public final class Backup {
     DataDirectory backup = new DataDirectory(backupDirectory);
     verifyManifest(backup);
 
+    SequenceFiles sequences =
+        new SequenceFiles(backup.getIndexDirectory(), createSegmentFiles(backup, null));
     for (Path path : TableFiles.listTables(backup.getIndexDirectory())) {
       try (IndexTable table = new IndexTable(DISK, path)) {
-        table.verifyPages();
+        sequences.verifyPages(table);
       }
     }
     SegmentVerifier.verifySegments(backup, DISK);
@@ -83,61 +86,75 @@ public final class Backup {
   }
 
   /**
-   * Like {@link #cloneDirectory}, but puts all except the newest {@code retainedSegmentCount}
-   * segments in {@code archiveDirectory}, which must be absent or empty.
+   * Like {@link #cloneDirectory}, but puts the files that a node with this {@code
+   * retainedSegmentCount} would move in {@code archive}. An archive directory must be absent or
+   * empty.
    */
   public static void restore(
       Path backupDirectory,
       Path dataDirectory,
-      @Nullable Path archiveDirectory,
+      @Nullable ArchiveLocation archive,
       int retainedSegmentCount)
       throws IOException {
-    if (archiveDirectory != null) {
-      requireEmptyDirectory(archiveDirectory);
+    if (archive instanceof ArchiveLocation.Directory(Path directory)) {
+      requireEmptyDirectory(directory);
     }
     copyDirectory(
         new DataDirectory(backupDirectory),
         null,
         new DataDirectory(dataDirectory),
-        archiveDirectory,
+        archive,
         retainedSegmentCount);
   }
 
+  /** At most one of the two directories has an archive. */
   private static void copyDirectory(
       DataDirectory source,
-      @Nullable Path archiveDirectory,
+      @Nullable ArchiveLocation sourceArchive,
       DataDirectory target,
-      @Nullable Path targetArchive,
+      @Nullable ArchiveLocation targetArchive,
       int retainedSegmentCount)
       throws IOException {
     Digest chainId = source.readChainId();
     requireEmptyDirectory(target.root());
+    SegmentFiles sourceFiles = createSegmentFiles(source, sourceArchive);
+    SegmentFiles targetFiles = createSegmentFiles(target, targetArchive);
     List<Path> directories =
-        Stream.concat(target.listSubdirectories().stream(), Stream.ofNullable(targetArchive))
+        Stream.concat(
+                target.listSubdirectories().stream(),
+                Stream.ofNullable(targetFiles.archive().getDirectory()))
             .toList();
     for (Path directory : directories) {
       DISK.createDirectory(directory);
     }
-    // Snapshots and tables come first: each exists only after the log that it depends on is
+    // Snapshots and tables come first: each exists only after the files that it depends on are
     // durable.
     linkDerivedFiles(source, target);
-    SegmentFiles sourceFiles = new SegmentFiles(DISK, source.getLogDirectory(), archiveDirectory);
-    SegmentFiles targetFiles = new SegmentFiles(DISK, target.getLogDirectory(), null);
+    SequenceFiles sequences = new SequenceFiles(source.getIndexDirectory(), sourceFiles);
+    List<Path> paths = new ArrayList<>(sequences.listFiles());
     NavigableSet<Integer> segments = sourceFiles.listSegments();
     int openSegment = segments.isEmpty() ? 0 : segments.last();
-    for (int segment = 0; segment < openSegment; segment++) {
-      Path link =
-          targetArchive != null && segment <= openSegment - retainedSegmentCount
-              ? targetArchive.resolve(SegmentFiles.createName(segment))
-              : targetFiles.getLocalPath(segment);
-      // The archive comes second, because the running replica may move the segment there.
-      if (!linkFile(sourceFiles.getLocalPath(segment), link)
-          && !linkFile(sourceFiles.findPath(segment), link)) {
-        throw new IOException(
-            "segment "
-                + sourceFiles.getLocalPath(segment)
-                + " is missing, with archiveDirectory="
-                + archiveDirectory);
+    IntStream.range(0, openSegment).mapToObj(sourceFiles::getLocalPath).forEach(paths::add);
+    Set<Path> archivedPaths = new HashSet<>();
+    if (targetArchive != null) {
+      int firstLocalSegment =
+          Math.min(
+              openSegment - retainedSegmentCount + 1,
+              Archiver.findFirstRequiredSegment(target, targetFiles.archive()));
+      IntStream.range(0, firstLocalSegment)
+          .mapToObj(sourceFiles::getLocalPath)
+          .forEach(archivedPaths::add);
+      archivedPaths.addAll(
+          sequences.selectFilesToArchive(
+              firstLocalSegment,
+              (long) retainedSegmentCount * StoreOptions.DEFAULTS.segmentBytes()));
+    }
+    for (Path path : paths) {
+      Path targetPath = target.root().resolve(source.root().relativize(path));
+      if (archivedPaths.contains(path)) {
+        targetFiles.archive().importFile(path, targetPath);
+      } else if (!sourceFiles.archive().exportFile(path, targetPath)) {
+        throw new IOException(path + " is missing, with archive=" + sourceArchive);
       }
     }
     SegmentScanner scanner = new SegmentScanner(sourceFiles, openSegment, false);
@@ -178,16 +195,16 @@ public final class Backup {
   /** Returns false if {@code source} does not exist. */
   private static boolean linkFile(Path source, Path link) throws IOException {
     try {
-      try {
-        Files.createLink(link, source);
-      } catch (FileSystemException | UnsupportedOperationException _) {
-        // A link cannot cross file systems. Any other cause recurs in the copy.
-        DISK.copyFile(source, link);
-      }
+      DISK.linkFile(source, link);
       return true;
     } catch (NoSuchFileException _) {
       return false;
     }
+  }
+
+  private static SegmentFiles createSegmentFiles(
+      DataDirectory directory, @Nullable ArchiveLocation archive) {
+    return new SegmentFiles(new Archive(DISK, archive), directory.getLogDirectory());
   }
 
   private static void verifyManifest(DataDirectory backup) throws IOException {
@@ -234,11 +251,12 @@ public final class Backup {
   }
 
   private static List<Path> listDataFiles(DataDirectory directory) throws IOException {
-    SegmentFiles files = new SegmentFiles(DISK, directory.getLogDirectory(), null);
-    return Stream.concat(
-            files.listSegments().stream().map(files::getLocalPath),
-            listDerivedFiles(directory).stream())
-        .toList();
+    SegmentFiles files = createSegmentFiles(directory, null);
+    List<Path> paths = new ArrayList<>();
+    files.listSegments().stream().map(files::getLocalPath).forEach(paths::add);
+    paths.addAll(listDerivedFiles(directory));
+    paths.addAll(new SequenceFiles(directory.getIndexDirectory(), files).listFiles());
+    return paths;
   }
 
   /** A new ext4 volume has the directory lost+found. */

@@ -26,16 +26,19 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.file.DirectoryLock;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.storage.archive.Archive;
+import org.zinnia.storage.archive.ArchiveLocation;
+import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FailureLatch;
 import org.zinnia.storage.disk.StorageMetrics;
-import org.zinnia.storage.disk.StoreOptions;
 import org.zinnia.storage.index.BlockIndex;
 import org.zinnia.storage.index.ChainIndex;
 import org.zinnia.storage.index.IndexKeys;
 import org.zinnia.storage.index.IndexTable;
 import org.zinnia.storage.index.MergeTree;
+import org.zinnia.storage.index.SequenceFiles;
 import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.LogRecord;
 import org.zinnia.storage.log.SegmentFiles;
@@ -55,6 +58,8 @@ public final class FileChainStore implements ChainStore, Closeable {
   private final Digest chainId;
   private final Disk disk;
   private final SegmentFiles segments;
+  private final Archiver archiver;
+  private final int segmentBytes;
   private final SnapshotFiles snapshots;
   private final FailureLatch failures;
   private final MergeTree tree;
@@ -87,14 +92,11 @@ public final class FileChainStore implements ChainStore, Closeable {
     return openReadOnly(dataDirectory, null);
   }
 
-  public static FileChainStore openReadOnly(Path dataDirectory, @Nullable Path archiveDirectory)
+  public static FileChainStore openReadOnly(Path dataDirectory, @Nullable ArchiveLocation archive)
       throws IOException {
     DataDirectory directory = new DataDirectory(dataDirectory);
     return openStore(
-        directory,
-        directory.readChainId(),
-        StoreOptions.DEFAULTS.withArchiveDirectory(archiveDirectory),
-        false);
+        directory, directory.readChainId(), StoreOptions.DEFAULTS.withArchive(archive), false);
   }
 
   private static FileChainStore openStore(
@@ -127,7 +129,10 @@ public final class FileChainStore implements ChainStore, Closeable {
     this.chainId = chainId;
     this.resources = resources;
     disk = new Disk(options.faultInjector());
-    segments = new SegmentFiles(disk, directory.getLogDirectory(), options.archiveDirectory());
+    segments = new SegmentFiles(new Archive(disk, options.archive()), directory.getLogDirectory());
+    SequenceFiles sequences = new SequenceFiles(directory.getIndexDirectory(), segments);
+    archiver = new Archiver(directory, segments, sequences);
+    segmentBytes = options.segmentBytes();
     snapshots = new SnapshotFiles(directory.getSnapshotDirectory(), disk);
     failures = new FailureLatch(directory.root());
     if (isWritable) {
@@ -135,16 +140,20 @@ public final class FileChainStore implements ChainStore, Closeable {
       resources.add(DirectoryLock.acquireLock(directory.root()));
       directory.prepareLayout(disk, chainId);
       archiveForSpace(options);
-      directory.prepareReserve(disk, options);
+      directory.prepareReserve(disk, options.reserveBytes(), segmentBytes);
       segments.prepareLog();
     }
     TableFiles tableFiles = new TableFiles(directory.getIndexDirectory(), disk);
     List<IndexTable> tables = tableFiles.openTables(segments);
-    tree = new MergeTree(tableFiles, tables, this::scheduleTableRebuild);
+    if (isWritable) {
+      tables = sequences.retainCompleteTables(tables);
+    }
+    tree = new MergeTree(tableFiles, sequences, tables, this::scheduleTableRebuild);
     resources.add(tree);
     if (isWritable) {
       resources.add(tree::deleteCorruptTables);
       tableFiles.deleteOtherTables(tables);
+      sequences.deleteFiles(TableFiles.countIndexedSegments(tables), Integer.MAX_VALUE);
     }
     chain = new ChainIndex(tree);
     blocks = new BlockIndex(tree, chain, segments, this::findQueuedRecord);
@@ -181,6 +190,7 @@ public final class FileChainStore implements ChainStore, Closeable {
     } else {
       writer = null;
     }
+    resources.add(segments.archive());
   }
 
   @Override
@@ -244,7 +254,7 @@ public final class FileChainStore implements ChainStore, Closeable {
           return read instanceof StoreRead.Unavailable && blocks.isInMissingArchive(id)
               ? new StoreRead.Unavailable<>(
                   StoreRead.Cause.ARCHIVE_MISSING,
-                  "the block at height " + id.height() + " is in an archive that is not mounted")
+                  "the block at height " + id.height() + " is in an archive that is unavailable")
               : read;
         });
   }
@@ -259,7 +269,8 @@ public final class FileChainStore implements ChainStore, Closeable {
     return readGuarded(
         () -> {
           List<BlockId> unindexed = chain.listUnindexedBlocks();
-          StoreRead<Long> read = ChainStore.super.readEntryHeight(gatewayId, sequence, firstHeight);
+          StoreRead<Long> read =
+              readEntryHeight(firstHeight, () -> chain.findEntryHeight(gatewayId, sequence));
           return read instanceof StoreRead.Absent && !unindexed.isEmpty()
               ? new StoreRead.Unavailable<>(
                   StoreRead.Cause.DAMAGED,
@@ -354,9 +365,17 @@ public final class FileChainStore implements ChainStore, Closeable {
     return chain.findHistoryNode(level, index);
   }
 
+  /** For a thread that may not wait for the object store, its part of the index is not there. */
   @Override
   public long findEntryHeight(int gatewayId, long sequence) {
-    return chain.findEntryHeight(gatewayId, sequence);
+    try {
+      return chain.findEntryHeight(gatewayId, sequence);
+    } catch (UncheckedIOException exception) {
+      if (exception.getCause() instanceof ArchiveUnavailableException.WaitForbiddenException) {
+        return -1;
+      }
+      throw exception;
+    }
   }
 
   @Override
@@ -429,17 +448,19 @@ public final class FileChainStore implements ChainStore, Closeable {
   }
 
   /**
-   * Moves all but the newest {@code retainedSegmentCount} segments to the archive directory, and
-   * returns how many it moved. Any thread may call it, also after a failure; reads and writes
-   * continue. {@link #close} ends it after the current segment.
+   * Moves all but the newest {@code retainedSegmentCount} segments to the archive, and the sequence
+   * files that exceed their size, and returns how many files it moved. Any one thread may call it,
+   * also after a failure; reads and writes continue. {@link #close} ends it, and does not wait for
+   * an object store.
    */
   public int archiveSegments(int retainedSegmentCount) throws IOException {
     if (writer == null) {
       throw new IllegalStateException("store in " + directory.root() + " is read-only");
     }
     int movedCount = 0;
-    while (archiveOldestSegment(retainedSegmentCount)) {
+    while (archiveNextFile(retainedSegmentCount)) {
       movedCount++;
+      blocks.renewArchiveRepairBudget();
     }
     return movedCount;
   }
@@ -490,25 +511,44 @@ public final class FileChainStore implements ChainStore, Closeable {
     }
   }
 
-  private synchronized boolean archiveOldestSegment(int retainedSegmentCount) throws IOException {
-    return !isClosed && segments.archiveOldestSegment(retainedSegmentCount);
+  private boolean archiveNextFile(int retainedSegmentCount) throws IOException {
+    try {
+      Path path;
+      synchronized (this) {
+        path = isClosed ? null : archiver.findNextFile(retainedSegmentCount, segmentBytes);
+      }
+      if (path == null) {
+        return false;
+      }
+      FailureLatch.FileTask move = segments.archive().prepareMove(path);
+      synchronized (this) {
+        if (isClosed) {
+          return false;
+        }
+        move.run();
+      }
+      return true;
+    } catch (IOException exception) {
+      if (isClosed) {
+        return false;
+      }
+      getMetrics().archiveFailureCount.increment();
+      throw exception;
+    }
   }
 
   /** A start needs free space, so it archives even the segments that would be retained. */
   private void archiveForSpace(StoreOptions options) {
     try {
-      while (options.archiveDirectory() != null
+      while (options.archive() != null
           && disk.getFreeBytes(directory.root())
               < ARCHIVE_TARGET_SEGMENT_COUNT * options.segmentBytes()
-          && segments.archiveOldestSegment(1)) {
+          && archiveNextFile(1)) {
         LOGGER.warn(
-            "moved a segment to {}, because {} is full",
-            options.archiveDirectory(),
-            directory.root());
+            "moved a segment to {}, because {} is full", options.archive(), directory.root());
       }
     } catch (IOException exception) {
-      LOGGER.warn(
-          "cannot move segments to {}: {}", options.archiveDirectory(), exception.toString());
+      LOGGER.warn("cannot move segments to {}: {}", options.archive(), exception.toString());
     }
   }
 
@@ -518,7 +558,10 @@ public final class FileChainStore implements ChainStore, Closeable {
       return read.get();
     } catch (UncheckedIOException exception) {
       return new StoreRead.Unavailable<>(
-          StoreRead.Cause.DAMAGED, String.valueOf(exception.getMessage()));
+          exception.getCause() instanceof ArchiveUnavailableException
+              ? StoreRead.Cause.ARCHIVE_MISSING
+              : StoreRead.Cause.DAMAGED,
+          String.valueOf(exception.getMessage()));
     }
   }
 

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FailureLatch;
@@ -76,6 +77,7 @@ final class IndexMaintenance implements Closeable {
     }
     try {
       tree.mergeTables();
+      tree.splitTables();
     } catch (IndexTable.CorruptTableException exception) {
       if (tree.findCorruptTable() == null) {
         throw exception;
@@ -84,7 +86,7 @@ final class IndexMaintenance implements Closeable {
     }
   }
 
-  /** Returns false if the store is closing. */
+  /** Returns false if the store is closing, or the archive is unavailable. */
   private boolean rebuildTable(IndexTable table) throws IOException {
     LOGGER.error("index table {} is corrupt or unreadable; rebuilding it", table.getPath());
     Disk disk = segments.disk();
@@ -97,6 +99,9 @@ final class IndexMaintenance implements Closeable {
       tree.replaceTable(table, scratchTree);
       LOGGER.info("index table {} is rebuilt", table.getPath());
       return true;
+    } catch (ArchiveUnavailableException exception) {
+      LOGGER.warn("postponing the rebuild of {}: {}", table.getPath(), exception.getMessage());
+      return false;
     } finally {
       directory.deleteRebuildDirectory();
     }

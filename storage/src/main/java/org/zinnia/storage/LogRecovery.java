@@ -3,7 +3,9 @@ package org.zinnia.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.NavigableSet;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.protocol.block.FullBlock;
@@ -35,7 +37,7 @@ final class LogRecovery {
   private final MergeTree tree;
   private final ChainIndex chain;
   private final BlockIndex blocks;
-  private final NavigableSet<Integer> segments;
+  private final int lastSegment;
 
   LogRecovery(SegmentFiles files, Disk disk, MergeTree tree, ChainIndex chain, BlockIndex blocks)
       throws IOException {
@@ -44,13 +46,14 @@ final class LogRecovery {
     this.tree = tree;
     this.chain = chain;
     this.blocks = blocks;
-    segments = files.listSegments();
+    NavigableSet<Integer> segments = files.listSegments();
+    lastSegment = segments.isEmpty() ? 0 : segments.last();
   }
 
   /** Returns the scanner that stopped at the end of the valid prefix. */
   SegmentScanner replayLog(int firstSegment, Digest chainId, boolean isWritable)
       throws IOException {
-    int lastSegment = segments.isEmpty() ? 0 : segments.last();
+
     if (!isWritable && lastSegment - firstSegment >= MAXIMUM_READ_ONLY_SEGMENT_COUNT) {
       throw new IOException(
           "segments "
@@ -133,8 +136,11 @@ final class LogRecovery {
     files.deleteDiscardedCopy(segment);
   }
 
-  private NavigableSet<Integer> listLaterSegments(SegmentScanner scanner) {
-    return segments.tailSet(LogRecord.getSegment(scanner.getEndPosition()), false);
+  private List<Integer> listLaterSegments(SegmentScanner scanner) {
+    return IntStream.rangeClosed(LogRecord.getSegment(scanner.getEndPosition()) + 1, lastSegment)
+        .filter(segment -> Files.exists(files.findPath(segment)))
+        .boxed()
+        .toList();
   }
 
   private void applyRecord(LogRecord record, Digest chainId) throws IOException {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.index.BlockIndex;
@@ -21,7 +22,7 @@ final class SegmentVerifier {
   private SegmentVerifier() {}
 
   static void verifySegments(DataDirectory backup, Disk disk) throws IOException {
-    SegmentFiles files = new SegmentFiles(disk, backup.getLogDirectory(), null);
+    SegmentFiles files = new SegmentFiles(new Archive(disk, null), backup.getLogDirectory());
     NavigableSet<Integer> segments = files.listSegments();
     Map<Integer, Boolean> hasOnlyDamagedBlocks = new TreeMap<>();
     for (int segment : segments) {

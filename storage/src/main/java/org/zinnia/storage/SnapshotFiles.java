@@ -152,7 +152,7 @@ record SnapshotFiles(Path directory, Disk disk) {
     }
   }
 
-  private static long parsePosition(Path path) {
+  static long parsePosition(Path path) {
     return HexFormat.fromHexDigitsToLong(path.getFileName().toString(), 0, 16);
   }
 

@@ -18,7 +18,6 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.FailureLatch;
-import org.zinnia.storage.disk.StoreOptions;
 import org.zinnia.storage.index.ChainIndex;
 import org.zinnia.storage.index.MergeTree;
 import org.zinnia.storage.log.LogRecord;

@@ -23,8 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.disk.DataDirectory;
-import org.zinnia.storage.disk.StoreOptions;
 import org.zinnia.storage.signer.FileSignerStore;
 
 class BackupTest {
@@ -37,7 +37,8 @@ class BackupTest {
     Path data = directory.resolve("data");
     Path archive = directory.resolve("archive");
     try (var store =
-        FileChainStore.open(data, CHAIN_ID, SMALL_SEGMENTS.withArchiveDirectory(archive))) {
+        FileChainStore.open(
+            data, CHAIN_ID, SMALL_SEGMENTS.withArchive(new ArchiveLocation.Directory(archive)))) {
       FileSignerStore.create(data.resolve("signer"), new byte[1]);
       commitBlocks(store, 20);
       store.offerSnapshot(createCertificate(1), createSnapshot(10));
@@ -49,7 +50,8 @@ class BackupTest {
         store.sync();
         Path backup = directory.resolve("backup" + index);
         Path restored = directory.resolve("restored" + index);
-        assertThat(Backup.create(data, archive, backup)).isEqualTo(restoreBackup(backup, restored));
+        assertThat(Backup.create(data, new ArchiveLocation.Directory(archive), backup))
+            .isEqualTo(restoreBackup(backup, restored));
         assertThat(backup.resolve("signer")).doesNotExist();
         try (var copy = FileChainStore.open(restored, CHAIN_ID)) {
           assertThat(getTipHeight(copy)).isGreaterThanOrEqualTo(syncedHeight);
@@ -119,12 +121,15 @@ class BackupTest {
     Path archive = directory.resolve("archive");
     Backup.create(createHistory(), null, backup);
 
-    Backup.restore(backup, restored, archive, 2);
+    Backup.restore(backup, restored, new ArchiveLocation.Directory(archive), 2);
 
     assertThat(listFiles(restored.resolve("log"))).hasSize(2);
     assertThat(listFiles(archive)).hasSize(listFiles(backup.resolve("log")).size() - 2);
     try (var store =
-        FileChainStore.open(restored, CHAIN_ID, SMALL_SEGMENTS.withArchiveDirectory(archive))) {
+        FileChainStore.open(
+            restored,
+            CHAIN_ID,
+            SMALL_SEGMENTS.withArchive(new ArchiveLocation.Directory(archive)))) {
       assertChain(store, 21);
     }
   }

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FaultInjector;
-import org.zinnia.storage.disk.StoreOptions;
 import org.zinnia.storage.index.IndexTable;
 
 class ChainStoreFaultTest {

@@ -26,7 +26,6 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.storage.TestData.EntryId;
-import org.zinnia.storage.disk.StoreOptions;
 
 /** Compares the store with plain collections under random operations, reopens and index loss. */
 class ChainStoreModelTest {

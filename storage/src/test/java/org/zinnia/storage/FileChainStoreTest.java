@@ -40,7 +40,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.storage.TestData.EntryId;
-import org.zinnia.storage.disk.StoreOptions;
+import org.zinnia.storage.archive.ArchiveLocation;
 
 class FileChainStoreTest {
   private static final StoreOptions SMALL_SEGMENTS = StoreOptions.DEFAULTS.withSegmentBytes(2000);
@@ -258,17 +258,18 @@ class FileChainStoreTest {
   @Test
   void readsArchivedSegments() throws IOException {
     Path archive = directory.resolve("archive");
-    var options = SMALL_SEGMENTS.withArchiveDirectory(archive);
+    var options = SMALL_SEGMENTS.withArchive(new ArchiveLocation.Directory(archive));
     try (var store = FileChainStore.open(directory, CHAIN_ID, options)) {
       commitBlocks(store, 30);
       store.sync();
       assertThat(store.archiveSegments(2)).isPositive().isEqualTo(listFiles(archive).size());
     }
     assertThat(listFiles(directory.resolve("log"))).hasSize(2);
-    try (var store = FileChainStore.openReadOnly(directory, archive)) {
+    try (var store =
+        FileChainStore.openReadOnly(directory, new ArchiveLocation.Directory(archive))) {
       assertChain(store, 29);
     }
-    assertThatThrownBy(this::openStore).hasMessageContaining("archiveDirectory=null");
+    assertThatThrownBy(this::openStore).hasMessageContaining("archive=null");
     deleteDirectory(directory.resolve("index"));
     try (var store = FileChainStore.open(directory, CHAIN_ID, options)) {
       assertChain(store, 29);

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.storage.disk.StoreOptions;
 import org.zinnia.storage.signer.FileSignerStore;
 
 /** Cuts the power after each acknowledged write, and loses everything that no sync has covered. */

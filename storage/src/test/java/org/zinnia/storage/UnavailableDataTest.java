@@ -33,8 +33,8 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.disk.FaultInjector;
-import org.zinnia.storage.disk.StoreOptions;
 
 /**
  * Data that the store cannot read is never reported as absent, and is listed until it is stored
@@ -308,6 +308,7 @@ class UnavailableDataTest {
   }
 
   private FileChainStore openStore(StoreOptions options) throws IOException {
-    return FileChainStore.open(data, CHAIN_ID, options.withArchiveDirectory(archive));
+    return FileChainStore.open(
+        data, CHAIN_ID, options.withArchive(new ArchiveLocation.Directory(archive)));
   }
 }

@@ -10,6 +10,7 @@ import org.zinnia.testbed.command.LoadCommand;
 import org.zinnia.testbed.command.LookupCommand;
 import org.zinnia.testbed.command.RunCommand;
 import org.zinnia.testbed.command.SimulateCommand;
+import org.zinnia.testbed.command.StoreCommand;
 import picocli.CommandLine.Command;
 
 /** The {@code zinnia-testbed} executable. */
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
       RunCommand.class,
       LifetimeCommand.class,
       ClusterCommand.class,
+      StoreCommand.class,
       LoadCommand.class,
       LookupCommand.class,
       CheckCommand.class,

@@ -9,12 +9,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.protocol.document.Documents;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the testbed's command in this process. */
-final class TestbedRuns {
+public final class TestbedRuns {
   private static final String SHAPE =
       "\"gateways\": 8, \"accounts\": 100, \"opening_balance\": 9000";
 
@@ -37,10 +38,14 @@ final class TestbedRuns {
   }
 
   static JsonNode runCommand(int expectedExitCode, String... arguments) {
+    return runCommand(new TestbedCommand(), expectedExitCode, arguments);
+  }
+
+  public static JsonNode runCommand(BaseCommand root, int expectedExitCode, String... arguments) {
     var output = new StringWriter();
     var errors = new StringWriter();
     int exitCode =
-        CommandRunner.createCommandLine(new TestbedCommand())
+        CommandRunner.createCommandLine(root)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errors))
             .execute(

@@ -231,7 +231,7 @@ public final class LogCommand extends BaseCommand {
         return FileChainStore.openReadOnly(path);
       }
       NodeConfig config = NodeConfig.read(path);
-      return FileChainStore.openReadOnly(config.dataDirectory(), config.archiveDirectory());
+      return FileChainStore.openReadOnly(config.dataDirectory(), config.archive());
     }
   }
 

@@ -91,9 +91,7 @@ public final class TrustCommand extends BaseCommand {
       }
       try (StoredChain chain =
           StoredChain.open(
-              config.dataDirectory(),
-              config.archiveDirectory(),
-              Documents.readAnchor(trustedFile))) {
+              config.dataDirectory(), config.archive(), Documents.readAnchor(trustedFile))) {
         return chain.newestHistory();
       }
     }

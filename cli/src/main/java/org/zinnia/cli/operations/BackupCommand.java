@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.ConfigOption;
@@ -15,6 +14,7 @@ import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.storage.Backup;
+import org.zinnia.storage.archive.ArchiveLocation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -97,8 +97,7 @@ public final class BackupCommand extends BaseCommand {
     public Integer call() throws IOException {
       NodeConfig config = node.readConfig();
       printProgress("Copying " + config.dataDirectory());
-      Backup.Summary summary =
-          Backup.create(config.dataDirectory(), config.archiveDirectory(), directory);
+      Backup.Summary summary = Backup.create(config.dataDirectory(), config.archive(), directory);
       if (!skipsVerification) {
         verifyBackup();
       }
@@ -131,7 +130,7 @@ public final class BackupCommand extends BaseCommand {
   @Command(
       name = "restore",
       description = {
-        "Verify a backup and copy it to a stopped node's data directory and archive, which must be absent or empty.",
+        "Verify a backup and copy it to a stopped node's data directory and archive directory, which must be absent or empty.",
         "The signer state is not touched."
       },
       footer = "  zinnia backup restore /backup/monday --config bank0/node.toml")
@@ -144,14 +143,13 @@ public final class BackupCommand extends BaseCommand {
       requireEmptyDirectory("data_directory", config.dataDirectory());
       // Its segments could be mistaken for those that the restored node writes under the same
       // numbers.
-      requireEmptyDirectory("archive_directory", config.archiveDirectory());
+      if (config.archive() instanceof ArchiveLocation.Directory(Path archive)) {
+        requireEmptyDirectory("archive_directory", archive);
+      }
       Backup.Summary summary = verifyBackup();
       StoredChain.open(directory, null, Documents.readAnchor(config.genesisFile())).close();
       Backup.restore(
-          directory,
-          config.dataDirectory(),
-          config.archiveDirectory(),
-          config.retainedSegmentCount());
+          directory, config.dataDirectory(), config.archive(), config.retainedSegmentCount());
       printSummary(
           "Restored",
           summary,
@@ -160,9 +158,8 @@ public final class BackupCommand extends BaseCommand {
       return ExitCodes.SUCCESS;
     }
 
-    private static void requireEmptyDirectory(String key, @Nullable Path directory)
-        throws IOException {
-      if (directory != null && NodeLayout.hasEntries(directory)) {
+    private static void requireEmptyDirectory(String key, Path directory) throws IOException {
+      if (NodeLayout.hasEntries(directory)) {
         throw new InvalidDataException(
             "%s %s is not empty. Stop the node and move that directory away first"
                 .formatted(key, directory));

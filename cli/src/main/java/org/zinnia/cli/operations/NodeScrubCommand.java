@@ -43,7 +43,7 @@ final class NodeScrubCommand extends BaseCommand {
         unavailableCount == 0
             ? "Every stored block up to height " + progress.tipHeight() + " is readable."
             : unavailableCount
-                + " blocks are unreadable, and the node is fetching them again. If it has an archive, check that it is mounted.");
+                + " blocks are unreadable, and the node is fetching them again. If it has an archive, check that it is available.");
     return unavailableCount == 0 ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
   }
 }

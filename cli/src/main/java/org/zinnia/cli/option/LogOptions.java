@@ -50,7 +50,7 @@ public final class LogOptions {
       NodeConfig config = NodeConfig.read(configFile);
       return StoredChain.open(
           config.dataDirectory(),
-          config.archiveDirectory(),
+          config.archive(),
           Documents.readAnchor(Objects.requireNonNullElse(genesisFile, config.genesisFile())));
     }
     if (configFile == null && dataDirectory != null && genesisFile != null) {

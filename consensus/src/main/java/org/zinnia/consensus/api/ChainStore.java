@@ -2,6 +2,7 @@ package org.zinnia.consensus.api;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.StoreRead;
@@ -103,9 +104,14 @@ public interface ChainStore extends BlockSource {
 
   /** For a number that is known to be unused below {@code firstHeight}. */
   default StoreRead<Long> readEntryHeight(int gatewayId, long sequence, long firstHeight) {
+    return readEntryHeight(firstHeight, () -> findEntryHeight(gatewayId, sequence));
+  }
+
+  /** {@code lookup} returns -1 only if the index has no such entry. */
+  default StoreRead<Long> readEntryHeight(long firstHeight, LongSupplier lookup) {
     // Read first: the backfill can index the entry and end between the two reads.
     long lowestHeight = getLowestHeight();
-    long height = findEntryHeight(gatewayId, sequence);
+    long height = lookup.getAsLong();
     if (height >= 0) {
       return new StoreRead.Present<>(height);
     }

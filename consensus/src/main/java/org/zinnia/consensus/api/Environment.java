@@ -81,6 +81,16 @@ public interface Environment {
   /** Runs {@code work}, which reads only immutable data and the store, on another thread. */
   <T> void runInBackground(Supplier<T> work, Consumer<T> onResult);
 
+  /** Like {@link #runInBackground}, for work that may wait for an archive and delays no vote. */
+  default <T> void readForPeer(Supplier<T> work, Consumer<T> onResult) {
+    runInBackground(work, onResult);
+  }
+
+  /** Returns whether the disk has room for history that no vote needs. */
+  default boolean hasSpaceForBackfill() {
+    return true;
+  }
+
   /**
    * The same for one step of a sequence on which writes wait. It does not queue behind other
    * background work. The core has only a few such steps outstanding.

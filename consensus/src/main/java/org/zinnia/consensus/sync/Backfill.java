@@ -46,7 +46,9 @@ public final class Backfill {
       requestedChangeCount = fetcher.getChangeCount();
       repair.requestBlocks();
       if (store.getLowestHeight() > 0) {
-        history.requestBlocks();
+        if (context.getEnvironment().hasSpaceForBackfill()) {
+          history.requestBlocks();
+        }
       } else {
         requestDisplacedBlocks();
         if (context.getTimeMillis() > signatureStartMillis && !fetcher.isRecovering()) {

@@ -15,7 +15,7 @@ import org.zinnia.consensus.message.SyncMessage;
 
 /**
  * Creates the answers to the peers' requests in the background: each peer's at the rate of its
- * budget, and the peers in turn, so that the replica's own background work waits behind only a few.
+ * budget, and the peers in turn, so that one peer's requests wait behind only a few of another's.
  */
 final class ResponseQueue {
   static final int JOBS_PER_PEER = 8;
@@ -107,7 +107,7 @@ final class ResponseQueue {
     runningCount++;
     context
         .getEnvironment()
-        .runInBackground(
+        .readForPeer(
             jobs.waiting.remove(),
             response -> {
               jobs.runningCount--;

@@ -2,6 +2,7 @@ package org.zinnia.history.audit;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.finality.Checkpointer;
 import org.zinnia.consensus.finality.Finalizer;
 import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
@@ -29,6 +31,7 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.storage.FileChainStore;
+import org.zinnia.storage.archive.ArchiveLocation;
 
 /**
  * A read-only view of a running or stopped replica's data directory, or of a backup.
@@ -40,15 +43,15 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
     implements Closeable {
 
   public static StoredChain open(
-      Path dataDirectory, @Nullable Path archiveDirectory, Genesis genesis) throws IOException {
-    return open(
-        dataDirectory, archiveDirectory, new EpochHistory(genesis, LibraryVerifier.INSTANCE));
+      Path dataDirectory, @Nullable ArchiveLocation archive, Genesis genesis) throws IOException {
+    return open(dataDirectory, archive, new EpochHistory(genesis, LibraryVerifier.INSTANCE));
   }
 
   /** Verifies the stored epoch records, and throws if the directory contradicts {@code anchor}. */
   public static StoredChain open(
-      Path dataDirectory, @Nullable Path archiveDirectory, EpochHistory anchor) throws IOException {
-    FileChainStore store = FileChainStore.openReadOnly(dataDirectory, archiveDirectory);
+      Path dataDirectory, @Nullable ArchiveLocation archive, EpochHistory anchor)
+      throws IOException {
+    FileChainStore store = FileChainStore.openReadOnly(dataDirectory, archive);
     try {
       InvalidDataException.require(
           store.getChainId().equals(anchor.getChainId()),
@@ -65,13 +68,20 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
     }
   }
 
-  /** Throws {@link InvalidDataException} if the block is missing or corrupt. */
+  /**
+   * Throws {@link InvalidDataException} if the block is missing or corrupt, and {@link
+   * UncheckedIOException} if its archive is unavailable.
+   */
   public FullBlock readCommittedBlock(long height) {
-    FullBlock block = store.getCommittedBlock(height);
-    if (block == null) {
-      throw new InvalidDataException("the block at height " + height + " is missing or corrupt");
-    }
-    return block;
+    return switch (store.readCommittedBlock(height)) {
+      case StoreRead.Present<FullBlock>(FullBlock block) -> block;
+      case StoreRead.Unavailable<FullBlock> read
+          when read.cause() == StoreRead.Cause.ARCHIVE_MISSING ->
+          throw new UncheckedIOException(new IOException(read.description()));
+      default ->
+          throw new InvalidDataException(
+              "the block at height " + height + " is missing or corrupt");
+    };
   }
 
   /** Returns the highest height that a stored certificate or an epoch record commits. */

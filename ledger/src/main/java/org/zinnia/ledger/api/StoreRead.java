@@ -10,7 +10,7 @@ public sealed interface StoreRead<T> {
     DAMAGED,
     /** The replica has not fetched that part of the history yet. */
     NOT_BACKFILLED,
-    /** The archive directory holds none of the segments that were moved there. */
+    /** The archive is not mounted, does not answer, or returns wrong data. */
     ARCHIVE_MISSING
   }
 

@@ -9,6 +9,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.storage.archive.ArchiveLocation;
+import org.zinnia.storage.archive.S3Bucket;
+import org.zinnia.storage.archive.S3ObjectStore;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -34,7 +37,7 @@ public record NodeConfig(
     long peerTimeoutMillis,
     long minimumFreeBytes,
     long reserveBytes,
-    @Nullable Path archiveDirectory,
+    @Nullable ArchiveLocation archive,
     int retainedSegmentCount,
     ReplicaConfig replica) {
   public static final String DEFAULT_OPERATOR_ADDRESS = "127.0.0.1:7402";
@@ -107,11 +110,32 @@ public record NodeConfig(
                 "peer_timeout_ms", DEFAULT_PEER_TIMEOUT_MILLIS, 500, MAXIMUM_MILLIS),
             options.readInteger("minimum_free_bytes", 1L << 30, 0, Long.MAX_VALUE),
             options.readInteger("reserve_bytes", DEFAULT_RESERVE_BYTES, 0, 1L << 40),
-            options.readOptionalPath("archive_directory"),
+            readArchive(options),
             (int) options.readInteger("retained_segment_count", 1024, 1, Integer.MAX_VALUE),
             readReplicaConfig(options));
     options.requireAllKeysRead();
     return config;
+  }
+
+  private static @Nullable ArchiveLocation readArchive(OptionReader options) {
+    Path directory = options.readOptionalPath("archive_directory");
+    String url = options.readString("archive_url", "");
+    String region = options.readString("archive_region", "us-east-1");
+    Path credentialsFile = options.readOptionalPath("archive_credentials_file");
+    InvalidDataException.require(
+        url.isEmpty() == (credentialsFile == null),
+        "archive_url and archive_credentials_file must be set together");
+    if (credentialsFile == null) {
+      return directory == null ? null : new ArchiveLocation.Directory(directory);
+    }
+    InvalidDataException.require(
+        directory == null, "archive_directory and archive_url exclude each other");
+    try {
+      return new ArchiveLocation.Bucket(
+          new S3ObjectStore(S3Bucket.parseUrl(url, region, credentialsFile)));
+    } catch (InvalidDataException exception) {
+      throw new InvalidDataException("archive_url: " + exception.getMessage());
+    }
   }
 
   private static ReplicaConfig readReplicaConfig(OptionReader options) {

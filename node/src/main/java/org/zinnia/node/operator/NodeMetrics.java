@@ -221,6 +221,18 @@ public final class NodeMetrics implements ReplicaListener {
         "storage_postponed_merges",
         "Index merges that lacked disk space or failed.",
         () -> storage.get().getPostponedMergeCount());
+    addCounter(
+        "storage_archived_bytes",
+        "Bytes moved to the archive.",
+        () -> storage.get().archivedBytes.sum());
+    addCounter(
+        "storage_archive_reads",
+        "Range reads of the object store.",
+        () -> storage.get().archiveReadCount.sum());
+    addCounter(
+        "storage_archive_failures",
+        "Failed moves to the archive, and failed or wrong answers to its reads.",
+        () -> storage.get().archiveFailureCount.sum());
   }
 
   private void addGatewayMetrics(Supplier<GatewayStatistics> gateway) {

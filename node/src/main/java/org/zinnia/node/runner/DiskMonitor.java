@@ -8,6 +8,9 @@ import org.zinnia.node.config.NodeConfig;
 public final class DiskMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
 
+  /** More than a backfill writes between two checks. */
+  private static final long BACKFILL_MARGIN_BYTES = 512 << 20;
+
   private final NodeConfig config;
   private volatile long freeBytes = Long.MAX_VALUE;
 
@@ -32,6 +35,11 @@ public final class DiskMonitor {
 
   long getFreeBytes() {
     return freeBytes;
+  }
+
+  /** A backfill can outrun the archive, and must pause before writes are refused. */
+  boolean hasSpaceForBackfill() {
+    return freeBytes - config.minimumFreeBytes() >= BACKFILL_MARGIN_BYTES;
   }
 
   boolean isLow() {

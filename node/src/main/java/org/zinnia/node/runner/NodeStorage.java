@@ -17,7 +17,7 @@ import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.storage.FileChainStore;
-import org.zinnia.storage.disk.StoreOptions;
+import org.zinnia.storage.StoreOptions;
 import org.zinnia.storage.signer.FileSignerStore;
 
 /** The open, locked data and signer directories. */
@@ -130,7 +130,7 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
       StoreOptions options =
           StoreOptions.DEFAULTS
               .withSegmentBytes(segmentBytes)
-              .withArchiveDirectory(config.archiveDirectory())
+              .withArchive(config.archive())
               .withReserveBytes(config.reserveBytes());
       return new NodeStorage(
           FileChainStore.open(config.dataDirectory(), chainId, options),

@@ -22,7 +22,8 @@ import org.zinnia.io.NettyTransport;
  * @param syncExecutor runs fsync, and closes the storage after the last one
  * @param backgroundExecutor runs state hashing and disk reads
  * @param recoveryExecutor executes and indexes the branches of a fork
- * @param maintenanceExecutor builds verifier tables, watches the free disk space and archives
+ * @param peerReadExecutor reads the store for peers
+ * @param maintenanceExecutor builds verifier tables and watches the free disk space
  */
 public record NodeThreads(
     EventLoop coreLoop,
@@ -32,6 +33,7 @@ public record NodeThreads(
     ExecutorService syncExecutor,
     ExecutorService backgroundExecutor,
     ExecutorService recoveryExecutor,
+    PeerReadExecutor peerReadExecutor,
     ScheduledExecutorService maintenanceExecutor) {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
   private static final Duration MAXIMUM_POLL_DEFERRAL = Duration.ofMillis(3);
@@ -65,7 +67,8 @@ public record NodeThreads(
             2 + workerCount / 2,
             new DefaultThreadFactory("zinnia-background", true, Thread.MIN_PRIORITY)),
         Executors.newFixedThreadPool(2, new DefaultThreadFactory("zinnia-recovery", true)),
-        Executors.newScheduledThreadPool(4, new DefaultThreadFactory("zinnia-maintenance", true)));
+        new PeerReadExecutor(),
+        Executors.newScheduledThreadPool(3, new DefaultThreadFactory("zinnia-maintenance", true)));
   }
 
   /** Returns false if the node has stopped. */
@@ -95,6 +98,7 @@ public record NodeThreads(
     maintenanceExecutor.close();
     backgroundExecutor.close();
     recoveryExecutor.close();
+    peerReadExecutor.close();
     syncExecutor.close();
   }
 }

@@ -31,6 +31,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.storage.FileChainStore;
+import org.zinnia.storage.archive.ArchiveWaits;
 import org.zinnia.transport.api.TransportStatus;
 
 /**
@@ -210,8 +211,11 @@ public final class ReplicaRunner implements ReplicaHost {
   }
 
   private void loadReplica() throws IOException {
+    // Only a damaged index or snapshot makes a load read the archive, and nothing votes meanwhile.
+    ArchiveWaits.allowWaits();
     NodeStorage storage = NodeStorage.open(config, anchor.getChainId());
-    ReplicaSession newSession = new ReplicaSession(storage, threads, link, this::handleFailure);
+    ReplicaSession newSession =
+        new ReplicaSession(storage, threads, link, diskMonitor, this::handleFailure);
     session = newSession;
     SignerOwner.claimDirectory(config.signerDirectory(), storage, anchor, keys);
     Replica replica = newSession.loadReplica(config.replica(), anchor, keys, events);
@@ -226,6 +230,7 @@ public final class ReplicaRunner implements ReplicaHost {
     events.refreshStatus(replica.getStatus());
     events.onHeadChanged(replica.getHead());
     events.onStatusChanged(replica.getStatus());
+    ArchiveWaits.forbidWaits();
     link.transport.setEnabled(true);
   }
 

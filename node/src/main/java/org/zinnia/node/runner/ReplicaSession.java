@@ -21,6 +21,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
+import org.zinnia.storage.archive.ArchiveWaits;
 
 /**
  * One loaded replica with its storage and its {@link Environment}. Once it has ended, by a failure
@@ -33,6 +34,7 @@ final class ReplicaSession implements Environment {
 
   private final NodeThreads threads;
   private final PeerLink link;
+  private final DiskMonitor diskMonitor;
   private final Consumer<Throwable> onFailure;
   private final DeadlineTimer timer;
   private @Nullable Replica replica;
@@ -41,7 +43,12 @@ final class ReplicaSession implements Environment {
   private boolean isRunQueued;
 
   ReplicaSession(
-      NodeStorage storage, NodeThreads threads, PeerLink link, Consumer<Throwable> onFailure) {
+      NodeStorage storage,
+      NodeThreads threads,
+      PeerLink link,
+      DiskMonitor diskMonitor,
+      Consumer<Throwable> onFailure) {
+    this.diskMonitor = diskMonitor;
     this.storage = storage;
     this.threads = threads;
     this.link = link;
@@ -132,12 +139,29 @@ final class ReplicaSession implements Environment {
 
   @Override
   public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
-    runWork(threads.backgroundExecutor(), work, onResult);
+    runWork(threads.backgroundExecutor(), forbidArchiveWaits(work), onResult);
   }
 
   @Override
   public <T> void runWithPriority(Supplier<T> work, Consumer<T> onResult) {
-    runWork(threads.recoveryExecutor(), work, onResult);
+    runWork(threads.recoveryExecutor(), forbidArchiveWaits(work), onResult);
+  }
+
+  @Override
+  public <T> void readForPeer(Supplier<T> work, Consumer<T> onResult) {
+    runWork(threads.peerReadExecutor(), work, onResult);
+  }
+
+  @Override
+  public boolean hasSpaceForBackfill() {
+    return diskMonitor.hasSpaceForBackfill();
+  }
+
+  private static <T> Supplier<T> forbidArchiveWaits(Supplier<T> work) {
+    return () -> {
+      ArchiveWaits.forbidWaits();
+      return work.get();
+    };
   }
 
   private <T> void runWork(Executor executor, Supplier<T> work, Consumer<T> onResult) {

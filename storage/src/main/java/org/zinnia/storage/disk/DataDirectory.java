@@ -111,9 +111,8 @@ public record DataDirectory(Path root) {
    * Releases the reserve if the disk lacks the space to open the log. Otherwise creates it, unless
    * that would take more than half of the remaining space.
    */
-  public void prepareReserve(Disk disk, StoreOptions options) throws IOException {
-    long spareBytes = disk.getFreeBytes(root) - 2L * options.segmentBytes();
-    long reserveBytes = options.reserveBytes();
+  public void prepareReserve(Disk disk, long reserveBytes, int segmentBytes) throws IOException {
+    long spareBytes = disk.getFreeBytes(root) - 2L * segmentBytes;
     if (spareBytes < 0
         || (Files.exists(getReserveFile()) && Files.size(getReserveFile()) != reserveBytes)) {
       Files.deleteIfExists(getReserveFile());

@@ -152,6 +152,16 @@ public final class Disk {
     }
   }
 
+  /** Copies the file if it cannot be linked. */
+  public void linkFile(Path source, Path link) throws IOException {
+    try {
+      Files.createLink(link, source);
+    } catch (FileSystemException | UnsupportedOperationException _) {
+      // A link cannot cross file systems. Any other cause recurs in the copy.
+      copyFile(source, link);
+    }
+  }
+
   /** Compares two files as {@link #copyFile} reads them. */
   public boolean hasEqualContent(Path first, Path second) throws IOException {
     try (RandomAccessFile firstFile = openForReading(first);

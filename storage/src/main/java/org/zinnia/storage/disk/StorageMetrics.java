@@ -12,6 +12,10 @@ public final class StorageMetrics {
   public final LongAdder corruptionCount = new LongAdder();
   public final LongAdder postponedMergeCount = new LongAdder();
 
+  public final LongAdder archivedBytes = new LongAdder();
+  public final LongAdder archiveReadCount = new LongAdder();
+  public final LongAdder archiveFailureCount = new LongAdder();
+
   StorageMetrics() {}
 
   /** Returns the bytes appended to the log. */

@@ -19,6 +19,7 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.StorageMetrics;
 import org.zinnia.storage.log.LogRecord;
 import org.zinnia.storage.log.SegmentFiles;
@@ -152,7 +153,10 @@ public final class BlockIndex implements Closeable {
   public boolean isInMissingArchive(BlockId id) {
     Location location = findLocation(id);
     try {
-      return location != null && findCause(location) == StoreRead.Cause.ARCHIVE_MISSING;
+      return location != null
+          && (files.isInObjectStore(LogRecord.getSegment(location.position()))
+              ? findDamagedSegment(id) < 0
+              : findCause(location) == StoreRead.Cause.ARCHIVE_MISSING);
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot list the segments", exception);
     }
@@ -180,14 +184,14 @@ public final class BlockIndex implements Closeable {
     }
     DamagedBlocks.Damage damage = damagedBlocks.findDamage(id);
     // A defective sector can take seconds to fail again, but an archive can come back.
-    block =
-        damage != null && damage.cause() == StoreRead.Cause.DAMAGED
-            ? null
-            : readBlock(id, location);
-    if (block != null) {
-      readBlocks.putValue(id, block);
-    }
-    return block;
+    return damage != null && damage.cause() == StoreRead.Cause.DAMAGED
+        ? null
+        : readAndCacheBlock(id, location);
+  }
+
+  /** Lets more blocks of an unavailable archive be fetched again, because space has been freed. */
+  public void renewArchiveRepairBudget() {
+    damagedBlocks.renewArchiveRepairBudget();
   }
 
   public void prefetchBlock(BlockId id) {
@@ -213,6 +217,14 @@ public final class BlockIndex implements Closeable {
     return value == null ? null : Location.decode(value);
   }
 
+  private @Nullable FullBlock readAndCacheBlock(BlockId id, Location location) {
+    FullBlock block = readBlock(id, location);
+    if (block != null) {
+      readBlocks.putValue(id, block);
+    }
+    return block;
+  }
+
   private @Nullable FullBlock readBlock(BlockId id, Location location) {
     try {
       LogRecord queued = queuedRecords.apply(location.position());
@@ -225,7 +237,13 @@ public final class BlockIndex implements Closeable {
           return record.readBlock(reader);
         }
       }
-      recordDamage(id, location);
+      recordDamage(id, location, findCause(location));
+      return null;
+    } catch (ArchiveUnavailableException.WaitForbiddenException _) {
+      prefetcher.startArchiveRead(id, () -> readAndCacheBlock(id, location));
+      return null;
+    } catch (ArchiveUnavailableException _) {
+      recordDamage(id, location, StoreRead.Cause.ARCHIVE_MISSING);
       return null;
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot read the block at height " + id.height(), exception);
@@ -238,8 +256,7 @@ public final class BlockIndex implements Closeable {
         : StoreRead.Cause.DAMAGED;
   }
 
-  private void recordDamage(BlockId id, Location location) throws IOException {
-    StoreRead.Cause cause = findCause(location);
+  private void recordDamage(BlockId id, Location location, StoreRead.Cause cause) {
     if (!damagedBlocks.addBlock(id, location.position(), location.length(), cause)) {
       return;
     }

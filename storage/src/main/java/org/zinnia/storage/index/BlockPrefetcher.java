@@ -1,6 +1,8 @@
 package org.zinnia.storage.index;
 
 import java.io.Closeable;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -12,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.storage.archive.ArchiveWaits;
 
 /** Reads and decodes blocks ahead of a sequential reader. Each result is handed over once. */
 final class BlockPrefetcher implements Closeable {
   private static final int CAPACITY_BYTES = 32 << 20;
   private static final int THREAD_COUNT = 4;
   private static final int QUEUE_LENGTH = 64;
+  private static final int MAXIMUM_ARCHIVE_READ_COUNT = 8;
 
   private record Read(int length, CompletableFuture<@Nullable FullBlock> result) {}
 
@@ -31,7 +35,18 @@ final class BlockPrefetcher implements Closeable {
           0,
           TimeUnit.SECONDS,
           new ArrayBlockingQueue<>(QUEUE_LENGTH),
-          Thread.ofPlatform().name("storage-prefetch").daemon().factory());
+          task ->
+              Thread.ofPlatform()
+                  .name("storage-prefetch")
+                  .daemon()
+                  .unstarted(
+                      () -> {
+                        // The core thread waits for these reads.
+                        ArchiveWaits.forbidWaits();
+                        task.run();
+                      }));
+
+  private final Set<BlockId> archiveReads = new HashSet<>();
 
   void startRead(BlockId id, int length, Supplier<@Nullable FullBlock> reader) {
     if (reads.getValue(id) == null) {
@@ -41,6 +56,18 @@ final class BlockPrefetcher implements Closeable {
         // The queue is full or the store is closed, so the block is read on demand.
       }
     }
+  }
+
+  /** Runs {@code read} on a thread that nobody waits for, unless too many are running. */
+  synchronized void startArchiveRead(BlockId id, Runnable read) {
+    if (archiveReads.size() < MAXIMUM_ARCHIVE_READ_COUNT && archiveReads.add(id)) {
+      CompletableFuture.runAsync(read, Thread.ofVirtual().name("storage-archive-read")::start)
+          .whenComplete((_, _) -> finishArchiveRead(id));
+    }
+  }
+
+  private synchronized void finishArchiveRead(BlockId id) {
+    archiveReads.remove(id);
   }
 
   /** Runs optional reads. They are skipped if the queue is full or the store is closed. */

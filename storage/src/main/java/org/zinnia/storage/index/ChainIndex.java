@@ -4,8 +4,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
@@ -110,6 +113,15 @@ public final class ChainIndex {
     }
   }
 
+  /** Returns the values that an index needs to append to a chain that was never rolled back. */
+  public static SortedMap<byte[], byte[]> createTipValues(BlockId tip, MerkleFrontier history) {
+    SortedMap<byte[], byte[]> values = new TreeMap<>(IndexKeys.ORDER);
+    ChainState chain = new ChainState(tip, 0, 0, 0, ResetHistory.EMPTY);
+    values.put(IndexKeys.createChainStateKey(), chain.encode());
+    putPeaks(chain, history, values::put);
+    return values;
+  }
+
   public ChainState getState() {
     return state;
   }
@@ -158,12 +170,7 @@ public final class ChainIndex {
             state
                 .resets()
                 .replaceChain(state.lowestHeight(), state.getTipHeight(), state.resetPosition()));
-    Iterator<Digest> peaks = history.peaks().iterator();
-    for (int level = Long.SIZE - 2; level >= 0; level--) {
-      if ((history.size() >> level & 1) == 1) {
-        putHistoryNode(next, level, (history.size() >> level) - 1, peaks.next());
-      }
-    }
+    putPeaks(next, history, tree::putValue);
     appendCommit(next, id, block);
   }
 
@@ -317,6 +324,17 @@ public final class ChainIndex {
 
   private void putHistoryNode(ChainState chain, int level, long index, @Nullable Digest node) {
     tree.putValue(createNodeKey(chain, level, index), node == null ? UNKNOWN_NODE : node.encode());
+  }
+
+  private static void putPeaks(
+      ChainState chain, MerkleFrontier history, BiConsumer<byte[], byte[]> output) {
+    Iterator<Digest> peaks = history.peaks().iterator();
+    for (int level = Long.SIZE - 2; level >= 0; level--) {
+      if ((history.size() >> level & 1) == 1) {
+        output.accept(
+            createNodeKey(chain, level, (history.size() >> level) - 1), peaks.next().encode());
+      }
+    }
   }
 
   private static byte[] createNodeKey(ChainState chain, int level, long index) {

@@ -11,8 +11,8 @@ import org.zinnia.protocol.chain.BlockId;
 /** The blocks whose last read failed, until they are stored again. Any thread may call it. */
 final class DamagedBlocks {
   /**
-   * An unmounted archive has lost nothing, so reads, which any peer can request, must not copy all
-   * of it to the data directory.
+   * An unavailable archive may have lost nothing, so reads, which any peer can request, must not
+   * copy all of it to the data directory.
    */
   private static final long MAXIMUM_ARCHIVE_REPAIR_BYTES = 256 << 20;
 
@@ -50,6 +50,12 @@ final class DamagedBlocks {
       isEmpty = false;
     }
     return isFetched;
+  }
+
+  synchronized void renewArchiveRepairBudget() {
+    if (isEmpty) {
+      archiveRepairBytes = 0;
+    }
   }
 
   synchronized void removeBlock(BlockId id) {

@@ -21,6 +21,7 @@ public final class IndexKeys {
   private static final byte SEQUENCE_BUCKET = 5;
   private static final byte UNINDEXED_BLOCKS = 6;
   private static final byte RESET_HISTORY = 7;
+  private static final byte SEQUENCE_POINTERS = 8;
 
   private IndexKeys() {}
 
@@ -75,9 +76,38 @@ public final class IndexKeys {
     return ByteBuffer.allocate(13).put(SEQUENCE_BUCKET).putInt(gatewayId).putLong(bucket).array();
   }
 
-  /** Sequence buckets accumulate; for every other kind the newer value replaces the older. */
+  static boolean isSequenceKey(byte[] key) {
+    return key[0] == SEQUENCE_BUCKET;
+  }
+
+  static int parseGatewayId(byte[] sequenceKey) {
+    return ByteBuffer.wrap(sequenceKey).getInt(1);
+  }
+
+  static long parseFirstSequence(byte[] sequenceKey) {
+    return ByteBuffer.wrap(sequenceKey).getLong(5) << Byte.SIZE;
+  }
+
+  static byte[] createPointerKey(int gatewayId, long sequence) {
+    long page = Long.divideUnsigned(sequence, SequenceFiles.PAGE_SEQUENCE_COUNT);
+    return ByteBuffer.allocate(13).put(SEQUENCE_POINTERS).putInt(gatewayId).putLong(page).array();
+  }
+
+  /** Its value has one pointer into each file that the table's other pointers use. */
+  static byte[] createFileListKey() {
+    return new byte[] {SEQUENCE_POINTERS};
+  }
+
+  static boolean isPointerKey(byte[] key) {
+    return key[0] == SEQUENCE_POINTERS;
+  }
+
+  /**
+   * Sequence buckets and pointers accumulate; for every other kind the newer value replaces the
+   * older.
+   */
   static byte[] mergeValues(byte[] key, byte[] older, byte[] newer) {
-    if (key[0] != SEQUENCE_BUCKET) {
+    if (!isSequenceKey(key) && !isPointerKey(key)) {
       return newer;
     }
     return ByteBuffer.allocate(older.length + newer.length).put(older).put(newer).array();

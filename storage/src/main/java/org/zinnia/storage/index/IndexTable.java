@@ -15,6 +15,7 @@ import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.storage.disk.Checksums;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.Disk;
@@ -24,11 +25,14 @@ public final class IndexTable implements Closeable {
   private static final int CACHE_BYTES = 256 << 10;
   private static final int MAXIMUM_FOOTER_BYTES = 1 << 16;
 
+  /** A reader of version 1 would take the numbers behind a table's pointers for unused. */
+  private static final int VERSION_WITH_POINTERS = 2;
+
   /** The segments, inclusive, whose records a table indexes. They form its file name. */
   public record SegmentRange(int first, int last) {
     static final String NAME_PATTERN = "0\\d{9}-0\\d{9}\\.index";
 
-    static SegmentRange parseName(Path path) {
+    public static SegmentRange parseName(Path path) {
       String name = path.getFileName().toString();
       return new SegmentRange(
           Integer.parseInt(name.substring(0, 10)), Integer.parseInt(name.substring(11, 21)));
@@ -75,7 +79,12 @@ public final class IndexTable implements Closeable {
 
   record Footer(PageLocation root, int rootLevel, List<KeyRange> keyRanges) implements Encodable {
     static Footer read(ByteReader reader) {
-      reader.readVersion("index table", DataDirectory.FORMAT_VERSION);
+      int version = reader.readByte();
+      InvalidDataException.require(
+          version == DataDirectory.FORMAT_VERSION || version == VERSION_WITH_POINTERS,
+          "index table has format version %d, expected at most %d",
+          version,
+          VERSION_WITH_POINTERS);
       return new Footer(
           PageLocation.read(reader),
           reader.readByte(),
@@ -84,8 +93,9 @@ public final class IndexTable implements Closeable {
 
     @Override
     public void write(ByteWriter writer) {
+      boolean hasPointers = IndexKeys.isPointerKey(keyRanges.getLast().firstKey());
       writer
-          .writeByte(DataDirectory.FORMAT_VERSION)
+          .writeByte(hasPointers ? VERSION_WITH_POINTERS : DataDirectory.FORMAT_VERSION)
           .write(root)
           .writeByte(rootLevel)
           .writeList(keyRanges);
@@ -133,6 +143,15 @@ public final class IndexTable implements Closeable {
 
   boolean isCorrupt() {
     return isCorrupt;
+  }
+
+  /** Has the table rebuilt, because one of its {@link SequenceFiles} is damaged. */
+  void markCorrupt() {
+    isCorrupt = true;
+  }
+
+  boolean hasSequenceBuckets() {
+    return footer.keyRanges().stream().anyMatch(range -> IndexKeys.isSequenceKey(range.firstKey()));
   }
 
   byte @Nullable [] findValue(byte[] key) throws IOException {

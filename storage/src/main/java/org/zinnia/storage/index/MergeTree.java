@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.storage.disk.FailureLatch;
 
 /**
  * A log-structured merge tree. Each segment's index starts in memory and becomes an immutable table
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * one saves, one merges, and any thread reads.
  */
 public final class MergeTree implements Closeable {
+  /** The sequence buckets of a table of this many segments move to {@link SequenceFiles}. */
+  public static final int SPLIT_SEGMENT_COUNT = 64;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MergeTree.class);
   private static final int MERGE_INPUT_COUNT = 4;
 
@@ -37,7 +41,10 @@ public final class MergeTree implements Closeable {
   /** Both lists are oldest first. The last memory table belongs to the open segment. */
   private record Version(List<IndexTable> tables, List<MemoryTable> memoryTables) {}
 
+  private record PageCandidate(IndexTable table, SequenceFiles.Pointer pointer) {}
+
   private final TableFiles files;
+  private final SequenceFiles sequences;
 
   /** The leading tables that belong to another tree, and that this one only reads. */
   private final int borrowedTableCount;
@@ -49,13 +56,19 @@ public final class MergeTree implements Closeable {
   private final ReadWriteLock tableLock = new ReentrantReadWriteLock();
 
   /** {@code onCorruptTable} runs on the thread of the read that first finds a table corrupt. */
-  public MergeTree(TableFiles files, List<IndexTable> tables, Runnable onCorruptTable) {
-    this(files, tables, 0, onCorruptTable);
+  public MergeTree(
+      TableFiles files, SequenceFiles sequences, List<IndexTable> tables, Runnable onCorruptTable) {
+    this(files, sequences, tables, 0, onCorruptTable);
   }
 
   private MergeTree(
-      TableFiles files, List<IndexTable> tables, int borrowedTableCount, Runnable onCorruptTable) {
+      TableFiles files,
+      SequenceFiles sequences,
+      List<IndexTable> tables,
+      int borrowedTableCount,
+      Runnable onCorruptTable) {
     this.files = files;
+    this.sequences = sequences;
     this.borrowedTableCount = borrowedTableCount;
     this.onCorruptTable = onCorruptTable;
     MemoryTable memoryTable = new MemoryTable(TableFiles.countIndexedSegments(tables));
@@ -94,7 +107,35 @@ public final class MergeTree implements Closeable {
   }
 
   long findEntryHeight(int gatewayId, long sequence, SequenceRun.CommitFilter filter) {
+    List<PageCandidate> candidates = new ArrayList<>();
+    long height = searchTables(gatewayId, sequence, filter, candidates);
+    // Without the lock: a merge that waited for an archive would block every later reader.
+    for (int index = 0; height < 0 && index < candidates.size(); index++) {
+      height = searchPage(candidates.get(index), sequence, filter);
+    }
+    return height;
+  }
+
+  private long searchPage(PageCandidate candidate, long sequence, SequenceRun.CommitFilter filter) {
+    try {
+      return sequences.findHeight(candidate.pointer, sequence, filter);
+    } catch (IOException exception) {
+      if (exception instanceof IndexTable.CorruptTableException && !candidate.table.isCorrupt()) {
+        candidate.table.markCorrupt();
+        reportCorruptTable();
+      }
+      throw new UncheckedIOException(exception.getMessage(), exception);
+    }
+  }
+
+  /** Adds to {@code candidates} the pages that it has passed and that may have the number. */
+  private long searchTables(
+      int gatewayId,
+      long sequence,
+      SequenceRun.CommitFilter filter,
+      List<PageCandidate> candidates) {
     byte[] key = IndexKeys.createSequenceKey(gatewayId, SequenceRun.getBucket(sequence));
+    byte[] pointerKey = IndexKeys.createPointerKey(gatewayId, sequence);
     tableLock.readLock().lock();
     try {
       Version current = getVersion();
@@ -109,6 +150,12 @@ public final class MergeTree implements Closeable {
         long height = value == null ? -1 : SequenceRun.findHeight(value, sequence, filter);
         if (height >= 0) {
           return height;
+        }
+        byte[] pointers = readValue(table, pointerKey);
+        if (pointers != null) {
+          SequenceFiles.Pointer.decodeAll(pointers).reversed().stream()
+              .filter(pointer -> pointer.mayContain(sequence))
+              .forEach(pointer -> candidates.add(new PageCandidate(table, pointer)));
         }
       }
       return -1;
@@ -128,7 +175,8 @@ public final class MergeTree implements Closeable {
     MemoryTable oldest = getVersion().memoryTables().getFirst();
     SortedMap<byte[], byte[]> values = new TreeMap<>(oldest.values());
     oldest.sequences().encodeBuckets(values);
-    IndexTable table = files.writeTable(oldest.segment(), values);
+    IndexTable table =
+        files.writeTable(new IndexTable.SegmentRange(oldest.segment(), oldest.segment()), values);
     version.updateAndGet(
         current ->
             new Version(
@@ -145,19 +193,20 @@ public final class MergeTree implements Closeable {
     for (List<IndexTable> inputs = findMergeInputs(spanLimit);
         !inputs.isEmpty();
         inputs = findMergeInputs(spanLimit)) {
-      try {
-        files.requireMergeSpace(inputs);
-        replaceTables(inputs, files.mergeTables(inputs));
-      } catch (IndexTable.CorruptTableException exception) {
-        files.disk().getMetrics().corruptionCount.increment();
-        throw exception;
-      } catch (IOException exception) {
-        spanLimit = inputs.getFirst().getSegmentRange().countSegments();
-        files.disk().getMetrics().postponedMergeCount.increment();
-        LOGGER.warn(
-            "postponing the merge of the index tables from {}: {}",
-            inputs.getFirst().getPath(),
-            exception.getMessage());
+      List<IndexTable> tables = inputs;
+      if (!tryRewrite(tables, () -> replaceTables(tables, files.mergeTables(tables)))) {
+        spanLimit = tables.getFirst().getSegmentRange().countSegments();
+      }
+    }
+  }
+
+  /** Splits every table that is due. Like a merge, a split that fails waits for the next call. */
+  public void splitTables() throws IOException {
+    for (IndexTable table : listOwnTables()) {
+      if (table.getSegmentRange().countSegments() >= SPLIT_SEGMENT_COUNT
+          && table.hasSequenceBuckets()) {
+        tryRewrite(
+            List.of(table), () -> swapTables(List.of(table), files.splitTable(table, sequences)));
       }
     }
   }
@@ -174,7 +223,7 @@ public final class MergeTree implements Closeable {
   public MergeTree createTreeBefore(IndexTable table, TableFiles scratchFiles) {
     List<IndexTable> tables = getVersion().tables();
     int index = tables.indexOf(table);
-    return new MergeTree(scratchFiles, tables.subList(0, index), index, () -> {});
+    return new MergeTree(scratchFiles, sequences, tables.subList(0, index), index, () -> {});
   }
 
   /**
@@ -183,6 +232,7 @@ public final class MergeTree implements Closeable {
   public void replaceTable(IndexTable table, MergeTree scratchTree) throws IOException {
     IndexTable rebuilt = files.mergeTables(scratchTree.listOwnTables());
     swapTables(List.of(table), rebuilt);
+    sequences.deleteFiles(table.getSegmentRange().first(), table.getSegmentRange().last());
   }
 
   /** Deletes the tables in which corruption was detected, so that the next open rebuilds them. */
@@ -197,6 +247,30 @@ public final class MergeTree implements Closeable {
   @Override
   public void close() throws IOException {
     TableFiles.closeTables(listOwnTables());
+  }
+
+  private boolean tryRewrite(List<IndexTable> inputs, FailureLatch.FileTask rewrite)
+      throws IOException {
+    try {
+      files.requireMergeSpace(inputs);
+      rewrite.run();
+      return true;
+    } catch (IndexTable.CorruptTableException exception) {
+      files.disk().getMetrics().corruptionCount.increment();
+      throw exception;
+    } catch (IOException exception) {
+      files.disk().getMetrics().postponedMergeCount.increment();
+      LOGGER.warn(
+          "postponing the merge of the index tables from {}: {}",
+          inputs.getFirst().getPath(),
+          exception.getMessage());
+      return false;
+    }
+  }
+
+  private void reportCorruptTable() {
+    files.disk().getMetrics().corruptionCount.increment();
+    onCorruptTable.run();
   }
 
   private Version getVersion() {
@@ -214,8 +288,7 @@ public final class MergeTree implements Closeable {
       return table.findValue(key);
     } catch (IOException exception) {
       if (table.isCorrupt() && !wasCorrupt) {
-        files.disk().getMetrics().corruptionCount.increment();
-        onCorruptTable.run();
+        reportCorruptTable();
       }
       throw new UncheckedIOException(exception.getMessage(), exception);
     }

@@ -3,6 +3,7 @@ package org.zinnia.storage.index;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /**
  * Encodes which heights consumed the sequence numbers of one gateway, in three bytes for each. A
@@ -51,6 +52,16 @@ final class SequenceRun {
       }
     }
     return -1;
+  }
+
+  /** Visits the low byte of each number in {@code value}. */
+  static void visitLowBytes(byte[] value, IntConsumer visitor) {
+    for (int offset = 0; offset < value.length; ) {
+      offset += HEADER_BYTES;
+      for (int count = value[offset - 1] & 0xff; count > 0; count--, offset += ENTRY_BYTES) {
+        visitor.accept(value[offset] & 0xff);
+      }
+    }
   }
 
   void addEntry(long sequence, long height, int commitGeneration) {

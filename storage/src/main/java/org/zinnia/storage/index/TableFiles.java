@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +68,9 @@ public record TableFiles(Path directory, Disk disk) {
     disk.syncPath(directory);
   }
 
-  IndexTable writeTable(int segment, SortedMap<byte[], byte[]> values) throws IOException {
-    Path path = directory.resolve(new IndexTable.SegmentRange(segment, segment).createName());
+  public IndexTable writeTable(IndexTable.SegmentRange range, SortedMap<byte[], byte[]> values)
+      throws IOException {
+    Path path = directory.resolve(range.createName());
     disk.replaceFile(
         path,
         output -> {
@@ -79,6 +81,31 @@ public record TableFiles(Path directory, Disk disk) {
           writer.finishTable();
         });
     return new IndexTable(disk, path);
+  }
+
+  /** Replaces the file of {@code table} by one with pointers instead of its sequence buckets. */
+  IndexTable splitTable(IndexTable table, SequenceFiles sequences) throws IOException {
+    NavigableMap<byte[], byte[]> pointers = sequences.writeFiles(table);
+    IndexTable.Cursor cursor = table.new Cursor();
+    disk.replaceFile(
+        table.getPath(),
+        output -> {
+          TableWriter writer = new TableWriter(output);
+          for (byte[] key = cursor.getKey(); key != null; key = cursor.getKey()) {
+            byte[] value = cursor.removeValue();
+            if (IndexKeys.isPointerKey(key)) {
+              pointers.put(
+                  key, IndexKeys.mergeValues(key, value, pointers.getOrDefault(key, new byte[0])));
+            } else if (!IndexKeys.isSequenceKey(key)) {
+              writer.addEntry(key, value);
+            }
+          }
+          for (Map.Entry<byte[], byte[]> entry : pointers.entrySet()) {
+            writer.addEntry(entry.getKey(), entry.getValue());
+          }
+          writer.finishTable();
+        });
+    return new IndexTable(disk, table.getPath());
   }
 
   /** A merge that filled the disk would make the log's writes fail. */

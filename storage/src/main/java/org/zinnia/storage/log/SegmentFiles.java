@@ -1,7 +1,6 @@
 package org.zinnia.storage.log;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -9,11 +8,11 @@ import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.disk.Disk;
-import org.zinnia.storage.disk.StoreOptions;
 
-/** Locates, reads and archives segments. Every segment except the highest is sealed. */
-public record SegmentFiles(Disk disk, Path logDirectory, @Nullable Path archiveDirectory) {
+/** Locates and reads segments. Every segment except the highest is sealed. */
+public record SegmentFiles(Archive archive, Path logDirectory) {
   /** With a time after it, this ends the name of a segment that a repair has replaced. */
   public static final String DISCARDED_SUFFIX = ".discarded-";
 
@@ -22,9 +21,8 @@ public record SegmentFiles(Disk disk, Path logDirectory, @Nullable Path archiveD
   private static final ThreadLocal<byte[]> READ_BUFFERS =
       ThreadLocal.withInitial(() -> new byte[READ_BUFFER_BYTES]);
 
-  @FunctionalInterface
-  private interface PathReader<T> {
-    T readPath(Path path) throws IOException;
+  public Disk disk() {
+    return archive.getDisk();
   }
 
   public static String createName(int segment) {
@@ -35,16 +33,20 @@ public record SegmentFiles(Disk disk, Path logDirectory, @Nullable Path archiveD
     return logDirectory.resolve(createName(segment));
   }
 
+  /** Returns the path of the segment, or of its reference to an object. */
   public Path findPath(int segment) {
-    Path localPath = getLocalPath(segment);
-    return archiveDirectory == null || Files.exists(localPath)
-        ? localPath
-        : archiveDirectory.resolve(createName(segment));
+    return archive.findPath(getLocalPath(segment));
   }
 
+  public NavigableSet<Integer> listLocalSegments() throws IOException {
+    return listSegments(logDirectory);
+  }
+
+  /** Omits the segments in an object store, which are all those below the first. */
   public NavigableSet<Integer> listSegments() throws IOException {
     // Archiving creates the copy before it deletes the original, so this order misses no segment.
-    NavigableSet<Integer> segments = listSegments(logDirectory);
+    NavigableSet<Integer> segments = listLocalSegments();
+    Path archiveDirectory = archive.getDirectory();
     if (archiveDirectory != null) {
       segments.addAll(listSegments(archiveDirectory));
     }
@@ -57,56 +59,52 @@ public record SegmentFiles(Disk disk, Path logDirectory, @Nullable Path archiveD
    */
   public void prepareLog() throws IOException {
     NavigableSet<Integer> segments = listSegments();
-    if (segments.isEmpty()) {
+    if (segments.isEmpty() && !isInObjectStore(0)) {
       Files.createFile(getLocalPath(0));
-    } else if (segments.first() > 0) {
+    } else if (segments.isEmpty()) {
+      throw new IOException("the newest segments are missing from " + logDirectory);
+    } else if (segments.first() > 0
+        && !(archive.isObjectStore()
+            && Files.isDirectory(logDirectory.resolve(Archive.REFERENCE_DIRECTORY_NAME)))) {
       throw new IOException(
           "the segments before "
               + createName(segments.first())
               + " are in neither "
               + logDirectory
-              + " nor archiveDirectory="
-              + archiveDirectory);
+              + " nor archive="
+              + archive.getLocation());
     }
   }
 
   Disk.FileContent readSegment(int segment) throws IOException {
-    int maximumLength = StoreOptions.MAXIMUM_SEGMENT_BYTES + 2 * LogRecord.MAXIMUM_PAYLOAD_BYTES;
     try {
-      return readSegmentFile(segment, path -> disk.readFile(path, maximumLength));
+      return archive.readFile(getLocalPath(segment));
     } catch (NoSuchFileException exception) {
       throw new IOException(
-          "segment %s cannot be read from %s or archiveDirectory=%s"
-              .formatted(createName(segment), logDirectory, archiveDirectory),
+          "segment %s cannot be read from %s or archive=%s"
+              .formatted(createName(segment), logDirectory, archive.getLocation()),
           exception);
     }
   }
 
   /**
    * Returns null if the record is corrupt or unreadable, or its file is truncated or missing. The
-   * result is valid until the calling thread's next call.
+   * result is valid until the calling thread's next call. Throws {@link
+   * org.zinnia.storage.archive.ArchiveUnavailableException}.
    */
   public @Nullable LogRecord readRecord(long position, int length) throws IOException {
     int segment = LogRecord.getSegment(position);
     byte[] bytes = length <= READ_BUFFER_BYTES ? READ_BUFFERS.get() : new byte[length];
-    boolean isRead;
-    try {
-      isRead =
-          readSegmentFile(
-              segment,
-              path -> {
-                try (RandomAccessFile file = Disk.openForReading(path)) {
-                  return disk.tryReadBytes(
-                      path, file, LogRecord.getOffset(position), bytes, 0, length);
-                }
-              });
-    } catch (NoSuchFileException _) {
-      return null;
-    }
+    boolean isRead =
+        archive.tryReadRange(getLocalPath(segment), LogRecord.getOffset(position), bytes, length);
     LogRecord record = isRead ? LogRecord.parseHeader(position, bytes, 0) : null;
     return record != null && record.getLength() == length && record.hasValidPayload()
         ? record
         : null;
+  }
+
+  public boolean isInObjectStore(int segment) {
+    return archive.isInObjectStore(getLocalPath(segment));
   }
 
   /** Returns whether {@code segment} is in an archive that shows none of its segments. */
@@ -118,6 +116,7 @@ public record SegmentFiles(Disk disk, Path logDirectory, @Nullable Path archiveD
    * Returns whether segments were archived and the archive has none, as at an empty mount point.
    */
   public boolean isArchiveMissing() throws IOException {
+    Path archiveDirectory = archive.getDirectory();
     if (archiveDirectory == null) {
       return false;
     }
@@ -128,50 +127,12 @@ public record SegmentFiles(Disk disk, Path logDirectory, @Nullable Path archiveD
         && listSegments(archiveDirectory).lower(localSegments.first()) == null;
   }
 
-  /** Moves the oldest local segment unless it is one of the retained. Returns whether it did. */
-  public boolean archiveOldestSegment(int retainedSegmentCount) throws IOException {
-    if (archiveDirectory == null || retainedSegmentCount < 1) {
-      throw new IllegalArgumentException(
-          "archiving needs an archiveDirectory and retainedSegmentCount >= 1; they are "
-              + archiveDirectory
-              + " and "
-              + retainedSegmentCount);
-    }
-    // Mounting the volume again would hide a segment that was moved into its mount point.
-    if (isArchiveMissing()) {
-      throw new IOException(
-          "archiveDirectory="
-              + archiveDirectory
-              + " lacks the segments that were moved there; mount its volume");
-    }
-    disk.createDirectory(archiveDirectory);
-    if (Files.isSameFile(archiveDirectory, logDirectory)) {
-      throw new IOException("archiveDirectory=" + archiveDirectory + " is the log directory");
-    }
-    NavigableSet<Integer> segments = listSegments(logDirectory);
-    if (segments.size() <= retainedSegmentCount) {
-      return false;
-    }
-    Path source = getLocalPath(segments.first());
-    Path target = archiveDirectory.resolve(createName(segments.first()));
-    deleteDiscardedCopy(segments.first());
-    if (!Files.exists(target)) {
-      disk.copyFile(source, target);
-    }
-    if (!disk.hasEqualContent(source, target)) {
-      throw new IOException(
-          target + " differs from " + source + "; each replica needs its own archiveDirectory");
-    }
-    disk.syncPath(archiveDirectory);
-    Files.delete(source);
-    return true;
-  }
-
   /**
    * Deletes the archived copy of a local segment if a repair has kept that content under another
    * name.
    */
   public void deleteDiscardedCopy(int segment) throws IOException {
+    Path archiveDirectory = archive.getDirectory();
     if (archiveDirectory == null) {
       return;
     }
@@ -179,20 +140,11 @@ public record SegmentFiles(Disk disk, Path logDirectory, @Nullable Path archiveD
     if (Files.exists(copy)) {
       for (Path discarded :
           Disk.listFiles(archiveDirectory, createName(segment) + DISCARDED_SUFFIX + "\\d+")) {
-        if (disk.hasEqualContent(copy, discarded)) {
+        if (disk().hasEqualContent(copy, discarded)) {
           Files.delete(copy);
           return;
         }
       }
-    }
-  }
-
-  /** The archive comes second, because the running replica may move the segment there. */
-  private <T> T readSegmentFile(int segment, PathReader<T> reader) throws IOException {
-    try {
-      return reader.readPath(getLocalPath(segment));
-    } catch (NoSuchFileException _) {
-      return reader.readPath(findPath(segment));
     }
   }
 

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.testbed.record.ChainExport;
@@ -112,7 +113,7 @@ final class FeedCheck {
               transfer.getHeight() <= deliveredHeight
                   || (transfer.gateway() == bank && !isFinalFeed);
           if (transfer.getOutcome() == Outcome.APPLIED && transfer.involvesBank(shape, bank)) {
-            BlockId block = chain.links().get((int) transfer.getHeight()).id();
+            BlockId block = Objects.requireNonNull(chain.findId(transfer.getHeight()));
             BlockEvents delivered = blocks.get(block);
             boolean isDelivered =
                 delivered != null

@@ -47,7 +47,7 @@ final class HistoryCheck {
     BlockId genesisId = input.genesisHistory().getStartHeader(0).computeId();
     chains.forEach(
         (replica, chain) -> {
-          checkLinks(replica, chain, genesisId);
+          checkLinks(replica, chain, genesisId, input.shape().getHistoryHeight());
           checkAgreement(replica, chain);
         });
   }
@@ -91,19 +91,15 @@ final class HistoryCheck {
                         .formatted(replica, chain.getTipHeight(), lastTransferHeight)));
   }
 
-  private void checkLinks(int replica, ChainExport chain, BlockId genesisId) {
+  private void checkLinks(int replica, ChainExport chain, BlockId genesisId, long historyHeight) {
     List<ChainExport.Link> links = chain.links();
-    int linkedCount = chain.containsBlock(genesisId) ? 1 : 0;
-    while (linkedCount > 0
-        && linkedCount < links.size()
-        && links.get(linkedCount).id().height() == linkedCount
-        && links.get(linkedCount).parentHash().equals(links.get(linkedCount - 1).id().hash())) {
-      linkedCount++;
-    }
-    int gapHeight = linkedCount;
+    long firstHeight = links.isEmpty() ? 0 : links.getFirst().id().height();
+    boolean hasStart =
+        chain.containsBlock(genesisId) || (firstHeight > 0 && firstHeight == historyHeight);
+    long gapHeight = hasStart ? firstHeight + ChainExport.countConnectedLinks(links) : 0;
     verdicts.checkUnconditionalCase(
         Promise.HISTORY_IS_IDENTICAL,
-        gapHeight > 0 && gapHeight == links.size(),
+        hasStart && gapHeight == firstHeight + links.size(),
         () -> "the history of replica " + replica + " has a gap at height " + gapHeight);
   }
 

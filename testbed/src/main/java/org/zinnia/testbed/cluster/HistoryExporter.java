@@ -42,9 +42,7 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
         .parallel()
         .forEach(
             replica -> {
-              try (FileChainStore store =
-                  FileChainStore.openReadOnly(
-                      NodeConfig.read(cluster.getConfigFile(replica)).dataDirectory())) {
+              try (FileChainStore store = openStore(replica)) {
                 ChainExport chain = readChain(store);
                 chain.writeFile(cluster.getRecords().getChainFile(replica));
                 Files.deleteIfExists(cluster.getRecords().getBlockFile(replica));
@@ -56,6 +54,11 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
                 throw new UncheckedIOException(exception);
               }
             });
+  }
+
+  private FileChainStore openStore(int replica) throws IOException {
+    NodeConfig config = NodeConfig.read(cluster.getConfigFile(replica));
+    return FileChainStore.openReadOnly(config.dataDirectory(), config.archive());
   }
 
   /** A replica that stopped early or lags behind lacks part of the history. */
@@ -76,7 +79,7 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
     return newestReplica;
   }
 
-  private static ChainExport readChain(ChainStore store) {
+  private ChainExport readChain(ChainStore store) {
     List<ChainExport.Link> links = new ArrayList<>();
     BlockId tip = store.getCommittedTip();
     for (long height = store.getLowestHeight(); tip != null && height <= tip.height(); height++) {
@@ -86,8 +89,14 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
         links.add(new ChainExport.Link(header.computeId(), header.parentHash()));
       }
     }
+    long historyHeight = shape.getHistoryHeight();
+    boolean hasIntactHistory =
+        ChainExport.countConnectedLinks(links) > historyHeight
+            && links.getFirst().id().height() == 0;
     return new ChainExport(
-        links, ReplicaContext.loadEpochRecords(store), ProofPool.loadProofs(store));
+        hasIntactHistory ? links.subList((int) historyHeight, links.size()) : links,
+        ReplicaContext.loadEpochRecords(store),
+        ProofPool.loadProofs(store));
   }
 
   /** A block that cannot be read is left out, which the checker reports as a gap. */

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
     },
     subcommands = {
       ClusterInitCommand.class,
+      ClusterHistoryCommand.class,
       ClusterStartCommand.class,
       ClusterStatusCommand.class,
       ClusterStopCommand.class,

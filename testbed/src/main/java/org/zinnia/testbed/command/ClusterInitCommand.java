@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
@@ -14,6 +15,7 @@ import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.layout.PortRanges;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.WanProfile;
+import org.zinnia.testbed.store.TestObjectStore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -94,6 +96,13 @@ final class ClusterInitCommand extends BaseCommand {
       description = "With --hosts: generate the history for this machine's replicas.")
   private @Nullable String host;
 
+  @Option(
+      names = "--archive-url",
+      paramLabel = "URL",
+      description =
+          "The URL that 'zinnia-testbed store' has printed. It holds all but the end of a history.")
+  private @Nullable String archiveUrl;
+
   @Mixin private NodeOptions nodeOptions;
 
   @Override
@@ -114,7 +123,16 @@ final class ClusterInitCommand extends BaseCommand {
             keySeed);
     ClusterDirectory cluster = clusterOption.getCluster();
     ClusterInitializer initializer = new ClusterInitializer(specification);
-    initializer.createFiles(cluster, nodeOptions.getValues());
+    Map<String, Object> options = nodeOptions.getValues();
+    Path credentialsFile = cluster.directory().resolve("archive-credentials");
+    if (archiveUrl != null) {
+      options.put("archive_url", archiveUrl);
+      options.put("archive_credentials_file", credentialsFile.toString());
+    }
+    initializer.createFiles(cluster, options);
+    if (archiveUrl != null) {
+      TestObjectStore.writeCredentials(credentialsFile);
+    }
     initializer.writeClientKeys(cluster);
     if (hosts.isEmpty() || host != null) {
       HistoryGenerator.generateHistory(

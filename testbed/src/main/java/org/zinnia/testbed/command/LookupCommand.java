@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -43,6 +44,18 @@ public final class LookupCommand extends BaseCommand {
       description = "The lookups before them, which open the connections.")
   private int warmupCount = 1000;
 
+  @Option(
+      names = "--bank",
+      paramLabel = "NUMBER",
+      description = "Only this bank's gateways and replica. Default: all.")
+  private @Nullable Integer bank;
+
+  @Option(
+      names = "--recent-count",
+      paramLabel = "COUNT",
+      description = "Only this many of each gateway's last transfers. Default: all.")
+  private @Nullable Long recentCount;
+
   private record Reader(int gatewayId, QueryClient client) {}
 
   @Override
@@ -54,23 +67,28 @@ public final class LookupCommand extends BaseCommand {
       throw new CommandException(
           ExitCodes.USAGE, cluster.directory() + " was created without --history-bytes");
     }
-    if (lookupCount < 1 || warmupCount < 0) {
+    if (lookupCount < 1 || warmupCount < 0 || (recentCount != null && recentCount < 1)) {
       throw new CommandException(
-          ExitCodes.USAGE, "--count must be at least 1, and --warmup-count at least 0");
+          ExitCodes.USAGE,
+          "--count and --recent-count must be at least 1, and --warmup-count at least 0");
     }
     try (ClientRuntime runtime = new ClientRuntime(cluster.readGenesis())) {
       List<Reader> readers = createReaders(specification, runtime);
+      if (readers.isEmpty()) {
+        throw new CommandException(ExitCodes.USAGE, "bank " + bank + " has no gateway");
+      }
       measureLookups(readers, sequenceCount, warmupCount);
       printLatencies(measureLookups(readers, sequenceCount, lookupCount));
     }
     return ExitCodes.SUCCESS;
   }
 
-  private static List<Reader> createReaders(
-      ClusterSpecification specification, ClientRuntime runtime) {
+  private List<Reader> createReaders(ClusterSpecification specification, ClientRuntime runtime) {
     ClusterShape shape = specification.shape();
     TestKeys keys = new TestKeys(specification.keySeed());
-    return IntStream.range(0, Math.min(shape.gatewayCount(), MAXIMUM_GATEWAY_COUNT))
+    return IntStream.range(0, shape.gatewayCount())
+        .filter(gateway -> bank == null || shape.getBank(gateway) == bank)
+        .limit(MAXIMUM_GATEWAY_COUNT)
         .mapToObj(
             gateway -> {
               int id = shape.toGatewayId(gateway);
@@ -83,12 +101,14 @@ public final class LookupCommand extends BaseCommand {
   }
 
   /** Returns the latencies in microseconds. */
-  private static Histogram measureLookups(List<Reader> readers, long sequenceCount, int count) {
+  private Histogram measureLookups(List<Reader> readers, long sequenceCount, int count) {
     RandomGenerator random = ThreadLocalRandom.current();
     Histogram latencies = new Histogram(3);
     for (int index = 0; index < count; index++) {
       Reader reader = readers.get(index % readers.size());
-      long sequence = random.nextLong(sequenceCount);
+      long sequence =
+          random.nextLong(
+              recentCount == null ? 0 : Math.max(0, sequenceCount - recentCount), sequenceCount);
       long startNanos = System.nanoTime();
       if (reader.client.getTransfer(reader.gatewayId, sequence) == null) {
         throw new CommandException(

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
@@ -13,7 +14,8 @@ import org.zinnia.protocol.hash.Digest;
 /**
  * One replica's committed chain without its entries, and the evidence that it holds.
  *
- * @param links one for each committed block that the replica could read, in ascending order
+ * @param links one for each committed block that the replica could read, in ascending order. An
+ *     intact generated history has only its last.
  */
 public record ChainExport(List<Link> links, List<EpochRecord> epochRecords, List<Proof> proofs) {
   private static final String FORMAT = "zinnia-chain-export-1";
@@ -52,7 +54,24 @@ public record ChainExport(List<Link> links, List<EpochRecord> epochRecords, List
 
   /** Assumes a gap-free chain. */
   public boolean containsBlock(BlockId id) {
-    return id.height() < links.size() && links.get((int) id.height()).id.equals(id);
+    return id.equals(findId(id.height()));
+  }
+
+  /** Assumes a gap-free chain. */
+  public @Nullable BlockId findId(long height) {
+    long index = links.isEmpty() ? -1 : height - links.getFirst().id.height();
+    return index < 0 || index >= links.size() ? null : links.get((int) index).id;
+  }
+
+  /** Returns the number of leading links that each follow the one before. */
+  public static int countConnectedLinks(List<Link> links) {
+    int count = Math.min(1, links.size());
+    while (count < links.size()
+        && new BlockId(links.get(count).id.height() - 1, links.get(count).parentHash)
+            .equals(links.get(count - 1).id)) {
+      count++;
+    }
+    return count;
   }
 
   /** Returns the proofs that the replica holds and those in its epoch records. */

@@ -21,7 +21,7 @@ public record ClusterShape(
   /**
    * A generated history consists of pairs of transfers, in blocks as large as those at peak load.
    */
-  public static final int HISTORY_PAIRS_PER_BLOCK = 768;
+  public static final int HISTORY_PAIRS_PER_BLOCK = 1792;
 
   public ClusterShape(int replicaCount, int gatewayCount, int accountCount, long openingBalance) {
     this(replicaCount, gatewayCount, accountCount, openingBalance, 0);

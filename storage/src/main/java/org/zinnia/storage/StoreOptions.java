@@ -1,20 +1,21 @@
-package org.zinnia.storage.disk;
+package org.zinnia.storage;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.storage.archive.ArchiveLocation;
+import org.zinnia.storage.disk.FaultInjector;
 
 /**
  * Settings of a {@link FileChainStore}. Each may change between two runs.
  *
- * @param archiveDirectory a second location of sealed segments, for this replica only
+ * @param archive a second location of sealed segments and their index
  * @param segmentBytes the length at which a segment is sealed
  * @param snapshotIntervalBytes the log growth after which an offered snapshot is saved
  * @param snapshotInterval the time after which an offered snapshot is saved
  * @param reserveBytes the length of the reserve file; 0 for none
  */
 public record StoreOptions(
-    @Nullable Path archiveDirectory,
+    @Nullable ArchiveLocation archive,
     int segmentBytes,
     long snapshotIntervalBytes,
     Duration snapshotInterval,
@@ -34,9 +35,9 @@ public record StoreOptions(
     }
   }
 
-  public StoreOptions withArchiveDirectory(@Nullable Path directory) {
+  public StoreOptions withArchive(@Nullable ArchiveLocation location) {
     return new StoreOptions(
-        directory,
+        location,
         segmentBytes,
         snapshotIntervalBytes,
         snapshotInterval,
@@ -46,36 +47,21 @@ public record StoreOptions(
 
   public StoreOptions withSegmentBytes(int byteCount) {
     return new StoreOptions(
-        archiveDirectory,
-        byteCount,
-        snapshotIntervalBytes,
-        snapshotInterval,
-        reserveBytes,
-        faultInjector);
+        archive, byteCount, snapshotIntervalBytes, snapshotInterval, reserveBytes, faultInjector);
   }
 
   public StoreOptions withSnapshotInterval(long byteCount, Duration duration) {
     return new StoreOptions(
-        archiveDirectory, segmentBytes, byteCount, duration, reserveBytes, faultInjector);
+        archive, segmentBytes, byteCount, duration, reserveBytes, faultInjector);
   }
 
   public StoreOptions withReserveBytes(long byteCount) {
     return new StoreOptions(
-        archiveDirectory,
-        segmentBytes,
-        snapshotIntervalBytes,
-        snapshotInterval,
-        byteCount,
-        faultInjector);
+        archive, segmentBytes, snapshotIntervalBytes, snapshotInterval, byteCount, faultInjector);
   }
 
   public StoreOptions withFaultInjector(FaultInjector injector) {
     return new StoreOptions(
-        archiveDirectory,
-        segmentBytes,
-        snapshotIntervalBytes,
-        snapshotInterval,
-        reserveBytes,
-        injector);
+        archive, segmentBytes, snapshotIntervalBytes, snapshotInterval, reserveBytes, injector);
   }
 }

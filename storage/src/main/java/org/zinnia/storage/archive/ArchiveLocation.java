@@ -1,0 +1,22 @@
+package org.zinnia.storage.archive;
+
+import java.nio.file.Path;
+
+/** Where a store moves its old files. */
+public sealed interface ArchiveLocation {
+  /** A directory of one replica. It is trusted like the data directory. */
+  record Directory(Path path) implements ArchiveLocation {
+    @Override
+    public String toString() {
+      return path.toString();
+    }
+  }
+
+  /** An object's name depends on its content, so several replicas can share one store. */
+  record Bucket(ObjectStore store) implements ArchiveLocation {
+    @Override
+    public String toString() {
+      return store.toString();
+    }
+  }
+}

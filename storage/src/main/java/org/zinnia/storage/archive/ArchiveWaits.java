@@ -1,0 +1,31 @@
+package org.zinnia.storage.archive;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * Decides for each thread whether it may wait for the object store. By default it may. For a thread
+ * that may not, an archived block is unavailable until a background read has cached it.
+ */
+public final class ArchiveWaits {
+  private static final ThreadLocal<BooleanSupplier> CONDITIONS =
+      ThreadLocal.withInitial(() -> () -> true);
+
+  private ArchiveWaits() {}
+
+  /** {@code mayWait} is evaluated on the calling thread, before each of its object reads. */
+  public static void setCondition(BooleanSupplier mayWait) {
+    CONDITIONS.set(mayWait);
+  }
+
+  public static void allowWaits() {
+    CONDITIONS.remove();
+  }
+
+  public static void forbidWaits() {
+    setCondition(() -> false);
+  }
+
+  static boolean mayWait() {
+    return CONDITIONS.get().getAsBoolean();
+  }
+}

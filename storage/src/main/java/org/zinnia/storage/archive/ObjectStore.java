@@ -1,0 +1,26 @@
+package org.zinnia.storage.archive;
+
+import java.io.IOException;
+
+/**
+ * Named, immutable objects. No answer is trusted, nothing is listed or deleted, and every call ends
+ * within a time that is proportional to its length. Any thread may call it.
+ */
+public interface ObjectStore {
+  /** The version of a store without versions, and the request for an object's newest version. */
+  String NEWEST_VERSION = "";
+
+  /** The store answered that it does not have the object, its version or the range. */
+  final class MissingObjectException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public MissingObjectException(String message) {
+      super(message);
+    }
+  }
+
+  void putObject(String name, byte[] content) throws IOException;
+
+  /** Fills {@code bytes} from {@code offset} of an object, and returns the version that it read. */
+  String readRange(String name, String version, long offset, byte[] bytes) throws IOException;
+}

@@ -1,0 +1,178 @@
+package org.zinnia.storage.archive;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+
+/**
+ * An {@link ObjectStore} over the S3 API. An error has the status and the error code, but no other
+ * text of the server, which may quote the request's credentials.
+ */
+public final class S3ObjectStore implements ObjectStore {
+  /** The timeout of a call, with its retries, is this plus the time of its bytes at 1 MB/s. */
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final int MINIMUM_BYTES_PER_MILLI = 1000;
+
+  /** No such key or version, a deletion as the requested version, and a range beyond the end. */
+  private static final Set<Integer> MISSING_STATUSES = Set.of(404, 405, 416);
+
+  private final S3Bucket bucket;
+
+  /** Created on first use, because that takes about half a second. */
+  private @Nullable S3Client client;
+
+  public S3ObjectStore(S3Bucket bucket) {
+    this.bucket = bucket;
+  }
+
+  /** A bucket with a default retention period refuses an upload without {@code Content-MD5}. */
+  @Override
+  public void putObject(String name, byte[] content) throws IOException {
+    AwsRequestOverrideConfiguration options = createCallOptions(content.length);
+    try {
+      getClient()
+          .putObject(
+              PutObjectRequest.builder()
+                  .bucket(bucket.name())
+                  .key(bucket.prefix() + name)
+                  .contentMD5(computeMd5(content))
+                  .overrideConfiguration(options)
+                  .build(),
+              RequestBody.fromContentProvider(
+                  () -> new ByteArrayInputStream(content),
+                  content.length,
+                  "application/octet-stream"));
+    } catch (RuntimeException exception) {
+      throw convertFailure("write", name, exception);
+    }
+  }
+
+  @Override
+  public String readRange(String name, String version, long offset, byte[] bytes)
+      throws IOException {
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(bucket.name())
+            .key(bucket.prefix() + name)
+            .versionId(version.equals(NEWEST_VERSION) ? null : version)
+            .range("bytes=" + offset + "-" + (offset + bytes.length - 1))
+            .overrideConfiguration(createCallOptions(bytes.length))
+            .build();
+    Optional<String> readVersion;
+    try {
+      readVersion =
+          getClient()
+              .getObject(
+                  request,
+                  (response, body) -> {
+                    if (body.readNBytes(bytes, 0, bytes.length) < bytes.length
+                        || body.read() >= 0) {
+                      // Closing would read the rest.
+                      body.abort();
+                      return Optional.empty();
+                    }
+                    return Optional.of(
+                        Objects.requireNonNullElse(response.versionId(), NEWEST_VERSION));
+                  });
+    } catch (RuntimeException exception) {
+      throw convertFailure("read", name, exception);
+    }
+    return readVersion.orElseThrow(
+        () ->
+            new MissingObjectException(
+                "%s%s did not return %d bytes from offset %d"
+                    .formatted(bucket, name, bytes.length, offset)));
+  }
+
+  @Override
+  public String toString() {
+    return bucket.toString();
+  }
+
+  /** Reads the file for each call, so that credentials can be replaced without a restart. */
+  public AwsCredentials readCredentials() throws IOException {
+    Properties values = new Properties();
+    try (Reader reader =
+        Files.newBufferedReader(bucket.credentialsFile(), StandardCharsets.ISO_8859_1)) {
+      values.load(reader);
+    } catch (IOException | IllegalArgumentException exception) {
+      throw new IOException(
+          "cannot read the credentials file %s: %s"
+              .formatted(bucket.credentialsFile(), exception.getClass().getSimpleName()));
+    }
+    String keyId = values.getProperty("aws_access_key_id", "").strip();
+    String secret = values.getProperty("aws_secret_access_key", "").strip();
+    String token = values.getProperty("aws_session_token", "").strip();
+    if (keyId.isEmpty() || secret.isEmpty()) {
+      throw new IOException(
+          bucket.credentialsFile() + " lacks aws_access_key_id or aws_secret_access_key");
+    }
+    return token.isEmpty()
+        ? AwsBasicCredentials.create(keyId, secret)
+        : AwsSessionCredentials.create(keyId, secret, token);
+  }
+
+  private synchronized S3Client getClient() {
+    if (client == null) {
+      client = S3Clients.createClient(bucket);
+    }
+    return client;
+  }
+
+  private AwsRequestOverrideConfiguration createCallOptions(int byteCount) throws IOException {
+    return AwsRequestOverrideConfiguration.builder()
+        .credentialsProvider(StaticCredentialsProvider.create(readCredentials()))
+        .apiCallTimeout(BASE_TIMEOUT.plusMillis(byteCount / MINIMUM_BYTES_PER_MILLI))
+        .build();
+  }
+
+  private IOException convertFailure(String action, String name, RuntimeException failure) {
+    String prefix = "cannot " + action + " " + bucket + name + ": ";
+    if (!(failure instanceof AwsServiceException refusal)) {
+      Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+      return new IOException(
+          prefix
+              + (failure instanceof ApiCallTimeoutException
+                  ? "no complete answer in time"
+                  : cause.getClass().getSimpleName()));
+    }
+    String code = refusal.awsErrorDetails() == null ? null : refusal.awsErrorDetails().errorCode();
+    boolean isErrorCode = code != null && code.matches("([A-Z][a-z]{1,15}){1,8}(Id|MD5)?");
+    String message =
+        prefix + "HTTP status " + refusal.statusCode() + (isErrorCode ? " " + code : "");
+    return MISSING_STATUSES.contains(refusal.statusCode())
+        ? new MissingObjectException(message)
+        : new IOException(message);
+  }
+
+  private static String computeMd5(byte[] content) {
+    try {
+      return Base64.getEncoder().encodeToString(MessageDigest.getInstance("MD5").digest(content));
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException("the Java runtime has no MD5", exception);
+    }
+  }
+}
