@@ -6,6 +6,7 @@ import static org.zinnia.cli.TestConsortium.GENESIS;
 
 import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -104,21 +105,27 @@ class CommandsAcrossForkTest {
     banks.generateKey("bank0/second.key");
     banks.runJson(0, "gateway add 0:2 --public-key @bank0/second.key" + ADMIN);
     String payment =
-        "transfer submit --from 0:0 --to 1:0 --amount 1000 --idempotency-key invoice-17"
+        "transfer submit --from 0:0 --to 1:0 --amount 500 --idempotency-key invoice-17"
             + CALLER
             + SAVED;
     String drain =
-        "transfer submit --from 0:0 --to 0:1 --amount 1 --gateway 0:2 --key @bank0/second.key"
+        "transfer submit --from 0:0 --to 0:1 --amount 300 --gateway 0:2 --key @bank0/second.key"
             + GENESIS
             + SAVED;
     var fork = new ForkedConsortium(banks, directory);
-    fork.runBranch(0, () -> banks.runJson(0, payment));
-    fork.runBranch(1, () -> List.of(drain, drain).forEach(command -> banks.runJson(0, command)));
+    Files.writeString(
+        directory.resolve("file.csv"),
+        "id,debit_index,credit_bic,credit_index,amount,currency\na,0,BANKDEF1,0,5.00,EUR\n");
+    String file = "transfer submit @file.csv" + CALLER + SAVED;
+    fork.runBranch(0, () -> List.of(payment, file).forEach(command -> banks.runJson(0, command)));
+    fork.runBranch(1, () -> List.of(drain, drain, drain).forEach(command -> banks.runJson(0, command)));
     fork.recoverFromFork();
 
     assertThat(banks.runJson(1, "transfer get 0" + CALLER).get("disposition").asString())
         .isEqualTo("REVERTED");
     assertThat(banks.runJson(1, payment).get("outcome").asString()).isEqualTo("REJECTED");
+    banks.runJson(1, file);
+    assertThat(directory.resolve("file.csv.results.csv")).content().contains("a,RJCT,REJECTED");
     assertThat(directory.resolve("genesis.json.epochs")).isNotEmptyFile();
   }
 

@@ -3,6 +3,8 @@ package org.zinnia.simulator.faultcases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.world.MemoryDisk;
@@ -32,8 +34,10 @@ class RestartSnapshotTest {
     script.assertNothingIsDisplaced();
   }
 
-  @Test
-  void leavesADisplacedBranchOnWhichItHasRestarted() {
+  /** A replica that takes part in the epoch change has executed the winner on a copy already. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesADisplacedBranchOnWhichItHasRestarted(boolean missesEpochChange) {
     ScriptedCluster script = TwinFork.createCluster();
     script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 20);
     TwinFork fork = TwinFork.startFork(script);
@@ -47,6 +51,11 @@ class RestartSnapshotTest {
     long[] lowestHeight = {Long.MAX_VALUE};
 
     fork.healFork();
+    if (missesEpochChange) {
+      script.getHost(TwinFork.DISPLACED).crashReplica();
+      script.runUntilWritable(BankSet.of(0, 1, 3), 1);
+      script.getHost(TwinFork.DISPLACED).startReplica();
+    }
     script.runUntil(
         () -> {
           lowestHeight[0] = Math.min(lowestHeight[0], script.getHeight(TwinFork.DISPLACED));
