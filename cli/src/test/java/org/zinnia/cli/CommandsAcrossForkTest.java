@@ -118,7 +118,8 @@ class CommandsAcrossForkTest {
         "id,debit_index,credit_bic,credit_index,amount,currency\na,0,BANKDEF1,0,5.00,EUR\n");
     String file = "transfer submit @file.csv" + CALLER + SAVED;
     fork.runBranch(0, () -> List.of(payment, file).forEach(command -> banks.runJson(0, command)));
-    fork.runBranch(1, () -> List.of(drain, drain, drain).forEach(command -> banks.runJson(0, command)));
+    fork.runBranch(
+        1, () -> List.of(drain, drain, drain).forEach(command -> banks.runJson(0, command)));
     fork.recoverFromFork();
 
     assertThat(banks.runJson(1, "transfer get 0" + CALLER).get("disposition").asString())

@@ -14,6 +14,7 @@ import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.simulator.world.FakeSignatures;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
@@ -149,6 +150,25 @@ class LocalFaultStatusTest {
     assertThat(script.getStatus(0).state()).isEqualTo(ReplicaState.NO_QUORUM);
     assertThat(script.getStatus(0).nextAction())
         .contains("Restore the replicas of banks " + BankSet.of(2));
+  }
+
+  @Test
+  void namesTheBanksThatAReplayAwaits() {
+    var script = new ScriptedCluster(7, BankSet.of(3, 4, 5, 6));
+    script.simulation.runUntilCommitted(2);
+    script.getHost(2).crashReplica();
+    TwinFork fork = TwinFork.startFork(script, BankSet.of(0), BankSet.of(1));
+    Entries.saveCancellations(script, 1, Ids.createGatewayId(1, 2), 1);
+    fork.healFork();
+    script.runUntilAll(BankSet.of(0, 1), status -> status.epoch() == 1);
+
+    script.simulation.runFor(20_000);
+
+    ReplicaStatus status = script.getStatus(0);
+    assertThat(status.recovery().phase()).isEqualTo(ReplicaStatus.Phase.REPLAYING);
+    assertThat(status.recovery().waitingFor()).isEqualTo(BankSet.of(2));
+    assertThat(status.state()).isEqualTo(ReplicaState.NO_QUORUM);
+    assertThat(status.nextAction()).contains("Restore the replicas of banks " + BankSet.of(2));
   }
 
   @Test

@@ -15,10 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.replica.ControlMessage;
 import org.zinnia.testbed.replica.ReplicaMain;
 import org.zinnia.testbed.scenario.Event;
@@ -30,6 +32,8 @@ import org.zinnia.testbed.wan.NetworkState;
  * One thread applies events; any thread may read the status.
  */
 public final class ReplicaGroup implements Closeable {
+  private static final long SIGNING_TIMEOUT_MICROS = 90_000_000;
+
   private final NavigableMap<Integer, ReplicaProcess> processes = new ConcurrentSkipListMap<>();
   private final ReplicaLauncher launcher;
   private final Map<Integer, AdversaryCommand> misbehaviors = new HashMap<>();
@@ -60,6 +64,10 @@ public final class ReplicaGroup implements Closeable {
     machines = machines.applyEvent(event);
     if (event instanceof Event.ProcessFault fault) {
       applyProcessFault(fault);
+      return;
+    }
+    if (event instanceof Event.AwaitSigning) {
+      awaitSigning();
       return;
     }
     if (event instanceof Event.ChangeSeats change) {
@@ -138,6 +146,22 @@ public final class ReplicaGroup implements Closeable {
       LockSupport.parkNanos(200_000_000);
     }
     ceremony.submitChange(waiverSeats);
+  }
+
+  private void awaitSigning() throws IOException {
+    BankSet current = findTargets(machines.shape().getAllBanks());
+    long deadlineMicros = WallClock.getMicros() + SIGNING_TIMEOUT_MICROS;
+    while (readStatuses(current).stream()
+            .filter(status -> status.state() == ReplicaState.ACTIVE && status.isSigning())
+            .count()
+        < current.size()) {
+      if (WallClock.getMicros() > deadlineMicros || Thread.currentThread().isInterrupted()) {
+        throw new IOException(
+            "not all of replicas %s sign after %d s"
+                .formatted(current, SIGNING_TIMEOUT_MICROS / 1_000_000));
+      }
+      LockSupport.parkNanos(200_000_000);
+    }
   }
 
   private void addProcess(int replica) {

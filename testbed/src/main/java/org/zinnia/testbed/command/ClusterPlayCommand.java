@@ -5,6 +5,7 @@ import java.util.List;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.cluster.HistoryExporter;
 import org.zinnia.testbed.cluster.ReplicaGroup;
@@ -13,6 +14,7 @@ import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.run.RunProgress;
+import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.EventPlayer;
 import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.scenario.ScenarioParser;
@@ -81,6 +83,9 @@ final class ClusterPlayCommand extends BaseCommand {
 
   private void playEvents(Scenario scenario, long startMicros, ReplicaGroup replicas)
       throws Exception {
+    InvalidDataException.require(
+        scenario.events().stream().noneMatch(timed -> timed.event() instanceof Event.AwaitSigning),
+        "await-signing needs 'zinnia-testbed run', because machines cannot share its delay");
     replicas.startReplicas();
     try (EventPlayer player =
         new EventPlayer(

@@ -122,7 +122,7 @@ public final class LoadGenerator implements Closeable {
   }
 
   /** Returns at once. */
-  public void startLoad(long startMicros) throws IOException {
+  public void startLoad(long startMicros, @Nullable EventPlayer leader) throws IOException {
     LoadProfile profile = scenario.load();
     String name = startMicros / 1000 + "-" + shard.index();
     GatewayRecord.Started started =
@@ -148,11 +148,14 @@ public final class LoadGenerator implements Closeable {
               .setReceiptTimeout(receiptTimeout)
               .open());
     }
+    EventPlayer.Handler handler = event -> applyEvent(event, recorder);
     session =
         new Session(
             name,
             recorder,
-            new EventPlayer(scenario, startMicros, event -> applyEvent(event, recorder)));
+            leader == null
+                ? new EventPlayer(scenario, startMicros, handler)
+                : new EventPlayer(leader, handler));
     tasks.add(startTask(() -> sendTransfers(startMicros, recorder)));
     tasks.add(startTask(() -> measureCpu(started)));
     long readIntervalMillis = scenario.scaleTimeout(READ_INTERVAL_MILLIS * shard.count());

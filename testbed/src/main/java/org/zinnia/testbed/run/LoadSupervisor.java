@@ -3,9 +3,11 @@ package org.zinnia.testbed.run;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.testbed.load.LoadGenerator;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.record.WallClock;
+import org.zinnia.testbed.scenario.EventPlayer;
 import org.zinnia.testbed.scenario.Scenario;
 
 /** Runs a load until it has drained, or until the scenario's drain time is over. */
@@ -16,6 +18,11 @@ public record LoadSupervisor(Scenario scenario, LoadGenerator load, RunObserver 
   public interface ClusterView {
     /** For a load that runs apart from the replicas. */
     ClusterView NONE = new ClusterView() {};
+
+    /** Returns the player of the replicas' events, if it runs in this process. */
+    default @Nullable EventPlayer getPlayer() {
+      return null;
+    }
 
     default List<StatusSample> readStatuses() throws IOException {
       return List.of();
@@ -37,7 +44,7 @@ public record LoadSupervisor(Scenario scenario, LoadGenerator load, RunObserver 
 
   public LoadGenerator.Summary runLoad(long startMicros, ClusterView cluster)
       throws IOException, InterruptedException, ExecutionException {
-    load.startLoad(startMicros);
+    load.startLoad(startMicros, cluster.getPlayer());
     long warmupEndMicros = startMicros + scenario.load().getWarmupMicros();
     long deadlineMicros = startMicros + scenario.getDeadlineOffsetMicros();
     long previousMicros = startMicros;

@@ -3,6 +3,7 @@ package org.zinnia.testbed.run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -46,7 +47,7 @@ public final class ScenarioRunner {
   private final Options options;
   private final RunObserver observer;
 
-  /** It includes the steps that {@link LostBranchOperator} has added so far. */
+  /** After the load it has the events as they were played, with the operator's steps. */
   private Scenario scenario;
 
   /**
@@ -140,8 +141,12 @@ public final class ScenarioRunner {
                 observer.onEvent(event);
                 replicas.applyEvent(event);
               })) {
-        new LoadSupervisor(scenario, load, observer)
-            .runLoad(startMicros, new LocalView(replicas, player, load, startMicros));
+        LocalView view = new LocalView(replicas, player, load, startMicros);
+        new LoadSupervisor(scenario, load, observer).runLoad(startMicros, view);
+        List<Scenario.TimedEvent> events = new ArrayList<>(player.listPlayedEvents());
+        events.addAll(scenario.events().subList(events.size(), scenario.events().size()));
+        events.addAll(view.operatorSteps);
+        scenario = scenario.withEvents(events);
       }
     }
   }
@@ -207,6 +212,7 @@ public final class ScenarioRunner {
     private final EventPlayer player;
     private final LoadGenerator load;
     private final long startMicros;
+    private final List<Scenario.TimedEvent> operatorSteps = new ArrayList<>();
     private long lastStepMicros;
 
     LocalView(ReplicaGroup replicas, EventPlayer player, LoadGenerator load, long startMicros) {
@@ -222,6 +228,11 @@ public final class ScenarioRunner {
     }
 
     @Override
+    public EventPlayer getPlayer() {
+      return player;
+    }
+
+    @Override
     public long playOperatorSteps() throws IOException, InterruptedException, ExecutionException {
       if (lastStepMicros == 0 && player.isFinished()) {
         for (Event event :
@@ -230,7 +241,7 @@ public final class ScenarioRunner {
           double atSeconds =
               (double) (WallClock.getMicros() - startMicros) / 1e6
                   - scenario.load().warmupSeconds();
-          scenario = scenario.appendEvents(List.of(new Scenario.TimedEvent(atSeconds, event)));
+          operatorSteps.add(new Scenario.TimedEvent(atSeconds, event));
           observer.onEvent(event);
           replicas.applyEvent(event);
           lastStepMicros = WallClock.getMicros();

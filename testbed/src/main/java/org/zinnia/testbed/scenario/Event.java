@@ -74,6 +74,9 @@ public sealed interface Event {
 
   record Reveal() implements Event {}
 
+  /** Lasts until the current machine of every bank signs. */
+  record AwaitSigning() implements Event {}
+
   /**
    * {@code leadingCount} limits how many of {@code replicas} misbehave as leaders in a row; 0 sets
    * no limit.
@@ -118,6 +121,7 @@ public sealed interface Event {
       case Fork fork -> formatName(fork.mode) + " fork by " + fork.malicious;
       case ChangeSeats change -> formatName(change.action) + " " + change.replicas;
       case Reveal _ -> "reveal";
+      case AwaitSigning _ -> "await-signing";
       case Misbehave misbehave ->
           "misbehave (" + formatName(misbehave.mode) + ") " + misbehave.replicas;
     };

@@ -29,6 +29,7 @@ record EventParser(ClusterShape shape) {
     BLOCK_UDP,
     FORK,
     REVEAL,
+    AWAIT_SIGNING,
     MISBEHAVE,
     READMIT,
     REPLACE
@@ -78,6 +79,10 @@ record EventParser(ClusterShape shape) {
         field.requireKeys("at_s", "action", "sides", "one_way");
         yield new Event.Partition(
             readSides(field), field.readOptional("one_way", false, JsonFields::readBoolean));
+      }
+      case AWAIT_SIGNING -> {
+        field.requireKeys("at_s", "action");
+        yield new Event.AwaitSigning();
       }
       case HEAL, REVEAL -> {
         field.requireKeys("at_s", "action");

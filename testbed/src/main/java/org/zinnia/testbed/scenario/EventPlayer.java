@@ -1,12 +1,21 @@
 package org.zinnia.testbed.scenario;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.zinnia.testbed.record.WallClock;
 
-/** Gives a scenario's events to a handler at their times, on its own thread. */
+/**
+ * Gives a scenario's events to a handler at their times, on its own thread. If an {@link
+ * Event.AwaitSigning} ends late, the events up to the next change of seats are as much later.
+ */
 public final class EventPlayer implements AutoCloseable {
+  /** Each completes when its event begins, with the time that it was due. */
+  private final List<CompletableFuture<Scenario.TimedEvent>> starts;
+
   private final FutureTask<Boolean> task;
 
   @FunctionalInterface
@@ -16,16 +25,22 @@ public final class EventPlayer implements AutoCloseable {
 
   /** {@code startMicros} is the start of the load. */
   public EventPlayer(Scenario scenario, long startMicros, Handler handler) {
+    starts =
+        scenario.events().stream().map(_ -> new CompletableFuture<Scenario.TimedEvent>()).toList();
+    task = startTask(() -> playEvents(scenario, startMicros, handler));
+  }
+
+  /** Gives {@code handler} each event when {@code leader} begins it. */
+  public EventPlayer(EventPlayer leader, Handler handler) {
+    starts = leader.starts;
     task =
-        new FutureTask<>(
+        startTask(
             () -> {
-              for (Scenario.TimedEvent timed : scenario.events()) {
-                WallClock.sleepUntil(startMicros + scenario.getOffsetMicros(timed));
-                handler.applyEvent(timed.event());
+              for (CompletableFuture<Scenario.TimedEvent> start : starts) {
+                handler.applyEvent(start.get().event());
               }
               return true;
             });
-    Thread.ofPlatform().name("event-player").daemon().start(task);
   }
 
   /** Returns whether every event has been played, and throws the failure of one. */
@@ -33,8 +48,41 @@ public final class EventPlayer implements AutoCloseable {
     return task.isDone() && task.get();
   }
 
+  /** Returns the events that have begun, with their times after any delay. */
+  public List<Scenario.TimedEvent> listPlayedEvents() {
+    return starts.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join).toList();
+  }
+
   @Override
   public void close() {
     task.cancel(true);
+  }
+
+  private boolean playEvents(Scenario scenario, long startMicros, Handler handler)
+      throws IOException, InterruptedException {
+    double delaySeconds = 0;
+    double dueSeconds = Double.NEGATIVE_INFINITY;
+    for (int index = 0; index < starts.size(); index++) {
+      Scenario.TimedEvent planned = scenario.events().get(index);
+      dueSeconds = Math.max(dueSeconds, planned.atSeconds() + delaySeconds);
+      var due = new Scenario.TimedEvent(dueSeconds, planned.event());
+      WallClock.sleepUntil(startMicros + scenario.getOffsetMicros(due));
+      starts.get(index).complete(due);
+      handler.applyEvent(due.event());
+      if (due.event() instanceof Event.AwaitSigning) {
+        delaySeconds =
+            (double) (WallClock.getMicros() - startMicros - scenario.getOffsetMicros(planned))
+                / 1e6;
+      } else if (due.event() instanceof Event.ChangeSeats) {
+        delaySeconds = 0;
+      }
+    }
+    return true;
+  }
+
+  private static FutureTask<Boolean> startTask(Callable<Boolean> callable) {
+    FutureTask<Boolean> started = new FutureTask<>(callable);
+    Thread.ofPlatform().name("event-player").daemon().start(started);
+    return started;
   }
 }

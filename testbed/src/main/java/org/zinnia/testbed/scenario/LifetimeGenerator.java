@@ -118,6 +118,7 @@ public final class LifetimeGenerator {
             .get(random.nextInt(forkCount++ == 0 ? 3 : 2));
     // A fork needs every replica, so an earlier step that has overrun must have ended.
     timeSeconds += RECOVERY_SECONDS / 2;
+    addEvent("await-signing");
     BankSet firstSide = selectBanks(honestBanks, honestBanks.size() / 2);
     ObjectNode fork = addEvent("fork").put("mode", mode);
     addBanks(fork.putArray("malicious"), culprits);

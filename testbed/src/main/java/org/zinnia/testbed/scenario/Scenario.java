@@ -80,16 +80,8 @@ public record Scenario(
     return replicas;
   }
 
-  /** {@code laterEvents} follow all events of this scenario. */
-  public Scenario appendEvents(List<TimedEvent> laterEvents) {
-    return new Scenario(
-        shape,
-        wan,
-        timingScale,
-        load,
-        drainSeconds,
-        isAudited,
-        Stream.concat(events.stream(), laterEvents.stream()).toList());
+  public Scenario withEvents(List<TimedEvent> otherEvents) {
+    return new Scenario(shape, wan, timingScale, load, drainSeconds, isAudited, otherEvents);
   }
 
   /** Returns the machines after the last event. */

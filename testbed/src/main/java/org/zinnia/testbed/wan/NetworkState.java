@@ -39,6 +39,7 @@ public record NetworkState(
       }
       case Event.ProcessFault _,
           Event.Reveal _,
+          Event.AwaitSigning _,
           Event.Misbehave _,
           Event.ChangeSeats _,
           Event.DelaySyncs _,

@@ -69,13 +69,7 @@ class PromiseCheckerTest {
   void findsADisplacedReceiptInAnEpochBeforeTheFaults() throws IOException {
     Scenario scenario = run.input().scenario();
     Scenario late =
-        new Scenario(
-            scenario.shape(),
-            scenario.wan(),
-            scenario.timingScale(),
-            scenario.load(),
-            scenario.drainSeconds(),
-            scenario.isAudited(),
+        scenario.withEvents(
             scenario.events().stream()
                 .map(timed -> new Scenario.TimedEvent(timed.atSeconds() + 1_000, timed.event()))
                 .toList());
