@@ -82,6 +82,10 @@ final class ProbeRound {
     return answers.stream().filter(filter).toList();
   }
 
+  int getProbeCount() {
+    return probesByRank.size();
+  }
+
   boolean isAwaitingAnswers() {
     return probesByRank.values().stream().anyMatch(probe -> probe.isAwaited);
   }

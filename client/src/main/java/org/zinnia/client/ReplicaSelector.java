@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -186,9 +187,11 @@ final class ReplicaSelector {
     Consumer<ProbeRound> selectBetter =
         probes ->
             probes.listAnswers(answer -> isCaughtUp(answer, receiptHeight)).stream()
-                .filter(this::hasCapacity)
+                .filter(
+                    answer ->
+                        hasCapacity(answer) || (isNear(answer.bank()) && !isNear(currentBank)))
                 .findFirst()
-                .ifPresent(answer -> handler.onReplicaFound(answer.bank()));
+                .ifPresent(this::connectReplica);
     startRound(better, selectBetter).probeBest(PARALLEL_PROBE_COUNT);
   }
 
@@ -247,7 +250,12 @@ final class ReplicaSelector {
               probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
           if (faster.size() >= FASTER_REPLICA_COUNT) {
             recordFault(currentBank, caller.getLoop().getNowMillis());
-            connectReplica(selectAnswer(faster));
+            connectReplica(selectAnswer(faster, this::isNear));
+          } else if (!faster.isEmpty()
+              && !probes.isAwaitingAnswers()
+              && probes.getProbeCount() < 2 * COMPARISON_PROBE_COUNT) {
+            // The cluster seems to commit, and the other near replicas may be faulty too.
+            probes.probeBest(COMPARISON_PROBE_COUNT);
           }
         };
     startRound(listOthers(currentBank, nowMillis), selectFaster).probeBest(COMPARISON_PROBE_COUNT);
@@ -366,18 +374,24 @@ final class ReplicaSelector {
       standbyDeadlineMillis = nowMillis + STANDBY_GRACE_MILLIS;
       nextSearchMillis = standbyDeadlineMillis;
     } else if (!isStandby || nowMillis >= standbyDeadlineMillis) {
-      ProbeRound.Answer selected = selectAnswer(usable);
+      // A backlog's receipts share their proofs, so a far link carries them. The client returns
+      // later.
+      ProbeRound.Answer selected = selectAnswer(usable, bank -> isStandby || isNear(bank));
       if (hasCapacity(selected) || !probes.isAwaitingAnswers()) {
         connectReplica(selected);
       }
     }
   }
 
-  /** Returns the best answer, unless that replica lacks capacity and a near one has some. */
-  private ProbeRound.Answer selectAnswer(List<ProbeRound.Answer> answers) {
+  /** Returns the best answer, unless that replica lacks capacity and an alternative has some. */
+  private ProbeRound.Answer selectAnswer(
+      List<ProbeRound.Answer> answers, IntPredicate isAlternative) {
     ProbeRound.Answer best = answers.getFirst();
     return answers.stream()
-        .filter(answer -> hasCapacity(answer) && (answer == best || isNear(answer.bank())))
+        .filter(
+            answer ->
+                hasCapacity(answer)
+                    && (answer.bank() == best.bank() || isAlternative.test(answer.bank())))
         .findFirst()
         .orElse(best);
   }

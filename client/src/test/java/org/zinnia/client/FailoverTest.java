@@ -81,6 +81,24 @@ class FailoverTest {
   }
 
   @Test
+  void drainsItsBacklogAtAFarReplicaIfItsOwnIsLateAndTheNearOneIsFull() {
+    delayMillis[2] = FAR_MILLIS;
+    delayMillis[3] = FAR_MILLIS;
+    var client = openClient();
+    IntStream.range(0, 4)
+        .forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_RECOVERING));
+    process.runFor(500);
+    var submission = client.submit(createTransfer(1));
+    cluster.replicas.get(1).isAtCapacity = true;
+
+    IntStream.range(1, 4).forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_ACTIVE));
+    process.awaitSaved(submission);
+    assertThat(cluster.replicas.get(1).entryCount).hasValue(0);
+
+    process.runUntil(() -> client.getStatus().bank() == 1);
+  }
+
+  @Test
   void staysOverCapacityIfTheOthersAreFullOrFar() {
     delayMillis[3] = FAR_MILLIS;
     var client = openClient();

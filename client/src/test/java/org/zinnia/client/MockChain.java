@@ -64,7 +64,7 @@ final class MockChain {
 
   static Genesis createGenesis(List<Integer> ports) {
     List<Member> members =
-        IntStream.range(0, SIZE)
+        IntStream.range(0, ports.size())
             .mapToObj(
                 bank ->
                     new Member(

@@ -20,7 +20,7 @@ import org.zinnia.io.TlsIdentity;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
-/** Four mock replicas of one chain, and the clients that a test opens against them. */
+/** Mock replicas of one chain, and the clients that a test opens against them. */
 final class MockCluster implements BeforeEachCallback, AfterEachCallback {
   final List<MockReplica> replicas = new ArrayList<>();
   final BlockingQueue<ReversalProof> reversals = new LinkedBlockingQueue<>();
@@ -32,6 +32,17 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
   private final List<GatewayClient> clients = new ArrayList<>();
   private final List<Server> replacedServers = new ArrayList<>();
 
+  private final int replicaCount;
+
+  MockCluster() {
+    this(MockChain.SIZE);
+  }
+
+  /** The chain's certificates are valid only for {@link MockChain#SIZE} replicas. */
+  MockCluster(int replicaCount) {
+    this.replicaCount = replicaCount;
+  }
+
   static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       Thread.sleep(10);
@@ -40,7 +51,7 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
 
   @Override
   public void beforeEach(ExtensionContext context) throws IOException {
-    for (int bank = 0; bank < MockChain.SIZE; bank++) {
+    for (int bank = 0; bank < replicaCount; bank++) {
       replicas.add(new MockReplica(bank));
     }
     resetChain();

@@ -81,6 +81,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private long finalHeight;
 
   private volatile boolean isAloneOnFallback;
+  private volatile long oldestWaitMillis;
   private ReplicaState announcedState;
   private int announcedEpoch;
   private boolean holdsEntries;
@@ -129,9 +130,13 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     return thread;
   }
 
-  /** Returns the recent time from an entry's arrival to its receipt, or 0. Any thread. */
+  /**
+   * Returns the recent time from an entry's arrival to its receipt, or 0 without receipts. An entry
+   * that has waited longer counts too: a replica that loses batches is not fast. Any thread.
+   */
   public int getLatencyMillis() {
-    return responder.getLatency().getLatencyMillis(getTimeMillis());
+    int receiptMillis = responder.getLatency().getLatencyMillis(getTimeMillis());
+    return receiptMillis == 0 ? 0 : Math.clamp(oldestWaitMillis, receiptMillis, Integer.MAX_VALUE);
   }
 
   /** Returns whether the replica serves its share of the gateways already. Any thread. */
@@ -289,7 +294,10 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   private void updateBacklog() {
-    if (backlog.recordLoad(pending.hasQueuedEntries(), getLatencyMillis(), getTimeMillis())) {
+    long nowMillis = getTimeMillis();
+    oldestWaitMillis = pending.pollOldestWaitMillis(nowMillis);
+    int receiptMillis = responder.getLatency().getLatencyMillis(nowMillis);
+    if (backlog.recordLoad(pending.hasQueuedEntries(), receiptMillis, nowMillis)) {
       lookup.resumeSweeps();
     }
   }

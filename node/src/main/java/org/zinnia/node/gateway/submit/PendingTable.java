@@ -56,6 +56,9 @@ final class PendingTable {
   /** Each gateway whose queue is not empty, once. */
   private final Queue<GatewayEntries> turns = new ArrayDeque<>();
 
+  /** In the order in which they were batched. It can still hold entries that have been answered. */
+  private final Queue<PendingEntry> batched = new ArrayDeque<>();
+
   private final int[] countsByStage = new int[Stage.values().length];
   private int entryLimit = MINIMUM_ENTRY_LIMIT;
   private int receiptCount;
@@ -142,6 +145,7 @@ final class PendingTable {
         entry.stage = Stage.BATCHED;
         entry.stageStartMillis = nowMillis;
         updateCounts(entry, 1);
+        batched.add(entry);
         batchBudget--;
         return entry;
       }
@@ -155,6 +159,7 @@ final class PendingTable {
     entries.bySequence.put(entry.sequence, entry);
     updateCounts(entry, 1);
     if (entry.stage == Stage.BATCHED) {
+      batched.add(entry);
       batchBudget--;
     } else if (entry.stage == Stage.QUEUED) {
       if (entries.queue.isEmpty()) {
@@ -172,6 +177,14 @@ final class PendingTable {
       updateCounts(entry, -1);
     }
     return isRemoved;
+  }
+
+  /** Returns for how long the oldest batched entry has been without an answer, or 0. */
+  long pollOldestWaitMillis(long nowMillis) {
+    while (!batched.isEmpty() && !isPending(batched.element())) {
+      batched.remove();
+    }
+    return batched.isEmpty() ? 0 : nowMillis - batched.element().stageStartMillis;
   }
 
   List<PendingEntry> listEntries(Predicate<PendingEntry> filter) {

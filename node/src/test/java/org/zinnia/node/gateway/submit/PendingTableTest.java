@@ -69,6 +69,17 @@ class PendingTableTest {
   }
 
   @Test
+  void reportsTheWaitOfAnEntryThatLaterOnesHaveOvertaken() {
+    List<PendingEntry> entries = fillTable();
+    entries.subList(1, entries.size()).forEach(table::removeEntry);
+    assertThat(table.pollOldestWaitMillis(1_500)).isEqualTo(1_500);
+
+    table.removeEntry(entries.getFirst());
+
+    assertThat(table.pollOldestWaitMillis(1_600)).isZero();
+  }
+
+  @Test
   void neverLetsAGatewayOvertakeItsOwnQueue() {
     table.startInterval(0, true);
     List<PendingEntry> entries = fillTable();
