@@ -165,9 +165,7 @@ final class AdminTraffic {
 
   private Entry signTransfer(int gatewayId) {
     Long notAfterMillis =
-        random.nextBoolean()
-            ? cluster.getScheduler().getTimeMillis() + random.nextInt(2_000)
-            : null;
+        random.nextBoolean() ? cluster.getWallClockMillis() + random.nextInt(1_000) : null;
     return signEntry(
         gatewayId,
         new Operation.Transfer(

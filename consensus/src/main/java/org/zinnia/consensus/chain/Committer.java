@@ -423,8 +423,8 @@ public final class Committer {
   }
 
   /**
-   * The ledger cannot be undone below a restart snapshot, so the blocks from the checkpoint up to
-   * {@code forkHeight} are executed again.
+   * The ledger cannot be undone below a restart snapshot or its bounded undo log, so the blocks
+   * from the checkpoint up to {@code forkHeight} are executed again.
    */
   private void returnToCheckpoint(long forkHeight) {
     CertifiedSnapshot checkpoint = listener.getCheckpoint();
@@ -455,10 +455,6 @@ public final class Committer {
     }
     long oldHeight = executor.getCommittedId().height();
     CertifiedSnapshot checkpoint = listener.getCheckpoint();
-    if (height < executor.getLedger().getUndoLimit()) {
-      restartFromCheckpoint(checkpoint, height);
-      return false;
-    }
     BlockId targetId = store.getCommittedId(height);
     BlockHeader targetHeader = targetId == null ? null : store.getHeader(targetId);
     if (checkpoint != null && targetHeader != null) {
@@ -483,23 +479,6 @@ public final class Committer {
       cutChain(newHeight);
     }
     return newHeight == height;
-  }
-
-  /** For a rollback to {@code height} that the ledger's bounded undo log no longer reaches. */
-  private void restartFromCheckpoint(@Nullable CertifiedSnapshot checkpoint, long height) {
-    BlockId id = checkpoint == null ? null : checkpoint.checkpoint().getBlockId();
-    BlockHeader header =
-        id != null && id.height() <= height && Branch.isCommitted(store, id)
-            ? store.getHeader(id)
-            : null;
-    if (checkpoint == null || header == null) {
-      resetToGenesis();
-      listener.onRolledBack(0);
-      return;
-    }
-    executor.undoAbove(executor.getCommittedId().height());
-    executor.loadSnapshot(checkpoint.snapshot(), header);
-    cutChain(header.height());
   }
 
   /**

@@ -129,8 +129,7 @@ public final class Executor {
 
   /** Returns the lowest height to which the ledger can be undone. */
   long getUndoLimit() {
-    return Math.max(
-        snapshotHeight, context.getHistory().getStartHeader(ledger.getEpoch()).height());
+    return Math.max(snapshotHeight, ledger.getUndoLimit());
   }
 
   /** Returns whether {@code id} is the committed tip or a speculative block. */

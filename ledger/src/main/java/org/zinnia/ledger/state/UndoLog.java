@@ -10,10 +10,10 @@ import java.util.List;
  */
 public final class UndoLog {
   /** Beyond this many actions, those of the oldest blocks are discarded. */
-  static final int RETAINED_ACTION_COUNT = 262_144;
+  public static final int RETAINED_ACTION_COUNT = 262_144;
 
   /** The newest blocks with actions that always stay. It exceeds the uncommitted ones. */
-  static final int RETAINED_BLOCK_COUNT = 320;
+  public static final int RETAINED_BLOCK_COUNT = 320;
 
   private record Action(int position, Runnable restoration) {}
 

@@ -43,7 +43,7 @@ final class ClientProcess implements ClientLoop, ClientTransport {
     this.network = network;
     this.sideIndex = sideIndex;
     scheduler = network.getCluster().getScheduler();
-    InstantSource clock = () -> Instant.ofEpochMilli(scheduler.getTimeMillis());
+    InstantSource clock = () -> Instant.ofEpochMilli(network.getCluster().getWallClockMillis());
     runtime =
         new ClientRuntime(
             network.getCluster().getGenesisHistory(),

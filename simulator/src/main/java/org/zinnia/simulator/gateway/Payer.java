@@ -188,7 +188,9 @@ public final class Payer implements AutoCloseable {
                     random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
                 1 + random.nextInt(MAXIMUM_AMOUNT),
                 new UUID(-1, orders.size()),
-                random.nextInt(4) == 0 ? process.getNowMillis() + random.nextInt(6_000) : null),
+                random.nextInt(4) == 0
+                    ? cluster.getWallClockMillis() + random.nextInt(3_000)
+                    : null),
             gatewayId);
     orders.add(order);
     submitOrder(order);

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
@@ -31,6 +33,7 @@ public final class Cluster {
   private static final int GATEWAY_TICK_MILLIS = 300;
 
   private final ClusterOptions options;
+  private long wallClockOffsetMillis;
   private final Scheduler scheduler = new Scheduler();
   private final RandomGenerator random;
   private final Trace trace;
@@ -147,6 +150,24 @@ public final class Cluster {
             gateways.stream().flatMap(gateway -> gateway.getReceipts().stream()),
             hiddenReceipts.stream())
         .toList();
+  }
+
+  /**
+   * Returns the time of a correct clock outside the replicas, whose own clocks differ widely. It
+   * keeps pace with the latest block time of any honest replica, and never falls.
+   */
+  public long getWallClockMillis() {
+    long nowMillis = scheduler.getTimeMillis();
+    for (Host host : getHonestHosts()) {
+      BlockId tip = host.getDisk().getCommittedTip();
+      BlockHeader header =
+          tip == null || !host.getDisk().isIntact(tip) ? null : host.getDisk().getHeader(tip);
+      if (header != null) {
+        wallClockOffsetMillis =
+            Math.max(wallClockOffsetMillis, header.timestampMillis() - nowMillis);
+      }
+    }
+    return nowMillis + wallClockOffsetMillis;
   }
 
   public List<Receipt> getHiddenReceipts() {
