@@ -150,8 +150,10 @@ add_node_options() {
   java_options+=(--add-modules=jdk.incubator.vector -XX:MaxRAMPercentage=50 -XX:+UseCompressedOops
     -XX:MetaspaceSize=128m -XX:MaxInlineLevel=6 -XX:InlineSmallCode=700 -XX:FreqInlineSize=100)
   # A recovery allocates several gigabytes at once, and the first use of a page is slow on a virtual
-  # machine. So the heap starts large and never shrinks. journal/recovery-overlap.md has the gain.
-  java_options+=(-XX:InitialRAMPercentage=12.5 -XX:MaxHeapFreeRatio=100)
+  # machine. So the heap starts large, never shrinks, and grows only if it is short of space.
+  # journal/recovery-cpu.md has the gain.
+  java_options+=(-XX:InitialRAMPercentage=12.5 -XX:MaxHeapFreeRatio=100 -XX:MinHeapFreeRatio=10
+    -XX:GCTimeRatio=3)
   [[ $OSTYPE != linux* ]] || java_options+=(-XX:+UseTransparentHugePages)
 }
 

@@ -53,6 +53,7 @@ final class RecoveryTimeline {
     reportStep(Kind.FROZEN, true);
     reportStep(Kind.REPORT_SIGNED, change.getOwnReport() != null);
     reportStep(Kind.REPORTS_SUFFICIENT, change.getPhase() == ReplicaStatus.Phase.DECIDING);
+    reportStep(Kind.FIRST_BLOCK_FETCHED, parts.fetcher.getFetchedBytes() > startFetchedBytes);
     reportStep(Kind.BRANCHES_STORED, change.hasHeldBranches());
     reportStep(Kind.DECISION_PREPARED, change.getConsensus().getHighestPrepare() != null);
   }

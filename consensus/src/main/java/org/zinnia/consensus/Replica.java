@@ -324,7 +324,9 @@ public final class Replica {
     if (change == null) {
       return epochs.getMain().runTasks();
     }
-    change.prefetchBranch(epochs.getConflict());
+    CertifiedSnapshot checkpoint = parts.checkpointer.getCheckpoint();
+    change.prefetchBranch(
+        epochs.getConflict(), checkpoint == null ? 0 : checkpoint.snapshot().getHeight());
     EpochRecord record = change.runTasks();
     if (record == null) {
       return Long.MAX_VALUE;

@@ -20,6 +20,8 @@ final class SyncRouter {
     switch (message) {
       case SyncMessage.HeaderRequest request -> parts.syncServer.onHeaderRequest(peer, request);
       case SyncMessage.HeaderResponse response -> parts.fetcher.onHeaderResponse(peer, response);
+      case SyncMessage.RangeRequest request -> parts.syncServer.onRangeRequest(peer, request);
+      case SyncMessage.RangeResponse response -> parts.fetcher.onRangeResponse(peer, response);
       case SyncMessage.BlockRequest request -> routeBlockRequest(peer, request);
       case SyncMessage.BlockResponse response -> {
         EpochChange change = epochs.getChange();

@@ -207,6 +207,11 @@ public final class Executor {
     return derivedBlocks.getFirst().isHashed() ? derivedBlocks.getFirst() : null;
   }
 
+  /** Returns null unless the ledger has executed the replay block above the head at that height. */
+  @Nullable DerivedBlock findDerivedBlock(long height) {
+    return derivedBlocks.stream().skip(height - getHeadId().height() - 1).findFirst().orElse(null);
+  }
+
   /** Returns the height up to which the ledger has executed. */
   long getDerivedHeight() {
     return getHeadId().height() + derivedBlocks.size();

@@ -19,7 +19,6 @@ import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.BranchDownload;
 import org.zinnia.protocol.block.Block;
-import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -29,8 +28,6 @@ import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -45,12 +42,6 @@ public final class MainChain implements InstanceChain {
   /** Beyond this many uncommitted blocks a leader adds only an empty one to start its view. */
   private static final int UNCOMMITTED_BLOCK_LIMIT = 4 * BlockSlot.PIPELINE_WINDOW;
 
-  /**
-   * A replay block has no {@code results}, which would double its memory, and is {@code encoded}.
-   */
-  private record BuiltBlock(
-      FullBlock block, @Nullable MerkleTree results, @Nullable CompactBlock encoded) {}
-
   private final ReplicaContext context;
   private final Executor executor;
   private final Committer committer;
@@ -62,8 +53,7 @@ public final class MainChain implements InstanceChain {
   private final SignatureRefresher refresher;
   private final BatchSelector selector;
   private final CheckpointFilter checkpointFilter;
-  private final ReplayWait replayWait;
-  private long replayEndMillis = Long.MIN_VALUE;
+  private final ReplayChain replay;
 
   /** The branch of the last prepare certificate whose blocks were fetched. */
   private @Nullable Branch preparedBranch;
@@ -94,7 +84,8 @@ public final class MainChain implements InstanceChain {
         new SignatureRefresher(
             context.getEnvironment(), executor.getLedger().getGatewayKeys(), pool);
     selector = new BatchSelector(context, pool, refresher);
-    replayWait = new ReplayWait(context);
+    replay = new ReplayChain(context, executor, committer);
+    fetcher.setDeriver(replay::deriveCertifiedBlock);
     lastCheckpointMillis = context.getTimeMillis();
   }
 
@@ -119,10 +110,9 @@ public final class MainChain implements InstanceChain {
   @Override
   public long pollWaitStartMillis() {
     if (!executor.isReplaying()) {
-      return Math.max(pool.getWaitStartMillis(), replayEndMillis);
+      return Math.max(pool.getWaitStartMillis(), replay.getEndMillis());
     }
-    replayEndMillis = context.getTimeMillis();
-    return replayWait.pollWaitStartMillis(getCommittedHeight(), getDerivedHeight());
+    return replay.pollWaitStartMillis(getDerivedHeight());
   }
 
   @Override
@@ -149,8 +139,11 @@ public final class MainChain implements InstanceChain {
 
   @Override
   public void prefetchProposal(Block block, int leader) {
-    if (block.header().hasFlag(BlockHeader.REPLAY)
-        || BatchWeight.of(block.getEntryPayload()) > BatchWeight.BLOCK_LIMIT
+    if (block.header().hasFlag(BlockHeader.REPLAY)) {
+      replay.addProposal(block);
+      return;
+    }
+    if (BatchWeight.of(block.getEntryPayload()) > BatchWeight.BLOCK_LIMIT
         || block.header().height() <= getCommittedHeight()) {
       return;
     }
@@ -218,12 +211,12 @@ public final class MainChain implements InstanceChain {
       return null;
     }
     if (executor.isReplayingAtHead()) {
-      BuiltBlock built = buildReplayBlock(slot);
+      BuiltBlock built = replay.buildBlock(slot, this);
       if (built == null) {
         return null;
       }
-      storeBlock(built.block.getHeader().computeId(), built);
-      return built.block.block().omitPayload();
+      storeBlock(built.block().getHeader().computeId(), built);
+      return built.block().block().omitPayload();
     }
     List<Batch> batches = isOverLimit ? List.of() : selectBatches(slot);
     if (batches.isEmpty() && !isDue) {
@@ -233,9 +226,9 @@ public final class MainChain implements InstanceChain {
         context.getTimeMillis() - lastCheckpointMillis
             >= context.getConfig().checkpointIntervalMillis();
     BuiltBlock built = executeBlock(slot, batches, isCheckpointDue);
-    storeBlock(built.block.getHeader().computeId(), built);
+    storeBlock(built.block().getHeader().computeId(), built);
 
-    return built.block.block();
+    return built.block().block();
   }
 
   @Override
@@ -330,13 +323,15 @@ public final class MainChain implements InstanceChain {
       return Validity.VERIFYING;
     }
     BuiltBlock built =
-        isReplay ? buildReplayBlock(slot) : executeBlock(slot, batches, header.isCheckpoint());
+        isReplay
+            ? replay.buildBlock(slot, this)
+            : executeBlock(slot, batches, header.isCheckpoint());
     if (built == null) {
       return Validity.VERIFYING;
     }
-    if (!built.block.getHeader().equals(header)) {
+    if (!built.block().getHeader().equals(header)) {
       if (!isReplay) {
-        executor.getLedger().undo(batches, built.block.getOutcomes());
+        executor.getLedger().undo(batches, built.block().getOutcomes());
       }
       throw new InvalidDataException(
           "the header at height " + id.height() + " differs from the recomputed one");
@@ -400,7 +395,7 @@ public final class MainChain implements InstanceChain {
     boolean isCheckpoint =
         isCheckpointRequested
             || parent.height() + 1 - parent.checkpointHeight() >= CHECKPOINT_DISTANCE;
-    int flags = computeFlags(batches, outcomes);
+    int flags = BuiltBlock.computeFlags(batches, outcomes);
     EntryPayload payload =
         new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
     BlockSlot.Content content =
@@ -412,48 +407,17 @@ public final class MainChain implements InstanceChain {
         null);
   }
 
-  /** Returns null while the block is being hashed. */
-  private @Nullable BuiltBlock buildReplayBlock(BlockSlot slot) {
-    DerivedBlock derived = executor.pollNextReplayBlock();
-    if (derived == null) {
-      return null;
-    }
-    DerivedBlock.Summary summary = derived.getSummary();
-    int flags =
-        BlockHeader.REPLAY | computeFlags(derived.getBatches(), summary.payload().outcomes());
-    BlockSlot.Content content =
-        new BlockSlot.Content(
-            summary.payload(), summary.resultsRoot(), summary.resultCount(), false, flags);
-    Block block =
-        slot.createBlock(executor.getHeadHeader(), executor.getHeadHistory(), this, content);
-    return new BuiltBlock(
-        new FullBlock(block, derived.getBatches()), null, summary.encoder().apply(block));
-  }
-
-  private static int computeFlags(List<Batch> batches, byte[] outcomes) {
-    int position = 0;
-    for (Batch batch : batches) {
-      for (int index = 0; index < batch.getEntryCount(); index++, position++) {
-        if (batch.getOperationKind(index) == Operation.ROTATE_ADMIN_KEY
-            && outcomes[position] == Outcome.APPLIED.getCode()) {
-          return BlockHeader.ROTATES_ADMIN_KEY;
-        }
-      }
-    }
-    return 0;
-  }
-
   private void storeBlock(BlockId id, BuiltBlock built) {
-    BlockHeader header = built.block.getHeader();
-    if (built.encoded == null) {
-      context.getStore().putBlock(id, built.block);
+    BlockHeader header = built.block().getHeader();
+    if (built.encoded() == null) {
+      context.getStore().putBlock(id, built.block());
     } else {
-      context.getStore().putBlock(id, built.block, built.encoded);
+      context.getStore().putBlock(id, built.block(), built.encoded());
     }
     executor.pushBlock(
         id,
-        built.block,
-        built.results,
+        built.block(),
+        built.results(),
         checkpointFilter.admitBlock(header, context.getTimeMillis()));
     if (header.isCheckpoint()) {
       lastCheckpointMillis = context.getTimeMillis();

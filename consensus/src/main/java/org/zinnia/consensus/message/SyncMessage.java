@@ -1,6 +1,7 @@
 package org.zinnia.consensus.message;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -34,7 +35,9 @@ public sealed interface SyncMessage extends Message {
         new MessageType(22, AncestorRequest.class, AncestorRequest::read),
         new MessageType(23, AncestorResponse.class, AncestorResponse::read),
         new MessageType(80, ContentRequest.class, ContentRequest::read),
-        new MessageType(81, ContentResponse.class, ContentResponse::read));
+        new MessageType(81, ContentResponse.class, ContentResponse::read),
+        new MessageType(82, RangeRequest.class, RangeRequest::read),
+        new MessageType(83, RangeResponse.class, RangeResponse::read));
   }
 
   /** Asks for the header of {@code tip} and those of its ancestors, {@code count} in all. */
@@ -61,6 +64,52 @@ public sealed interface SyncMessage extends Message {
     @Override
     public boolean isBulk() {
       return true;
+    }
+  }
+
+  /** Asks for {@code count} headers of the branch of {@code tip}, from {@code height} down. */
+  record RangeRequest(BlockId tip, long height, int count) implements SyncMessage {
+    static RangeRequest read(ByteReader reader) {
+      return new RangeRequest(
+          BlockId.read(reader),
+          reader.readCounter("height"),
+          reader.readInt("count", MAXIMUM_HEADER_COUNT));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(tip).writeLong(height).writeInt(count);
+    }
+  }
+
+  /**
+   * @param tip null if the sender lacks the range
+   * @param path shows the first header in the history of {@code tip}; empty if they are the same
+   */
+  record RangeResponse(
+      long height, @Nullable BlockHeader tip, List<Digest> path, List<BlockHeader> headers)
+      implements SyncMessage {
+    static RangeResponse read(ByteReader reader) {
+      return new RangeResponse(
+          reader.readCounter("height"),
+          reader.readOptional(BlockHeader::read),
+          reader.readList("path", Merkle.MAXIMUM_PATH_LENGTH, Digest::read),
+          reader.readList("headers", MAXIMUM_HEADER_COUNT, BlockHeader::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(height).writeOptional(tip).writeList(path).writeList(headers);
+    }
+
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+
+    @Override
+    public Priority getPriority() {
+      return Priority.REQUIRED;
     }
   }
 

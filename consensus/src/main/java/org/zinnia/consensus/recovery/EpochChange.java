@@ -175,11 +175,16 @@ public final class EpochChange {
     return blocks.onBlockResponse(response);
   }
 
-  /** Starts on the branch that caused the freeze, before the reports cite it. */
-  public void prefetchBranch(@Nullable Certificate conflict) {
+  /**
+   * Starts on the branch that caused the freeze, before the reports cite it. It is expected to
+   * contain the certified checkpoint at {@code checkpointHeight}.
+   */
+  public void prefetchBranch(@Nullable Certificate conflict, long checkpointHeight) {
     if (conflict != null
         && committer.isReconciled()
         && getPhase() == ReplicaStatus.Phase.REPORTING) {
+      long startHeight = context.getHistory().getStartHeader(context.getEpoch()).height();
+      fetcher.requestHeaderRanges(conflict, Math.max(startHeight, checkpointHeight));
       fetcher.getDownload(conflict).pollBlocks();
     }
   }

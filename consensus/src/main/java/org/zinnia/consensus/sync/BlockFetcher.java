@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainStore;
@@ -53,9 +54,10 @@ public final class BlockFetcher implements BlockSource {
   private final Map<DownloadKey, BranchDownload> downloads = new LinkedHashMap<>();
   private final HeldProposals proposals = new HeldProposals();
   final LateFetchBudget lateBudget = new LateFetchBudget();
+  private @Nullable HeaderRanges ranges;
+  private Predicate<BlockId> deriver = _ -> false;
   private long fetchedBytes;
   private long changeCount;
-  private long frozenFetchedBytes;
   private boolean isFrozen;
   private boolean isRecovering;
 
@@ -127,10 +129,25 @@ public final class BlockFetcher implements BlockSource {
     proposals.addProposal(id, block, batches);
   }
 
+  /** {@code newDeriver} returns whether it stores a certified block, so that none is requested. */
+  public void setDeriver(Predicate<BlockId> newDeriver) {
+    deriver = newDeriver;
+  }
+
+  /**
+   * Starts on the headers below a commit certificate of this epoch, once in each epoch change.
+   *
+   * @param sharedHeight the highest height at which that branch is expected to be committed here
+   */
+  public void requestHeaderRanges(Certificate tip, long sharedHeight) {
+    if (ranges == null && isFrozen) {
+      ranges = new HeaderRanges(context, selector, tip, sharedHeight);
+    }
+  }
+
   /** The main chain of this epoch validates no further block, so content is enough for it too. */
   public void beginEpochChange() {
     isFrozen = true;
-    frozenFetchedBytes = fetchedBytes;
   }
 
   /** Call this with true from a freeze until the replay is committed. */
@@ -144,6 +161,7 @@ public final class BlockFetcher implements BlockSource {
 
   public void beginEpoch() {
     isFrozen = false;
+    ranges = null;
     proposals.clearProposals();
     lateBudget.renewBudget();
   }
@@ -163,6 +181,9 @@ public final class BlockFetcher implements BlockSource {
     ancestors.runTimers();
     headerRequests.expireRequests(_ -> {});
     transfers.runTimers();
+    if (ranges != null) {
+      ranges.sendRequests();
+    }
     downloads.values().removeIf(BranchDownload::isIdle);
     changeCount++;
   }
@@ -225,6 +246,27 @@ public final class BlockFetcher implements BlockSource {
     }
   }
 
+  public void onRangeResponse(Peer peer, SyncMessage.RangeResponse response) {
+    HeaderRanges current = ranges;
+    if (current == null) {
+      return;
+    }
+    changeCount++;
+    BlockId id = current.verifyResponse(peer, response);
+    for (int index = 0; id != null && index < response.headers().size(); index++) {
+      BlockHeader header = response.headers().get(index);
+      if (Branch.isCommitted(store, id)) {
+        current.recordSharedHeight(id.height());
+        break;
+      }
+      if (header.epoch() == current.getEpoch() && !store.hasBlock(id)) {
+        headers.put(id, header);
+      }
+      id = header.getParentId();
+    }
+    current.sendRequests();
+  }
+
   public void onAncestorResponse(Peer peer, SyncMessage.AncestorResponse response) {
     changeCount++;
     ancestors.onResponse(peer, response);
@@ -275,9 +317,8 @@ public final class BlockFetcher implements BlockSource {
     return context.getEpoch() + (isFrozen ? 1 : 0);
   }
 
-  /** The branch that causes a freeze is long, and the tips of later reports are close to it. */
-  boolean isFirstOfEpochChange() {
-    return isFrozen && fetchedBytes == frozenFetchedBytes && headerRequests.getSize() == 0;
+  boolean isHeaderAwaited(long height) {
+    return ranges != null && ranges.isAwaited(height);
   }
 
   boolean hasFetchedHeader(BlockId id) {
@@ -323,14 +364,18 @@ public final class BlockFetcher implements BlockSource {
     fetchedBytes += byteCount;
   }
 
+  /** Returns whether the block needs no request. */
   boolean tryStoreProposal(BlockId id) {
+    boolean isDerived = !isFrozen && deriver.test(id);
     FullBlock block = proposals.assembleBlock(id);
     if (block != null) {
       store.putBlock(id, block);
+    }
+    if (block != null || (isDerived && store.hasBlock(id))) {
       headers.remove(id);
       changeCount++;
     }
-    return block != null;
+    return block != null || isDerived;
   }
 
   private BranchDownload getDownload(BlockId tip, int maximumEpoch, BankSet holders) {

@@ -51,6 +51,9 @@ final class BlockTransfers {
   private record Delivery(
       Block block, Supplier<FullBlock> decoder, @Nullable CompactBlock encoded) {}
 
+  /** The blocks of one request, which end before {@code endIndex} of the caller's list. */
+  private record Group(List<BlockId> ids, int endIndex, int weight) {}
+
   private record Verdict(List<FullBlock> blocks, @Nullable InvalidDataException defect) {}
 
   private final ReplicaContext context;
@@ -80,45 +83,86 @@ final class BlockTransfers {
 
   void runTimers() {
     requests.expireRequests(ids -> ids.forEach(requestedForms::remove));
-    if (fetcher.isRecovering()) {
-      requests.repeatSlowRequests(ids -> !ids.stream().allMatch(store::hasBlock));
-    }
+    repeatSlowRequests();
   }
 
   /** Returns how many of {@code ids} are stored or requested. */
   int requestBlocks(List<BlockId> ids, BankSet holders, Form form) {
     int index = 0;
-    int entryLimit = store.getLowestHeight() > 0 ? ENTRIES_PER_REQUEST / 2 : ENTRIES_PER_REQUEST;
     while (index < ids.size()
         && requests.getSize() + unverifiedResponseCount < MAXIMUM_REQUEST_COUNT
         && requests.hasAvailablePeer(holders)) {
-      List<BlockId> group = new ArrayList<>();
-      int end = index;
-      int entryCount = 0;
-      for (;
-          end < ids.size() && entryCount < entryLimit && group.size() < Message.MAXIMUM_BLOCK_COUNT;
-          end++) {
-        BlockId id = ids.get(end);
-        if (!isRequested(id)
-            && !(form == Form.WHOLE ? store.hasWholeBlock(id) : store.hasBlock(id))
-            && !fetcher.tryStoreProposal(id)) {
-          BlockHeader header = fetcher.getHeader(id);
-          entryCount += header == null ? 0 : header.resultCount();
-          group.add(id);
-        }
-      }
-      int weight = Math.max(1, (entryCount + ENTRIES_PER_REQUEST / 2) / ENTRIES_PER_REQUEST);
-      Message request =
-          form == Form.CONTENT
-              ? new SyncMessage.ContentRequest(group, fetcher.getWholeEpoch())
-              : new SyncMessage.BlockRequest(Instance.MAIN, group);
-      if (!group.isEmpty() && !requests.send(group.getFirst(), group, weight, holders, request)) {
+      Group group = collectGroup(ids, index, form);
+      if (group.ids.isEmpty()) {
+        index = group.endIndex;
+      } else if (!(form == Form.CONTENT
+          ? requestContent(ids, group, holders)
+          : requestWholeGroup(group, holders, form))) {
         break;
+      } else if (isRequested(group.ids.getFirst())) {
+        index = group.endIndex;
       }
-      group.forEach(id -> requestedForms.put(id, form));
-      index = end;
     }
     return index;
+  }
+
+  /** Collects the next request's blocks among those from {@code startIndex} that need one. */
+  private Group collectGroup(List<BlockId> ids, int startIndex, Form form) {
+    int entryLimit = store.getLowestHeight() > 0 ? ENTRIES_PER_REQUEST / 2 : ENTRIES_PER_REQUEST;
+    List<BlockId> group = new ArrayList<>();
+    int index = startIndex;
+    int entryCount = 0;
+    for (;
+        index < ids.size() && entryCount < entryLimit && group.size() < Message.MAXIMUM_BLOCK_COUNT;
+        index++) {
+      BlockId id = ids.get(index);
+      if (!isRequested(id)
+          && !(form == Form.WHOLE ? store.hasWholeBlock(id) : store.hasBlock(id))
+          && !fetcher.tryStoreProposal(id)) {
+        BlockHeader header = fetcher.getHeader(id);
+        entryCount += header == null ? 0 : header.resultCount();
+        group.add(id);
+      }
+    }
+    int weight = Math.max(1, (entryCount + ENTRIES_PER_REQUEST / 2) / ENTRIES_PER_REQUEST);
+    return new Group(group, index, weight);
+  }
+
+  private boolean requestWholeGroup(Group group, BankSet holders, Form form) {
+    Message request = new SyncMessage.BlockRequest(Instance.MAIN, group.ids);
+    boolean isSent = requests.send(group.ids.getFirst(), group.ids, group.weight, holders, request);
+    return recordRequest(isSent, group, form);
+  }
+
+  /** Requests {@code first}, or a later group if the free holder is slower than the others. */
+  private boolean requestContent(List<BlockId> ids, Group first, BankSet holders) {
+    RequestTable.Assignment assignment = requests.assignPeer(first.ids.getFirst(), holders);
+    if (assignment == null) {
+      return false;
+    }
+    Group group = first;
+    for (int count = 0; count < assignment.skipCount() && !group.ids.isEmpty(); count++) {
+      group = collectGroup(ids, group.endIndex, Form.CONTENT);
+    }
+    Message request = new SyncMessage.ContentRequest(group.ids, fetcher.getWholeEpoch());
+    boolean isSent =
+        !group.ids.isEmpty()
+            && requests.send(
+                group.ids.getFirst(), group.ids, group.weight, holders, assignment.peer(), request);
+    return recordRequest(isSent, group, Form.CONTENT);
+  }
+
+  private boolean recordRequest(boolean isSent, Group group, Form form) {
+    if (isSent) {
+      group.ids.forEach(id -> requestedForms.put(id, form));
+    }
+    return isSent;
+  }
+
+  private void repeatSlowRequests() {
+    if (fetcher.isRecovering()) {
+      requests.repeatSlowRequests(ids -> !ids.stream().allMatch(this::isArriving));
+    }
   }
 
   void onBlockResponse(Peer peer, SyncMessage.BlockResponse response) {
@@ -157,6 +201,10 @@ final class BlockTransfers {
       }
     }
     askedIds.forEach(requestedForms::remove);
+    askedIds.stream()
+        .filter(id -> !accepted.containsKey(id))
+        .findFirst()
+        .ifPresent(omittedId -> requests.recordAskedPeer(omittedId, peer));
     if (accepted.isEmpty()) {
       // A holder that lost the race for a repeated request has not failed.
       if (askedIds.isEmpty()
@@ -168,6 +216,8 @@ final class BlockTransfers {
     }
     unverifiedIds.addAll(accepted.keySet());
     unverifiedResponseCount++;
+    // Before new requests take the capacity that this answer has freed.
+    repeatSlowRequests();
     EpochHistory history = context.getHistory();
     context
         .getEnvironment()

@@ -55,9 +55,7 @@ public final class BranchDownload {
         tip.height() - Objects.requireNonNull(context.getStore().getCommittedTip()).height();
     firstRequestMillis =
         lastPollMillis
-            + (distance > MINIMUM_HEADER_COUNT || fetcher.isFrozen()
-                ? 0
-                : context.getConfig().gossipIntervalMillis());
+            + (distance > MINIMUM_HEADER_COUNT ? 0 : context.getConfig().gossipIntervalMillis());
   }
 
   /** Returns the branch once its headers meet the committed chain, and requests them until then. */
@@ -78,14 +76,15 @@ public final class BranchDownload {
       if (isRequestDue()) {
         fetcher.ancestors.requestId(lowestId.height());
       }
-    } else if (lowestId.height() > 0 && isRequestDue()) {
+    } else if (lowestId.height() > 0
+        && !fetcher.isHeaderAwaited(lowestId.height())
+        && isRequestDue()) {
       long distance =
           lowestId.height() - Objects.requireNonNull(context.getStore().getCommittedTip()).height();
       // A branch that outlasts the first answer is a fork, and each further request is a round
       // trip.
       long count =
-          (descending.size() >= MINIMUM_HEADER_COUNT / 2 && distance <= 0)
-                  || fetcher.isFirstOfEpochChange()
+          descending.size() >= MINIMUM_HEADER_COUNT / 2 && distance <= 0
               ? Message.MAXIMUM_HEADER_COUNT
               : Math.max(distance, 0) + MINIMUM_HEADER_COUNT;
       if (isLate()) {
@@ -201,7 +200,7 @@ public final class BranchDownload {
   }
 
   private boolean isRequestDue() {
-    if (lastPollMillis < firstRequestMillis
+    if ((lastPollMillis < firstRequestMillis && !fetcher.isFrozen())
         || requestedChangeCount == fetcher.getChangeCount()
         || (isLate()
             && !(fetcher.admitsLateRequest(tipId)

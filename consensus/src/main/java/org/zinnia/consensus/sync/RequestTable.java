@@ -1,6 +1,7 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,13 +26,15 @@ final class RequestTable<K, V> {
   /** The same during a backfill, whose answers share the links with live batches. */
   private static final int BACKFILL_QUEUEING_DIVISOR = 16;
 
-  /**
-   * A request is slow after this many times the usual latency, and at least one timeout unit.
-   * Before the first answer, the usual latency is one unit.
-   */
-  private static final int SLOW_LATENCY_FACTOR = 3;
+  /** Bounds how much a holder can keep for itself by answering quickly at first. */
+  private static final int MAXIMUM_SKIP_COUNT = 24;
 
   private static final int MAXIMUM_REMEMBERED_KEY_COUNT = 4_096;
+
+  /**
+   * @param skipCount how many further requests faster holders will answer before {@code peer} does
+   */
+  record Assignment(Peer peer, int skipCount) {}
 
   private record Request<V>(
       Peer peer,
@@ -57,7 +60,6 @@ final class RequestTable<K, V> {
   private final Map<K, List<PublicKey>> askedPeers = new BoundedMap<>(MAXIMUM_REMEMBERED_KEY_COUNT);
 
   private final Map<Peer, RequestWindow> windows = new WeakHashMap<>();
-  private long smoothedLatencyMillis;
 
   RequestTable(ReplicaContext context, SourceSelector selector, int capacity) {
     this.context = context;
@@ -91,6 +93,42 @@ final class RequestTable<K, V> {
         holders,
         () -> selector.selectPeer(holders, this::hasCapacity, listAskedPeers(key)),
         message);
+  }
+
+  /** The same for the peer of an {@link #assignPeer assignment}. */
+  boolean send(K key, V value, int weight, BankSet holders, Peer peer, Message message) {
+    return sendToPeer(key, value, weight, holders, () -> peer, message);
+  }
+
+  /**
+   * Chooses the fastest free holder for a sequence that is consumed in order, and whose first
+   * missing part is {@code key}. A distant or slow holder should get a later part, or it would
+   * delay the use of all that arrives meanwhile. Returns null if no peer is free.
+   */
+  @Nullable Assignment assignPeer(K key, BankSet holders) {
+    if (askedPeers.containsKey(key)) {
+      Peer other = selector.selectPeer(holders, this::hasCapacity, listAskedPeers(key));
+      return other == null ? null : new Assignment(other, 0);
+    }
+    Peer peer = findFastestPeer(holders, this::hasCapacity);
+    if (peer == null) {
+      return null;
+    }
+    double latencyMillis = (double) estimateLatencyMillis(peer);
+    double skipCount = 0;
+    for (Peer other : selector.listAvailablePeers(holders, _ -> true)) {
+      skipCount +=
+          getWindow(other).getSize()
+              * Math.max(0, latencyMillis / estimateLatencyMillis(other) - 1);
+    }
+    return new Assignment(peer, (int) Math.min(skipCount, MAXIMUM_SKIP_COUNT));
+  }
+
+  /** Notes that {@code peer} was asked for {@code key}, so that another peer is asked next. */
+  void recordAskedPeer(K key, Peer peer) {
+    List<PublicKey> asked = askedPeers.computeIfAbsent(key, _ -> new ArrayList<>());
+    asked.remove(peer.getKey());
+    asked.add(peer.getKey());
   }
 
   /** Like {@link #send}, but asks no other peer if none of {@code seats} is free. */
@@ -129,38 +167,30 @@ final class RequestTable<K, V> {
             value,
             holders,
             message));
-    List<PublicKey> asked = askedPeers.computeIfAbsent(key, _ -> new ArrayList<>());
-    asked.remove(peer.getKey());
-    asked.add(peer.getKey());
+    recordAskedPeer(key, peer);
     context.getPeers().send(peer, message);
     return true;
   }
 
   /**
    * Sends each slow request once more, to another holder, oldest first. A faulty holder could
-   * otherwise delay its part until the timeout.
+   * otherwise delay its part until the timeout. A request is slow once its holder has taken half as
+   * long again as usual, and the other holder could have answered twice.
    */
   void repeatSlowRequests(Predicate<V> isNeeded) {
     long nowMillis = context.getTimeMillis();
-    long slowMillis =
-        Math.max(
-            context.getTimeouts().unitMillis(),
-            SLOW_LATENCY_FACTOR
-                * (smoothedLatencyMillis == 0
-                    ? context.getTimeouts().unitMillis()
-                    : smoothedLatencyMillis));
+    long unitMillis = context.getTimeouts().unitMillis();
     requests.forEach(
         (key, slow) -> {
+          long ageMillis = nowMillis - slow.sentMillis;
           Peer peer =
-              nowMillis - slow.sentMillis > slowMillis
+              ageMillis > Math.max(unitMillis, 3 * getUsualLatencyMillis(slow.peer) / 2)
                       && !repeats.containsKey(key)
                       && isNeeded.test(slow.value)
-                  ? selector.selectPeer(
-                      slow.holders,
-                      other -> !other.equals(slow.peer) && hasCapacity(other),
-                      listAskedPeers(key))
+                  ? findFastestPeer(
+                      slow.holders, other -> !other.equals(slow.peer) && hasCapacity(other))
                   : null;
-          if (peer != null) {
+          if (peer != null && ageMillis > 2 * estimateLatencyMillis(peer)) {
             repeats.put(
                 key,
                 new Request<>(
@@ -191,10 +221,6 @@ final class RequestTable<K, V> {
     }
     table.remove(key);
     long latencyMillis = Math.max(1, context.getTimeMillis() - request.sentMillis);
-    smoothedLatencyMillis =
-        smoothedLatencyMillis == 0
-            ? latencyMillis
-            : Math.ceilDiv(7 * smoothedLatencyMillis + latencyMillis, 8);
     selector.recordLatency(latencyMillis);
     int divisor =
         context.getStore().getLowestHeight() > 0 ? BACKFILL_QUEUEING_DIVISOR : QUEUEING_DIVISOR;
@@ -225,6 +251,35 @@ final class RequestTable<K, V> {
         onExpired.accept(request.value);
       }
     }
+  }
+
+  private @Nullable Peer findFastestPeer(BankSet holders, Predicate<Peer> isEligible) {
+    return selector.listAvailablePeers(holders, isEligible).stream()
+        .min(Comparator.comparingLong(this::estimateLatencyMillis))
+        .orElse(null);
+  }
+
+  /** The first answer takes a second round trip, in which the congestion window grows. */
+  private long getUsualLatencyMillis(Peer peer) {
+    long measuredMillis = getWindow(peer).getLatencyMillis();
+    long unitMillis = context.getTimeouts().unitMillis();
+    return measuredMillis > 0
+        ? measuredMillis
+        : 2 * Math.min(context.getRoundTrips().getRoundTripMillis(peer), unitMillis)
+            + Math.ceilDiv(unitMillis, 3);
+  }
+
+  /** A peer is at least as slow as its oldest unanswered request shows. */
+  private long estimateLatencyMillis(Peer peer) {
+    long latencyMillis = getUsualLatencyMillis(peer);
+    for (Map<K, Request<V>> table : List.of(requests, repeats)) {
+      for (Request<V> request : table.values()) {
+        if (request.peer.equals(peer)) {
+          latencyMillis = Math.max(latencyMillis, context.getTimeMillis() - request.sentMillis);
+        }
+      }
+    }
+    return latencyMillis;
   }
 
   private List<PublicKey> listAskedPeers(K key) {

@@ -12,13 +12,23 @@ final class RequestWindow {
   static final int MAXIMUM_SIZE = ResponseQueue.JOBS_PER_PEER - 2;
 
   private long minimumLatencyMillis = Long.MAX_VALUE;
+  private long smoothedLatencyMillis;
   private int size = MINIMUM_SIZE;
 
   int getSize() {
     return size;
   }
 
+  /** Returns 0 before the first answer. */
+  long getLatencyMillis() {
+    return smoothedLatencyMillis;
+  }
+
   void recordLatency(long latencyMillis, long maximumQueueingMillis) {
+    smoothedLatencyMillis =
+        smoothedLatencyMillis == 0
+            ? latencyMillis
+            : Math.ceilDiv(smoothedLatencyMillis + latencyMillis, 2);
     minimumLatencyMillis = Math.min(minimumLatencyMillis, latencyMillis);
     // The retransmission of a lost packet adds one round trip, which is not queueing.
     boolean isQueueing = latencyMillis - 2 * minimumLatencyMillis > maximumQueueingMillis;

@@ -11,7 +11,6 @@ import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.consensus.message.SyncMessage;
 
 /**
  * Creates the answers to the peers' requests in the background: each peer's at the rate of its
@@ -31,8 +30,8 @@ final class ResponseQueue {
   record Response(@Nullable Message message, long costBytes) {
     static final Response NONE = new Response(null, 0);
 
-    static Response ofHeaders(SyncMessage.HeaderResponse response) {
-      return new Response(response, (long) response.headers().size() * HEADER_COST_BYTES);
+    static Response ofHeaders(Message message, int readCount) {
+      return new Response(message, (long) readCount * HEADER_COST_BYTES);
     }
 
     static Response of(Message message) {

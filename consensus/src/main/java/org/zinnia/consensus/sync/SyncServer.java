@@ -3,6 +3,7 @@ package org.zinnia.consensus.sync;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.Peer;
@@ -23,6 +24,9 @@ import org.zinnia.protocol.hash.MerkleFrontier;
 public final class SyncServer {
   static final int RESPONSE_BYTES = 4 << 20;
 
+  /** A range is served if its tip is at most this far from the committed chain. */
+  private static final int MAXIMUM_UNCOMMITTED_COUNT = 64;
+
   private final ChainStore store;
   private final ResponseQueue responses;
   private final RetainedSnapshots snapshots;
@@ -42,6 +46,11 @@ public final class SyncServer {
   public void onHeaderRequest(Peer peer, SyncMessage.HeaderRequest request) {
     responses.addJob(
         peer, () -> readHeaders(request), new SyncMessage.HeaderResponse(request.tip(), List.of()));
+  }
+
+  public void onRangeRequest(Peer peer, SyncMessage.RangeRequest request) {
+    Message unknown = new SyncMessage.RangeResponse(request.height(), null, List.of(), List.of());
+    responses.addJob(peer, () -> readRange(request, unknown), unknown);
   }
 
   public void onBlockRequest(Peer peer, List<BlockId> ids) {
@@ -89,13 +98,43 @@ public final class SyncServer {
   }
 
   private ResponseQueue.Response readHeaders(SyncMessage.HeaderRequest request) {
+    List<BlockHeader> headers = readAncestors(request.tip(), request.count());
+    return ResponseQueue.Response.ofHeaders(
+        new SyncMessage.HeaderResponse(request.tip(), headers), headers.size());
+  }
+
+  private ResponseQueue.Response readRange(SyncMessage.RangeRequest request, Message unknown) {
+    BlockId tip = request.tip();
+    List<BlockId> suffix = new ArrayList<>();
+    BlockId forkId =
+        Branch.walkAncestors(
+            store, tip, suffix, height -> height > tip.height() - MAXIMUM_UNCOMMITTED_COUNT);
+    Branch branch = new Branch(store, forkId.height(), suffix.reversed());
+    BlockId firstId =
+        Branch.isCommitted(store, forkId) && request.height() <= tip.height()
+            ? branch.getId(request.height())
+            : null;
+    List<Digest> path =
+        firstId == null || firstId.equals(tip)
+            ? List.of()
+            : branch.findHistoryPath(store, request.height(), tip.height());
+    if (firstId == null || path == null) {
+      return ResponseQueue.Response.ofHeaders(unknown, suffix.size());
+    }
+    List<BlockHeader> headers = readAncestors(firstId, request.count());
+    return ResponseQueue.Response.ofHeaders(
+        new SyncMessage.RangeResponse(request.height(), store.getHeader(tip), path, headers),
+        suffix.size() + headers.size());
+  }
+
+  private List<BlockHeader> readAncestors(BlockId firstId, int count) {
     List<BlockHeader> headers = new ArrayList<>();
-    BlockHeader header = store.getHeader(request.tip());
-    while (header != null && headers.size() < request.count()) {
+    BlockHeader header = store.getHeader(firstId);
+    while (header != null && headers.size() < count) {
       headers.add(header);
       header = header.height() == 0 ? null : store.getHeader(header.getParentId());
     }
-    return ResponseQueue.Response.ofHeaders(new SyncMessage.HeaderResponse(request.tip(), headers));
+    return headers;
   }
 
   private ResponseQueue.Response readBlocks(List<BlockId> ids) {

@@ -76,6 +76,8 @@ final class MessageSamples {
             certificate, block, new MerkleFrontier(3, digests), digests),
         new SyncMessage.ChunkRequest(id.hash(), 4, 2),
         new SyncMessage.ChunkResponse(id.hash(), 4, List.of(new byte[] {1, 2}, new byte[0])),
+        new SyncMessage.RangeRequest(id, 2, 1),
+        new SyncMessage.RangeResponse(2, header, digests, List.of(header)),
         new SyncMessage.AncestorRequest(2, 4),
         new SyncMessage.AncestorResponse(new SyncMessage.AncestorRequest(2, 4), id.hash(), digests),
         new OrderingMessage.Ping(7),

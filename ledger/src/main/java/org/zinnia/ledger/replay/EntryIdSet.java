@@ -1,17 +1,25 @@
 package org.zinnia.ledger.replay;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 /**
  * A set of gateways' sequence numbers, as bitmaps of 64 numbers. A gateway's numbers are dense, so
  * the set stays in the processor's cache while a whole branch is compared with it.
  */
 final class EntryIdSet {
-  private final Long2ObjectOpenHashMap<Long2LongOpenHashMap> bitmaps =
-      new Long2ObjectOpenHashMap<>();
+  /** A slot has the gateway id with {@link #USED_BIT}, the bitmap's index, and the bitmap. */
+  private static final int SLOT_LENGTH = 3;
+
+  private static final long USED_BIT = 1L << Integer.SIZE;
+  private static final int INITIAL_SLOT_COUNT = 2;
+
   private final long seed;
+
+  /** Open addressing with linear probing. At most half of the slots are used. */
+  private long[] slots = new long[INITIAL_SLOT_COUNT * SLOT_LENGTH];
+
+  private int slotCount = INITIAL_SLOT_COUNT;
+  private int usedSlotCount;
   private long size;
 
   /** Senders must not have known {@code seed}, or they could force collisions. */
@@ -24,35 +32,59 @@ final class EntryIdSet {
   }
 
   void addEntry(int gatewayId, long sequence) {
-    Long2LongOpenHashMap words =
-        bitmaps.computeIfAbsent(createKey(gatewayId), (long _) -> new Long2LongOpenHashMap(2));
-    long key = createKey(sequence >>> 6);
-    long word = words.get(key);
-    size += ~word >>> sequence & 1;
-    words.put(key, word | 1L << sequence);
+    if (2 * (usedSlotCount + 1) > slotCount) {
+      growTable();
+    }
+    int offset = findSlot(createKey(gatewayId), sequence >>> 6);
+    usedSlotCount += slots[offset] == 0 ? 1 : 0;
+    size += ~slots[offset + 2] >>> sequence & 1;
+    slots[offset] = createKey(gatewayId);
+    slots[offset + 1] = sequence >>> 6;
+    slots[offset + 2] |= 1L << sequence;
   }
 
   /** Returns whether the set had the entry. */
   boolean removeEntry(int gatewayId, long sequence) {
-    Long2LongOpenHashMap words = bitmaps.get(createKey(gatewayId));
-    long key = createKey(sequence >>> 6);
-    long word = words == null ? 0 : words.get(key);
-    if (words == null || (word >>> sequence & 1) == 0) {
+    int offset = findSlot(createKey(gatewayId), sequence >>> 6);
+    if ((slots[offset + 2] >>> sequence & 1) == 0) {
       return false;
     }
-    words.put(key, word & ~(1L << sequence));
+    slots[offset + 2] &= ~(1L << sequence);
     size--;
     return true;
   }
 
   void clear() {
-    bitmaps.clear();
-    bitmaps.trim();
+    slots = new long[INITIAL_SLOT_COUNT * SLOT_LENGTH];
+    slotCount = INITIAL_SLOT_COUNT;
+    usedSlotCount = 0;
     size = 0;
   }
 
-  /** The function is a bijection, so distinct values have distinct keys. */
-  private long createKey(long value) {
-    return HashCommon.murmurHash3(value + seed);
+  /** Returns the offset of the bitmap's slot, or of the empty slot that it would take. */
+  private int findSlot(long key, long bitmapIndex) {
+    int slot = (int) HashCommon.murmurHash3(HashCommon.murmurHash3(seed + key) + bitmapIndex);
+    for (; ; slot++) {
+      int offset = (slot & (slotCount - 1)) * SLOT_LENGTH;
+      if (slots[offset] == 0 || (slots[offset] == key && slots[offset + 1] == bitmapIndex)) {
+        return offset;
+      }
+    }
+  }
+
+  private void growTable() {
+    long[] oldSlots = slots;
+    slotCount *= 2;
+    slots = new long[Math.multiplyExact(slotCount, SLOT_LENGTH)];
+    for (int offset = 0; offset < oldSlots.length; offset += SLOT_LENGTH) {
+      if (oldSlots[offset] != 0) {
+        int target = findSlot(oldSlots[offset], oldSlots[offset + 1]);
+        System.arraycopy(oldSlots, offset, slots, target, SLOT_LENGTH);
+      }
+    }
+  }
+
+  private static long createKey(int gatewayId) {
+    return USED_BIT | Integer.toUnsignedLong(gatewayId);
   }
 }

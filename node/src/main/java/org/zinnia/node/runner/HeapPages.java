@@ -18,8 +18,8 @@ import java.util.stream.Stream;
  * a virtual machine. {@code -XX:+AlwaysPreTouch} would pay that before each start of the node.
  */
 final class HeapPages {
-  /** What a recovery uses. */
-  private static final long MAXIMUM_BYTES = 4L << 30;
+  /** More than a recovery uses. */
+  private static final long MAXIMUM_BYTES = 8L << 30;
 
   /** The kernel holds a lock of the address space during each call. */
   private static final long STEP_BYTES = 2 << 20;

@@ -33,6 +33,7 @@ public final class RecoveryWarmUp implements Runnable {
   private long lastEntryCount = Long.MAX_VALUE;
   private long rehearsedCount;
   private long nextMillis = Long.MIN_VALUE;
+  private long populatedHeapBytes;
 
   public RecoveryWarmUp(ReplicaHost host, BooleanSupplier hasVectorSupport) {
     this.host = host;
@@ -43,13 +44,24 @@ public final class RecoveryWarmUp implements Runnable {
   public void run() {
     long entryCount = host.getStatus().entryCount();
     boolean isBusy = entryCount - lastEntryCount >= BUSY_ENTRY_COUNT;
-    if (isBusy && host.getStatus().isWritable() && MonotonicClock.getMillis() >= nextMillis) {
-      warmUpProcess();
+    if (isBusy && host.getStatus().isWritable()) {
+      if (MonotonicClock.getMillis() >= nextMillis) {
+        rehearseRecovery();
+      }
+      populateHeap();
     }
     lastEntryCount = host.getStatus().entryCount();
   }
 
-  private void warmUpProcess() {
+  private void populateHeap() {
+    long heapBytes = Runtime.getRuntime().totalMemory();
+    if (heapBytes > populatedHeapBytes) {
+      populatedHeapBytes = heapBytes;
+      LOG.atInfo().addKeyValue("bytes", HeapPages.populateHeap()).log("heap populated");
+    }
+  }
+
+  private void rehearseRecovery() {
     boolean isVectorized = hasVectorSupport.getAsBoolean() && MerkleTree.warmUpVectorKernel();
     try {
       rehearsedCount +=
@@ -62,7 +74,6 @@ public final class RecoveryWarmUp implements Runnable {
       LOG.atInfo()
           .addKeyValue("entry_count", rehearsedCount)
           .addKeyValue("vectorized", isVectorized)
-          .addKeyValue("heap_bytes", HeapPages.populateHeap())
           .log("recovery warm-up complete");
       rehearsedCount = 0;
       nextMillis = MonotonicClock.getMillis() + REPEAT_MILLIS;

@@ -232,6 +232,7 @@ final class ForkAttack {
   private static boolean isDataRequest(Message message) {
     return message instanceof DisseminationMessage.BatchRequest
         || message instanceof SyncMessage.HeaderRequest
+        || message instanceof SyncMessage.RangeRequest
         || message instanceof SyncMessage.BlockRequest
         || message instanceof SyncMessage.ContentRequest
         || message instanceof SyncMessage.AncestorRequest
@@ -241,6 +242,7 @@ final class ForkAttack {
   private static boolean isRequestedData(Message message) {
     return message instanceof DisseminationMessage.BatchMessage
         || message instanceof SyncMessage.HeaderResponse
+        || message instanceof SyncMessage.RangeResponse
         || message instanceof SyncMessage.BlockResponse
         || message instanceof SyncMessage.ContentResponse
         || message instanceof SyncMessage.AncestorResponse

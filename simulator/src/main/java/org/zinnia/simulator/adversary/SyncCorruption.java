@@ -22,6 +22,7 @@ import org.zinnia.protocol.hash.Merkle;
 final class SyncCorruption extends Misbehavior {
   private int manifestCount;
   private int contentCount;
+  private int rangeCount;
 
   SyncCorruption(AttackContext context, BiConsumer<List<PublicKey>, Message> output) {
     super(MisbehaviorMode.CORRUPT_SYNC, context, output);
@@ -39,6 +40,7 @@ final class SyncCorruption extends Misbehavior {
               peers,
               new SyncMessage.BlockResponse(
                   firstId, blocks.stream().map(SyncCorruption::corruptBlock).toList()));
+      case SyncMessage.RangeResponse response -> sendCorruptRange(peers, response);
       case SyncMessage.ContentResponse response -> sendCorruptContent(peers, response);
       case SyncMessage.ManifestResponse manifest ->
           sendAltered(
@@ -79,6 +81,26 @@ final class SyncCorruption extends Misbehavior {
     } else {
       sendAltered(peers, new SyncMessage.ContentResponse(response.firstId(), altered));
     }
+  }
+
+  /** In turn: a wrong last header, a forged range and tip, a shifted range, and no answer. */
+  private void sendCorruptRange(List<PublicKey> peers, SyncMessage.RangeResponse response) {
+    BlockHeader tip = response.tip();
+    List<BlockHeader> headers = new ArrayList<>(response.headers());
+    if (tip == null || headers.isEmpty() || rangeCount++ % 4 == 3) {
+      recordDeviation();
+      return;
+    }
+    switch (rangeCount % 4) {
+      case 1 -> headers.add(Forgery.changeTimestamp(headers.removeLast()));
+      case 2 -> {
+        headers.set(0, Forgery.changeTimestamp(headers.getFirst()));
+        tip = response.path().isEmpty() ? headers.getFirst() : tip;
+      }
+      default -> headers.add(headers.removeFirst());
+    }
+    sendAltered(
+        peers, new SyncMessage.RangeResponse(response.height(), tip, response.path(), headers));
   }
 
   private static byte[] flipBodyBit(CompactBlock block) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.context.Timeouts;
+import org.zinnia.consensus.engine.BlockSlot;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
@@ -177,6 +178,39 @@ class ContentTransferTest {
     assertThat(replayBlocks)
         .isNotEmpty()
         .allMatch(block -> block.payload().equals(EntryPayload.EMPTY));
+    assertBothTransfersAreApplied();
+  }
+
+  @Test
+  void derivesTheCommittedReplayOnAReplicaThatReconcilesLate() {
+    int late = TwinFork.DISPLACED;
+    fork.healFork();
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == late
+                && (message instanceof SyncMessage.ContentResponse
+                    || message instanceof SyncMessage.BlockResponse));
+    script.runUntilWritable(HONEST.subtract(BankSet.of(late)), 1);
+    long replayHeight = script.getDecision(0).winner().height() + 1;
+    BlockId replayId = getDisk(TwinFork.WINNER).getCommittedId(replayHeight);
+    // At this distance a replica only catches up, and validates no proposal.
+    script.runUntil(
+        () -> script.getHeight(TwinFork.WINNER) > replayHeight + BlockSlot.PIPELINE_WINDOW + 1);
+    script.removeFilters();
+    List<BlockId> requestedIds = new ArrayList<>();
+    script.dropMessages(
+        (_, _, message) -> {
+          if (message instanceof SyncMessage.ContentRequest request) {
+            requestedIds.addAll(request.ids());
+          }
+          return false;
+        });
+
+    script.runUntilWritable(HONEST, 1);
+
+    assertThat(getDisk(late).getHeader(replayId).hasFlag(BlockHeader.REPLAY)).isTrue();
+    assertThat(requestedIds).contains(winningId).doesNotContain(replayId);
+    getDisk(late).getBlock(replayId).verifyStructure();
     assertBothTransfersAreApplied();
   }
 
