@@ -30,6 +30,10 @@ public final class BlockIndex implements Closeable {
   private static final int WRITTEN_CACHE_BYTES = 8 << 20;
   private static final int READ_CACHE_BYTES = 8 << 20;
 
+  /** A recovery reads each fetched block three times. This holds a minute of the peak load. */
+  private static final long CONTENT_CACHE_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+
   /** An estimate of the heap for a block's header and certificate. */
   private static final int BLOCK_OVERHEAD_BYTES = 4096;
 
@@ -65,6 +69,8 @@ public final class BlockIndex implements Closeable {
       new BoundedCache<>(WRITTEN_CACHE_BYTES, BlockIndex::estimateHeapBytes);
   private final BoundedCache<BlockId, FullBlock> readBlocks =
       new BoundedCache<>(READ_CACHE_BYTES, BlockIndex::estimateHeapBytes);
+  private final BoundedCache<BlockId, FullBlock> contentBlocks =
+      new BoundedCache<>(CONTENT_CACHE_BYTES, BlockIndex::estimateHeapBytes);
 
   public BlockIndex(
       MergeTree tree,
@@ -86,12 +92,13 @@ public final class BlockIndex implements Closeable {
             .encode());
     writtenBlocks.removeValue(id);
     readBlocks.removeValue(id);
-    writtenBlocks.putValue(id, block);
+    contentBlocks.removeValue(id);
+    (block.isContentOnly() ? contentBlocks : writtenBlocks).putValue(id, block);
     damagedBlocks.removeBlock(id);
   }
 
   public @Nullable BlockHeader findHeader(BlockId id) {
-    FullBlock block = writtenBlocks.getValue(id);
+    FullBlock block = findWrittenBlock(id);
     if (block != null) {
       return block.getHeader();
     }
@@ -164,7 +171,7 @@ public final class BlockIndex implements Closeable {
 
   /** Returns null if the block is not stored or is unreadable. */
   public @Nullable FullBlock findBlock(BlockId id) {
-    FullBlock block = writtenBlocks.getValue(id);
+    FullBlock block = findWrittenBlock(id);
     if (block == null) {
       block = readBlocks.getValue(id);
     }
@@ -196,7 +203,7 @@ public final class BlockIndex implements Closeable {
 
   public void prefetchBlock(BlockId id) {
     Location location =
-        writtenBlocks.getValue(id) == null && readBlocks.getValue(id) == null
+        findWrittenBlock(id) == null && readBlocks.getValue(id) == null
             ? findLocation(id)
             : null;
     if (location != null) {
@@ -210,6 +217,11 @@ public final class BlockIndex implements Closeable {
   @Override
   public void close() {
     prefetcher.close();
+  }
+
+  private @Nullable FullBlock findWrittenBlock(BlockId id) {
+    FullBlock block = writtenBlocks.getValue(id);
+    return block != null ? block : contentBlocks.getValue(id);
   }
 
   private @Nullable Location findLocation(BlockId id) {
@@ -295,6 +307,7 @@ public final class BlockIndex implements Closeable {
   }
 
   private static int estimateHeapBytes(FullBlock block) {
-    return BLOCK_OVERHEAD_BYTES + block.getOutcomes().length * Entry.LENGTH;
+    int entryLength = block.isContentOnly() ? Entry.UNSIGNED_LENGTH : Entry.LENGTH;
+    return BLOCK_OVERHEAD_BYTES + block.getOutcomes().length * entryLength;
   }
 }

@@ -11,6 +11,9 @@ final class PacedWindow {
   /** A socket with the stock buffer limit holds 185 packets. */
   private static final int MAXIMUM_BURST_BYTES = 96 * Frames.MAXIMUM_PACKET_LENGTH;
 
+  /** At this rate that socket overflows if its reader does not run for 6 ms. */
+  private static final double MAXIMUM_BYTES_PER_MICRO = 40;
+
   /** A burst covers the granularity of timers. */
   private static final int BURST_MICROS = 2_000;
 
@@ -69,7 +72,7 @@ final class PacedWindow {
 
   /** The rate is {@code gain} times the window in each round trip. */
   void refillTokens(double gain, long roundTripMicros, long nowMicros) {
-    bytesPerMicro = gain * sizeBytes / Math.max(1, roundTripMicros);
+    bytesPerMicro = Math.min(MAXIMUM_BYTES_PER_MICRO, gain * sizeBytes / Math.max(1, roundTripMicros));
     double burstBytes =
         Math.clamp(bytesPerMicro * BURST_MICROS, minimumBurstBytes, MAXIMUM_BURST_BYTES);
     tokenBytes = Math.min(burstBytes, tokenBytes + bytesPerMicro * (nowMicros - refillMicros));
