@@ -146,8 +146,10 @@ public final class Replica {
     parts.backfill.runTasks();
     epochs.applyPendingChanges();
     ConsensusInstance main = epochs.getMain();
-    long batchMillis =
-        parts.dissemination.runTasks(main.getLeader(), !epochs.isFrozen() && main.isChainReady());
+    // A replica that is late with its replay has no use yet for the batches of the others.
+    boolean needsBatches =
+        !epochs.isFrozen() && main.isChainReady() && !parts.executor.getLedger().isReplaying();
+    long batchMillis = parts.dissemination.runTasks(main.getLeader(), needsBatches);
     long dueMillis = Math.min(Math.min(proposalMillis, batchMillis), heartbeats.runTasks());
     parts.signer.flush();
     timeline.reportSteps();
