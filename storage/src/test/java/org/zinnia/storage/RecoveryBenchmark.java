@@ -117,7 +117,6 @@ public final class RecoveryBenchmark {
       measureAction("store", () -> store.putBlock(id, block, encoded));
     }
     winnerIds.forEach(id -> measureStep("execute", () -> executeBlock(ledger, store.getBlock(id))));
-    LedgerSnapshot winnerState = ledger.takeSnapshot();
     winnerIds.forEach(
         id -> measureAction("commit", () -> store.commitBlock(id, store.getBlock(id))));
     var plan =
@@ -141,31 +140,6 @@ public final class RecoveryBenchmark {
         ManagementFactory.getCompilationMXBean().getTotalCompilationTime() - compilerMillis,
         replayedCount,
         ledger.takeSnapshot().getStateRoot());
-    measurePrototypes(store, winnerState);
-  }
-
-  private void measurePrototypes(FileChainStore store, LedgerSnapshot winnerState) {
-    nanosByStep.clear();
-    var own = measureStep("own index", () -> new RecoveryPrototypes.OwnBranch(store, displacedIds));
-    long rowBytes = 0;
-    long sharedBytes = 0;
-    for (BlockId id : winnerIds) {
-      var shared = measureStep("shared serve", () -> own.encodeBlock(holder.getBlock(id)));
-      FullBlock block = measureStep("shared decode", () -> own.decodeBlock(shared));
-      block.verifyContent();
-      rowBytes +=
-          measureStep("rows to store", () -> CompactBlock.encodeLossless(block)).getLength();
-      sharedBytes += shared.getLength();
-    }
-    byte[] hint =
-        measureStep("hint encode", () -> RecoveryPrototypes.encodeHint(genesis, winnerState));
-    var hinted = measureStep("hint apply", () -> RecoveryPrototypes.applyHint(genesis, hint));
-    boolean isEqual =
-        measureStep("hint verify", () -> hinted.getStateRoot().equals(winnerState.getStateRoot()));
-    nanosByStep.forEach((step, nanos) -> System.out.printf("%s %d, ", step, nanos / 1_000_000));
-    System.out.printf(
-        "rows %d bytes, shared %d bytes, hint %d bytes, equal=%b%n",
-        rowBytes, sharedBytes, hint.length, isEqual);
   }
 
   private static byte[] executeBlock(Ledger ledger, FullBlock block) {

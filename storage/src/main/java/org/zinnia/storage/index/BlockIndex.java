@@ -203,9 +203,7 @@ public final class BlockIndex implements Closeable {
 
   public void prefetchBlock(BlockId id) {
     Location location =
-        findWrittenBlock(id) == null && readBlocks.getValue(id) == null
-            ? findLocation(id)
-            : null;
+        findWrittenBlock(id) == null && readBlocks.getValue(id) == null ? findLocation(id) : null;
     if (location != null) {
       prefetcher.startRead(
           id,

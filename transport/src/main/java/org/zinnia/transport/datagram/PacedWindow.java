@@ -72,7 +72,8 @@ final class PacedWindow {
 
   /** The rate is {@code gain} times the window in each round trip. */
   void refillTokens(double gain, long roundTripMicros, long nowMicros) {
-    bytesPerMicro = Math.min(MAXIMUM_BYTES_PER_MICRO, gain * sizeBytes / Math.max(1, roundTripMicros));
+    bytesPerMicro =
+        Math.min(MAXIMUM_BYTES_PER_MICRO, gain * sizeBytes / Math.max(1, roundTripMicros));
     double burstBytes =
         Math.clamp(bytesPerMicro * BURST_MICROS, minimumBurstBytes, MAXIMUM_BURST_BYTES);
     tokenBytes = Math.min(burstBytes, tokenBytes + bytesPerMicro * (nowMicros - refillMicros));
