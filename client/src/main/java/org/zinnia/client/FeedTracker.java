@@ -7,12 +7,15 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -40,6 +43,11 @@ final class FeedTracker {
   private final HashFunction hash;
   private Wire.FeedState.Mark confirmed;
   private @Nullable Audit audit;
+
+  /** Consecutive events are of one block, whose header is hashed once. */
+  private @Nullable BlockHeader lastHeader;
+
+  private Digest lastBlockHash = Digest.ZERO;
 
   /**
    * Throws {@link InvalidDataException} if {@code cursor} is of another chain or bank.
@@ -209,7 +217,14 @@ final class FeedTracker {
   }
 
   private long hashEvent(byte kind, Receipt receipt) {
-    return hash.newHasher().putByte(kind).putBytes(EventId.of(receipt).encode()).hash().asLong();
+    BlockHeader header = receipt.blockProof().header();
+    if (!header.equals(lastHeader)) {
+      lastHeader = header;
+      lastBlockHash = header.computeId().hash();
+    }
+    EntryContent content = receipt.content();
+    EventId id = new EventId(content.gatewayId(), content.sequence(), lastBlockHash);
+    return hash.newHasher().putByte(kind).putBytes(id.encode()).hash().asLong();
   }
 
   private static Wire.FeedState.Mark createMark(Wire.EventCursor position, long sum) {

@@ -22,6 +22,7 @@ import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.PathCache;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -54,6 +55,7 @@ final class FeedVerifier {
 
   private final boolean includeSaved;
   private final Map<BlockHeader, Integer> reversedLeafIndexes = new HashMap<>();
+  private final PathCache pathCache = new PathCache();
   private Wire.EventCursor position;
   private long reversedBlockCount;
 
@@ -149,13 +151,15 @@ final class FeedVerifier {
           position.getBank());
       Receipt current = currentReceipts.get(createIdentity(displaced));
       ReversalProof reversal = new ReversalProof(displaced, displacement, proofs, current);
-      // All else that this verifies is the same for the block's receipts.
-      if (verifiedProofs.add(current == null ? blockProof : current.blockProof())) {
+      // All else that these verify is the same for the block's receipts.
+      if (verifiedProofs.add(blockProof)) {
         reversal.verify(history);
+      }
+      if (current != null && verifiedProofs.add(current.blockProof())) {
+        reversal.verifyCurrentReceipt(history);
         InvalidDataException.require(
-            current == null
-                || history.classifyBlockProof(current.blockProof())
-                    != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH,
+            history.classifyBlockProof(current.blockProof())
+                != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH,
             "a current receipt is certified only in a closed epoch");
       }
       if (displaced.leafIndex() > reversedLeafIndexes.getOrDefault(blockProof.header(), -1)) {
@@ -291,9 +295,9 @@ final class FeedVerifier {
     }
   }
 
-  private static List<Receipt> verifyReceipts(Wire.BlockReceipts block, BlockProof proof) {
+  private List<Receipt> verifyReceipts(Wire.BlockReceipts block, BlockProof proof) {
     List<Receipt> receipts = WireCodec.decodeResults(block, proof);
-    receipts.forEach(Receipt::verifyInclusion);
+    receipts.forEach(receipt -> receipt.verifyInclusion(pathCache));
     return receipts;
   }
 

@@ -109,7 +109,7 @@ public record DisplacedEntry(
   public Disposition getDisposition() {
     if (current == null
         || current.getOutcome() != previous.getOutcome()
-        || !current.getContent().equals(previous.getContent())) {
+        || !current.hasSameContent(previous)) {
       return Disposition.REVERTED;
     }
     return current.getHeader().epoch() > epoch ? Disposition.REPLAYED : Disposition.KEPT;

@@ -37,6 +37,14 @@ final class ReversalReader {
   /** The listing of which every reversal has been delivered. */
   private @Nullable BranchListing finishedListing;
 
+  /**
+   * Those of the last batch, by height. The next displaced block's entries are in the same blocks,
+   * and the caller has verified these certificates already.
+   */
+  private Map<Long, BlockProof> currentProofs = Map.of();
+
+  private int currentProofEpoch;
+
   ReversalReader(
       ChainSource chain,
       FeedFilter filter,
@@ -142,10 +150,13 @@ final class ReversalReader {
     ReversalProof.Displacement displacement =
         reader.readDisplacement(view.getBranch().getEpoch(), header.height());
     Map<Long, BlockProof> proofsByHeight = new HashMap<>();
+    Map<Long, BlockProof> previousProofs =
+        currentProofEpoch == head.history().getEpoch() ? currentProofs : Map.of();
     List<ReversalProof> proofs = new ArrayList<>();
     for (DisplacedEntry entry : entries) {
       ResultReader.Result current = entry.current();
-      EntryContent content = entry.previous().getContent();
+      Receipt displaced = entry.previous().createReceipt(blockProof);
+      EntryContent content = displaced.content();
       if (current == null && !reader.isUnused(content.gatewayId(), content.sequence())) {
         throw new DataUnavailableException(
             "the replica cannot tell yet what replaced the block at height " + header.height());
@@ -156,13 +167,21 @@ final class ReversalReader {
               : current.createReceipt(
                   proofsByHeight.computeIfAbsent(
                       current.getHeader().height(),
-                      _ -> reader.readBlockProof(current.getHeader())));
+                      height -> {
+                        BlockProof previous = previousProofs.get(height);
+                        return previous != null
+                                && previous.isFinal()
+                                && previous.header().equals(current.getHeader())
+                            ? previous
+                            : reader.readBlockProof(current.getHeader());
+                      }));
       proofs.add(
           Disclosure.restrictReversal(
-              new ReversalProof(
-                  entry.previous().createReceipt(blockProof), displacement, causes, currentReceipt),
+              new ReversalProof(displaced, displacement, causes, currentReceipt),
               bank -> bank == filter.bank()));
     }
+    currentProofs = proofsByHeight;
+    currentProofEpoch = head.history().getEpoch();
     return proofs;
   }
 

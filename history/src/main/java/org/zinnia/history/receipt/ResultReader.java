@@ -1,6 +1,7 @@
 package org.zinnia.history.receipt;
 
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.DataUnavailableException;
@@ -38,6 +39,10 @@ public final class ResultReader {
 
     public EntryContent getContent() {
       return block.getContent(leafIndex);
+    }
+
+    public boolean hasSameContent(Result other) {
+      return Arrays.equals(block.copyContent(leafIndex), other.block.copyContent(other.leafIndex));
     }
 
     public Outcome getOutcome() {

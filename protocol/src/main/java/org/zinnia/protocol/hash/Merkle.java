@@ -5,6 +5,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 
 /** RFC 9162 tree hashing and inclusion paths, independent of where the nodes are stored. */
@@ -60,6 +61,12 @@ public final class Merkle {
    * treeSize} from signed data.
    */
   public static Digest computeRoot(Digest leaf, long leafIndex, long treeSize, List<Digest> path) {
+    return computeRoot(leaf, leafIndex, treeSize, path, null);
+  }
+
+  /** The same, and faster if {@code cache} has seen the path of a near leaf. */
+  public static Digest computeRoot(
+      Digest leaf, long leafIndex, long treeSize, List<Digest> path, @Nullable PathCache cache) {
     if (leafIndex < 0 || leafIndex >= treeSize) {
       throw new InvalidDataException("leafIndex=" + leafIndex + " is outside treeSize=" + treeSize);
     }
@@ -76,7 +83,11 @@ public final class Merkle {
         int side = (int) (nodeIndex & 1);
         System.arraycopy(node, 0, input, 1 + side * Digest.LENGTH, Digest.LENGTH);
         path.get(pathIndex++).copyTo(input, 1 + (1 - side) * Digest.LENGTH);
-        MerkleTree.hashInto(hasher, input, node, 0);
+        if (cache == null) {
+          MerkleTree.hashInto(hasher, input, node, 0);
+        } else {
+          cache.hashNode(hasher, level, input, node);
+        }
       }
     }
     InvalidDataException.require(pathIndex == path.size(), "Merkle path is too long");

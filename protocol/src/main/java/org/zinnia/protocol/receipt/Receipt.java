@@ -2,6 +2,7 @@ package org.zinnia.protocol.receipt;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.EntryPayload;
@@ -15,6 +16,7 @@ import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.hash.PathCache;
 
 /** Certifies that an entry executed with an outcome. {@link #verify} gives its verdict. */
 public record Receipt(
@@ -63,10 +65,15 @@ public record Receipt(
 
   /** Checks only the path to the block header, for callers that cache verified block proofs. */
   public void verifyInclusion() {
+    verifyInclusion(null);
+  }
+
+  /** The same for one of many receipts of a block, in the order of their leaves. */
+  public void verifyInclusion(@Nullable PathCache cache) {
     BlockHeader header = blockProof.header();
     Digest root =
         Merkle.computeRoot(
-            content.hashResult(outcome), leafIndex, header.resultCount(), resultsPath);
+            content.hashResult(outcome), leafIndex, header.resultCount(), resultsPath, cache);
     InvalidDataException.require(
         root.equals(header.resultsRoot()),
         "the entry and outcome are not in the block at height %d",

@@ -102,9 +102,7 @@ public record ReversalProof(
     InvalidDataException.require(
         epoch < history.getEpoch(), "no epoch record closes epoch %d", epoch);
     verifyDisplacement(history.getStartHeader(epoch + 1));
-    if (current != null) {
-      verifyCurrentReceipt(history, current, epoch);
-    }
+    verifyCurrentReceipt(history);
     proofs.forEach(proof -> proof.verify(history.getVerifier()));
     Committee committee = history.getCommittee(epoch);
     BankSet culprits = committee.findBanks(Proof.collectKeys(selectCauses(proofs, history, epoch)));
@@ -116,6 +114,27 @@ public record ReversalProof(
         requiredCount,
         epoch);
     return culprits;
+  }
+
+  /** The part of {@link #verify} that differs between the receipts of one displaced block. */
+  public void verifyCurrentReceipt(EpochHistory history) {
+    if (current == null) {
+      return;
+    }
+    int displacedEpoch = displacedReceipt.getEpoch();
+    BlockVerdict verdict = current.verify(history);
+    EntryContent content = displacedReceipt.content();
+    InvalidDataException.require(
+        current.content().gatewayId() == content.gatewayId()
+            && current.content().sequence() == content.sequence(),
+        "the current receipt is for another sequence number");
+    // A commit certificate of the forked epoch can be of the displaced branch itself.
+    InvalidDataException.require(
+        current.getEpoch() > displacedEpoch
+            || current.blockProof().isFinal()
+            || verdict == BlockVerdict.FINAL,
+        "the current receipt is not certified after epoch %d",
+        displacedEpoch);
   }
 
   private void verifyDisplacement(BlockHeader winner) {
@@ -131,21 +150,5 @@ public record ReversalProof(
     }
     InvalidDataException.require(
         !survivingHash.equals(displacedId.hash()), "the receipt's block is in the history");
-  }
-
-  private void verifyCurrentReceipt(EpochHistory history, Receipt receipt, int displacedEpoch) {
-    BlockVerdict verdict = receipt.verify(history);
-    EntryContent content = displacedReceipt.content();
-    InvalidDataException.require(
-        receipt.content().gatewayId() == content.gatewayId()
-            && receipt.content().sequence() == content.sequence(),
-        "the current receipt is for another sequence number");
-    // A commit certificate of the forked epoch can be of the displaced branch itself.
-    InvalidDataException.require(
-        receipt.getEpoch() > displacedEpoch
-            || receipt.blockProof().isFinal()
-            || verdict == BlockVerdict.FINAL,
-        "the current receipt is not certified after epoch %d",
-        displacedEpoch);
   }
 }

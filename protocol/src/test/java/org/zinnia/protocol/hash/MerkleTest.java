@@ -31,6 +31,26 @@ class MerkleTest {
           .map(hex -> Merkle.hashLeaf(HexFormat.of().parseHex(hex)))
           .toList();
 
+  @Property(tries = 50)
+  void computesTheSameRootsWithACacheForValidAndAlteredPaths(
+      @ForAll @IntRange(min = 2, max = 70) int size) {
+    List<Digest> leaves =
+        IntStream.range(0, size).mapToObj(index -> Merkle.hashLeaf(new byte[index])).toList();
+    MerkleTree tree = MerkleTree.fromLeafHashes(leaves);
+    PathCache cache = new PathCache();
+    for (int index = 0; index < size; index++) {
+      List<Digest> path = tree.getPath(index);
+      assertThat(Merkle.computeRoot(leaves.get(index), index, size, path, cache))
+          .isEqualTo(tree.getRoot());
+
+      List<Digest> altered = new ArrayList<>(path);
+      altered.set(index % path.size(), Digest.ZERO);
+      assertThat(Merkle.computeRoot(leaves.get(index), index, size, altered, cache))
+          .isEqualTo(Merkle.computeRoot(leaves.get(index), index, size, altered))
+          .isNotEqualTo(tree.getRoot());
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "0, e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855",
