@@ -25,14 +25,17 @@ import static org.zinnia.protocol.entry.Outcome.APPLIED;
 import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_INSUFFICIENT_FUNDS;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_LIMIT_EXCEEDED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_NOT_AUTHORIZED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_BANK_SUSPENDED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_DEFERRED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_INVALID_SIGNATURE;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_UNKNOWN_KEY;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -214,6 +217,21 @@ class ConsortiumDecisionTest {
     assertThat(chain.replaySegments(chain.displaceEntries(signEntry(1, RESET_KEY, registration))))
         .containsExactly(APPLIED);
     assertThat(chain.ledger.getGateway(NEW_GATEWAY).isRevoked()).isFalse();
+  }
+
+  @Test
+  void boundsTheApprovalsOfABankInABlockAndInAnEpoch() {
+    int blockLimit = LedgerLimits.MAXIMUM_CONTROL_ENTRIES_PER_BANK_AND_BLOCK;
+    List<Entry> approvals =
+        IntStream.rangeClosed(0, LedgerLimits.MAXIMUM_APPROVALS_PER_BANK)
+            .mapToObj(version -> decideSuspension(true, version)[0])
+            .toList();
+    for (int start = 0; start < LedgerLimits.MAXIMUM_APPROVALS_PER_BANK; start += blockLimit) {
+      assertThat(chain.executeEntries(approvals.subList(start, start + blockLimit + 1)))
+          .endsWith(APPLIED, SKIPPED_DEFERRED);
+    }
+
+    assertThat(chain.executeEntries(approvals.getLast())).containsExactly(REJECTED_LIMIT_EXCEEDED);
   }
 
   /** Each entry's sequence number is the version. */

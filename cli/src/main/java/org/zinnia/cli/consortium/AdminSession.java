@@ -171,14 +171,19 @@ final class AdminSession {
         "a recovery's replay has not ended, and can still change the effect; repeat the command");
   }
 
-  /** A replay revokes a gateway that a replaced admin key has registered. */
+  /** A replay revokes a gateway that a replaced admin key has registered or limited. */
   private void requireUnrevokedGateway(Result entry) {
-    if (entry.result.getOutcome() == SubmissionResult.Kind.APPLIED
-        && entry.content.operation() instanceof Operation.RegisterGateway(int gatewayId, _)) {
+    Integer gatewayId =
+        switch (entry.content.operation()) {
+          case Operation.RegisterGateway registration -> registration.gatewayId();
+          case Operation.LimitGateway limit -> limit.gatewayId();
+          default -> null;
+        };
+    if (entry.result.getOutcome() == SubmissionResult.Kind.APPLIED && gatewayId != null) {
       Wire.Gateway gateway = queries.findGateway(gatewayId);
       InvalidDataException.require(
           gateway == null || !gateway.getRevoked(),
-          "a recovery has revoked gateway %s; register another id",
+          "gateway %s is revoked after the recovery; register another id",
           Ids.formatGatewayId(gatewayId));
     }
   }

@@ -8,15 +8,18 @@ import java.util.List;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.protocol.entry.Operation;
 
 /**
  * The content of entries, without epochs and signatures, in about 28 bytes for a transfer instead
  * of 121. docs/formats.md has the encoding. An instance is the position in one array of rows.
  */
 final class ContentRows {
-  /** Five varints of 32 bits, two of 64 bits, and the reference. */
-  private static final int MAXIMUM_ROW_LENGTH = 5 * 5 + 2 * 10 + 2 * Long.BYTES;
+  /** A deadline with its tag, five varints of 32 bits, two of 64 bits, and the reference. */
+  private static final int MAXIMUM_ROW_LENGTH = 8 + 5 * 5 + 2 * 10 + 2 * Long.BYTES;
+
+  private static final int CONTENT_TAG = 0;
+  private static final int DEADLINE_TAG = 1;
+  private static final int FIRST_TRANSFER_TAG = 2;
 
   private static final int EXPECTED_ROW_LENGTH = 32;
   private static final VarHandle INT_VIEW =
@@ -27,6 +30,7 @@ final class ContentRows {
   private byte[] rows;
   private int position;
   private int previousGatewayId;
+  private long previousDeadlineMillis;
 
   private ContentRows(byte[] rows) {
     this.rows = rows;
@@ -72,13 +76,19 @@ final class ContentRows {
     }
     int difference = batch.getGatewayId(index) - previousGatewayId;
     previousGatewayId += difference;
-    if (batch.getOperationKind(index) != Operation.TRANSFER) {
-      writeVarint(0);
+    if (!batch.isTransfer(index)) {
+      writeVarint(CONTENT_TAG);
       batch.copyContent(index, rows, position);
       position += EntryContent.LENGTH;
       return;
     }
-    writeVarint(1 + Integer.toUnsignedLong(difference << 1 ^ difference >> 31));
+    if (batch.hasDeadline(index)) {
+      long differenceMillis = batch.getNotAfterMillis(index) - previousDeadlineMillis;
+      previousDeadlineMillis += differenceMillis;
+      writeVarint(DEADLINE_TAG);
+      writeVarint(differenceMillis << 1 ^ differenceMillis >> 63);
+    }
+    writeVarint(FIRST_TRANSFER_TAG + Integer.toUnsignedLong(difference << 1 ^ difference >> 31));
     writeVarint(batch.getSequence(index));
     writeAccount(batch.getDebitAccount(index));
     writeAccount(batch.getCreditAccount(index));
@@ -89,13 +99,19 @@ final class ContentRows {
 
   private void decodeRow(Batch.Builder batches) {
     long tag = readVarint();
-    if (tag == 0) {
+    if (tag == CONTENT_TAG) {
       previousGatewayId = (int) INT_VIEW.get(rows, position);
       batches.addContent(rows, position);
       position += EntryContent.LENGTH;
       return;
     }
-    int zigzag = (int) (tag - 1);
+    boolean hasDeadline = tag == DEADLINE_TAG;
+    if (hasDeadline) {
+      long zigzagMillis = readVarint();
+      previousDeadlineMillis += zigzagMillis >>> 1 ^ -(zigzagMillis & 1);
+      tag = readVarint();
+    }
+    int zigzag = (int) (tag - FIRST_TRANSFER_TAG);
     previousGatewayId += zigzag >>> 1 ^ -(zigzag & 1);
     batches.addTransfer(
         previousGatewayId,
@@ -105,6 +121,9 @@ final class ContentRows {
         readVarint(),
         readLong(),
         readLong());
+    if (hasDeadline) {
+      batches.addDeadline(previousDeadlineMillis);
+    }
   }
 
   private void writeAccount(long accountId) {

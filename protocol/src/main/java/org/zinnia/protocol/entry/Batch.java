@@ -106,6 +106,18 @@ public final class Batch implements Encodable {
       LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 33, referenceLow);
     }
 
+    /** Gives the transfer that was just added a deadline. Its bank ids must be below 256. */
+    public void addDeadline(long notAfterMillis) {
+      int offset = length - Operation.LENGTH;
+      long debitAccount = (long) LONG_VIEW.get(entries, offset + 1);
+      long creditAccount = (long) LONG_VIEW.get(entries, offset + 9);
+      entries[offset] = Operation.TRANSFER_WITH_DEADLINE;
+      LONG_VIEW.set(
+          entries, offset + 1, Operation.Transfer.packFirstWord(notAfterMillis, debitAccount));
+      LONG_VIEW.set(
+          entries, offset + 9, Operation.Transfer.packSecondWord(debitAccount, creditAccount));
+    }
+
     /** Call this once. */
     public List<Batch> buildBatches() {
       closeBatch();

@@ -76,6 +76,15 @@ public sealed interface Operation extends Encodable {
       return new Transfer(debitAccount, creditAccount, amount, reference, notAfter.toEpochMilli());
     }
 
+    static long packFirstWord(long notAfterMillis, long debitAccount) {
+      return notAfterMillis << (Long.SIZE - DEADLINE_BITS)
+          | debitAccount >>> (Long.SIZE - SHORT_ACCOUNT_BITS);
+    }
+
+    static long packSecondWord(long debitAccount, long creditAccount) {
+      return debitAccount << SHORT_ACCOUNT_BITS | creditAccount;
+    }
+
     private static Transfer readWithDeadline(ByteReader body) {
       long high = body.readLong();
       long low = body.readLong();
@@ -94,10 +103,8 @@ public sealed interface Operation extends Encodable {
       } else {
         writer
             .writeByte(TRANSFER_WITH_DEADLINE)
-            .writeLong(
-                notAfterMillis << (Long.SIZE - DEADLINE_BITS)
-                    | debitAccount >>> (Long.SIZE - SHORT_ACCOUNT_BITS))
-            .writeLong(debitAccount << SHORT_ACCOUNT_BITS | creditAccount);
+            .writeLong(packFirstWord(notAfterMillis, debitAccount))
+            .writeLong(packSecondWord(debitAccount, creditAccount));
       }
       writer
           .writeLong(amount)
