@@ -135,6 +135,7 @@ class MemberControlsTest {
     banks.runJson(
         0, "gateway add 4:1 --public-key " + banks.generateKey("bank4/gateway.key") + admin);
     banks.runJson(0, "account create 4:0 --currency EUR" + admin);
+    banks.runJson(0, "gateway limit 4:1 --transfer-limit 7" + admin);
     Files.writeString(
         directory.resolve("payments.csv"),
         "id,debit_index,credit_bic,credit_index,amount,currency\na,0,BANKDEF4,0,0.07,EUR\n");
@@ -162,6 +163,8 @@ class MemberControlsTest {
     assertThat(banks.runJson(0, "member list" + GENESIS).at("/members/4/name").asString())
         .isEqualTo("Bank4");
     banks.runJson(0, PAY + 1 + GATEWAY);
+    banks.stopNode("bank1");
+    banks.runJson(0, "log verify --data-dir @bank1/data" + GENESIS);
   }
 
   private void decide(String arguments, int... signers) {
