@@ -30,6 +30,8 @@ Wrong guesses on the way:
    Sending one entry alone first was rejected: if the same order has the same number, its receipt shows nothing. Asking all replicas before each payment would be
    about 25,000 calls a second for 4,000 slow gateways, by calculation. After 2 s without a receipt the client now asks only its own replica, and all of them if that one reports anything new.
 4. *The median of the replicas' answers is safe.* With three of four syncing it was one liar's answer, 2^40. A claim now needs `f + 1` replicas or a receipt.
+5. *`f + 1` claims are enough.* After an exclusion left three seats, `f` was 0, and in one of 6,600 simulated runs a liar moved a gateway to number 131,072 and stopped it for good.
+   Eleven of 31 could do the same. A number above the journal's own now needs its receipt. If nobody supplies that, the check waits and changes nothing.
 
 Two hosts that send at the same moment can still pay one order twice, and so can two hosts on different sides of an undetected fork. [A shared order table](order-table.md) prevents both.
 

@@ -25,7 +25,7 @@ final class GapFiller {
       return;
     }
     isSurveying = true;
-    SequenceSurvey.surveyReplicas(caller, gatewayId)
+    SequenceSurvey.surveyReplicas(caller, gatewayId, 0)
         .thenAccept(survey -> cancelUnused(survey, sequence))
         .whenComplete(
             (unusedResult, unusedFailure) -> {

@@ -216,7 +216,7 @@ final class JournalCheck {
   private void startSurvey() {
     isSurveying = true;
     needsSurvey = false;
-    SequenceSurvey.surveyQuorum(caller, options.gatewayId)
+    SequenceSurvey.surveyQuorum(caller, options.gatewayId, journal.getNextSequence())
         .whenCompleteAsync(
             (result, failure) -> {
               isSurveying = false;
@@ -242,7 +242,7 @@ final class JournalCheck {
     // A cancel takes an entry out of the outbox, and is itself held back until the check ends.
     unanswered.forEach(handler::lookUpReceipt);
     if (unanswered.stream().anyMatch(submission -> submission.isKnownUsed)) {
-      SequenceSurvey.surveyQuorum(caller, options.gatewayId)
+      SequenceSurvey.surveyQuorum(caller, options.gatewayId, journal.getNextSequence())
           .thenAcceptAsync(this::withdrawClaims, caller.getLoop());
     }
   }

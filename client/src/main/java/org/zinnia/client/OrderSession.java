@@ -57,7 +57,7 @@ final class OrderSession implements AutoCloseable {
     Caller caller = new Caller(runtime, credentials);
     survey =
         CompletableFuture.completedFuture(credentials.gatewayId())
-            .thenComposeAsync(id -> SequenceSurvey.surveyQuorum(caller, id), caller.getLoop());
+            .thenComposeAsync(id -> SequenceSurvey.surveyQuorum(caller, id, 0), caller.getLoop());
   }
 
   /** Returns false if the database has lost orders meanwhile, which needs a new session. */

@@ -240,7 +240,7 @@ public final class QueryClient {
     NettyLoop.requireBlockingAllowed("a QueryClient call");
     try {
       return CompletableFuture.completedFuture(gatewayId)
-          .thenComposeAsync(id -> SequenceSurvey.surveyReplicas(caller, id), caller.getLoop())
+          .thenComposeAsync(id -> SequenceSurvey.surveyReplicas(caller, id, 0), caller.getLoop())
           .orTimeout(6 * FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
           .join()
           .nextSequence();

@@ -20,8 +20,10 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
- * Asks every replica which numbers a gateway has used. A claim counts if more replicas make it than
- * may be faulty, or if it comes with a receipt. Runs on the caller's loop.
+ * Asks every replica which numbers a gateway has used. The highest number counts only with a
+ * receipt, because more replicas than the fault bound could otherwise make a gateway skip to any
+ * number. A lower one counts if more replicas claim it than may be faulty. Runs on the caller's
+ * loop.
  */
 final class SequenceSurvey {
   private static final long CALL_TIMEOUT_MILLIS = 5_000;
@@ -52,6 +54,7 @@ final class SequenceSurvey {
 
   private final Caller caller;
   private final int gatewayId;
+  private final long assignedSequence;
   private final List<Integer> banks;
   private final List<Answer> answers = new ArrayList<>();
   private final CompletableFuture<Result> result = new CompletableFuture<>();
@@ -61,18 +64,22 @@ final class SequenceSurvey {
   private String refusal = "";
   private boolean isEvaluated;
 
-  private SequenceSurvey(Caller caller, int gatewayId) {
+  private SequenceSurvey(Caller caller, int gatewayId, long assignedSequence) {
     this.caller = caller;
     this.gatewayId = gatewayId;
+    this.assignedSequence = assignedSequence;
     banks = List.copyOf(getCommittee().getSeats().keySet());
   }
 
   /**
    * Fails with {@link InvalidDataException} if the replicas refuse the credentials, and with {@link
    * UnavailableException} if too few have a current answer for another reason.
+   *
+   * @param assignedSequence the caller has assigned the numbers below it, so they need no receipt
    */
-  static CompletableFuture<Result> surveyReplicas(Caller caller, int gatewayId) {
-    SequenceSurvey survey = new SequenceSurvey(caller, gatewayId);
+  static CompletableFuture<Result> surveyReplicas(
+      Caller caller, int gatewayId, long assignedSequence) {
+    SequenceSurvey survey = new SequenceSurvey(caller, gatewayId, assignedSequence);
     Wire.GetGatewayRequest request =
         Wire.GetGatewayRequest.newBuilder()
             .setKnownEpoch(survey.getCommittee().getEpoch())
@@ -90,8 +97,9 @@ final class SequenceSurvey {
   }
 
   /** Also fails without a quorum of answers, where faulty replicas could hide a used number. */
-  static CompletableFuture<Result> surveyQuorum(Caller caller, int gatewayId) {
-    return surveyReplicas(caller, gatewayId)
+  static CompletableFuture<Result> surveyQuorum(
+      Caller caller, int gatewayId, long assignedSequence) {
+    return surveyReplicas(caller, gatewayId, assignedSequence)
         .thenApply(
             result -> {
               int quorum = caller.getRuntime().getHistory().getCommittee().getQuorum();
@@ -134,7 +142,7 @@ final class SequenceSurvey {
     isEvaluated = true;
     int faultBound = Thresholds.getFaultBound(committee.getSize());
     if (answers.size() < committee.getQuorum() && committee.getEpoch() > surveyEpoch) {
-      surveyReplicas(caller, gatewayId)
+      surveyReplicas(caller, gatewayId, assignedSequence)
           .thenAccept(result::complete)
           .whenComplete(
               (unused, cause) ->
@@ -157,16 +165,35 @@ final class SequenceSurvey {
   private void evaluateAnswers(List<Answer> current, int faultBound) {
     long agreed =
         selectAgreedValue(current.stream().map(this::findNextSequence).toList(), faultBound);
-    CompletableFuture<Long> highest = CompletableFuture.completedFuture(agreed);
+    CompletableFuture<Long> highest =
+        CompletableFuture.completedFuture(agreed <= assignedSequence ? agreed : 0);
     for (Answer answer : current) {
       if (findNextSequence(answer) > agreed) {
         highest = highest.thenCombine(proveNextSequence(answer), Math::max);
       }
     }
+    for (Answer answer : current) {
+      if (findNextSequence(answer) == agreed) {
+        highest =
+            highest.thenCompose(
+                next ->
+                    next < agreed
+                        ? proveNextSequence(answer)
+                        : CompletableFuture.completedFuture(next));
+      }
+    }
     highest.thenAccept(
-        next ->
+        next -> {
+          if (next < agreed) {
+            result.completeExceptionally(
+                new UnavailableException(
+                    "replicas say that gateway %s has used sequence number %d, and none has its receipt"
+                        .formatted(Ids.formatGatewayId(gatewayId), agreed - 1)));
+          } else {
             result.complete(
-                new Result(next, agreed, current.stream().map(Answer::used).toList(), faultBound)));
+                new Result(next, agreed, current.stream().map(Answer::used).toList(), faultBound));
+          }
+        });
   }
 
   /** Completes with 0 unless the replica has a receipt for the last number that it claims. */

@@ -121,6 +121,23 @@ class JournalCheckTest {
   }
 
   @Test
+  void skipsToNoNumberWithoutAReceiptHoweverManyReplicasClaimIt() {
+    pay(active, 1);
+    cluster.replicas.forEach(replica -> replica.claimedNextSequence = 1L << 17);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      process.runFor(5_000);
+      assertThat(client.getStatus().lastError()).contains("131071, and none has its receipt");
+      var submission = client.submit("order-2", createTransfer(2));
+
+      cluster.replicas.forEach(replica -> replica.claimedNextSequence = null);
+      assertThat(process.awaitFinal(submission).receipt().content().sequence()).isOne();
+    }
+    assertThat(cluster.chain.listOperations()).hasSize(2);
+  }
+
+  @Test
   void answersEveryAttemptOfAPaidOrderWithThePayment() {
     pay(active, 1);
 
@@ -341,13 +358,17 @@ class JournalCheckTest {
 
   @Test
   void continuesIfANumberThatTheReplicasCountedStaysUnused() {
-    cluster.replicas.forEach(replica -> replica.claimedNextSequence = 1L);
+    MockChain survivingBranch = cluster.chain.copyBranch();
+    executeTransfer(0, 2);
+    cluster.replicas.forEach(replica -> replica.refusesLookups = true);
 
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(standby);
       var submission = client.submit("order-1", createTransfer(1));
       assertThat(client.getStatus().lastError()).contains("waits for 1 final receipts");
-      cluster.replicas.forEach(replica -> replica.claimedNextSequence = null);
+      cluster.chain = survivingBranch;
+      cluster.replicas.forEach(replica -> replica.chain = survivingBranch);
+      cluster.replicas.forEach(replica -> replica.refusesLookups = false);
 
       assertThat(process.awaitFinal(submission).getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);

@@ -207,7 +207,7 @@ final class GatewayLiar {
       return response.build();
     }
 
-    /** More replicas than the fault bound could inflate the numbers unnoticed, so only one does. */
+    /** More replicas than the fault bound would delay the journal's check, so only one inflates. */
     private Wire.GetGatewayResponse alterNumbers(Wire.GetGatewayResponse.Builder response) {
       if (lies.contains(Lie.FALSE_NUMBERS)) {
         response.clearGateways();
