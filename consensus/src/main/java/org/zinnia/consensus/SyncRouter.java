@@ -29,7 +29,8 @@ final class SyncRouter {
           parts.fetcher.onBlockResponse(peer, response);
         }
       }
-      case SyncMessage.ContentRequest request -> parts.syncServer.onContentRequest(peer, request);
+      case SyncMessage.ContentRequest request ->
+          parts.syncServer.onContentRequest(peer, request, epochs.isFrozen());
       case SyncMessage.ContentResponse response -> parts.fetcher.onContentResponse(peer, response);
       case SyncMessage.AncestorRequest request -> parts.syncServer.onAncestorRequest(peer, request);
       case SyncMessage.AncestorResponse response ->

@@ -135,13 +135,16 @@ public final class BlockFetcher implements BlockSource {
   }
 
   /**
-   * Starts on the headers below a commit certificate of this epoch, once in each epoch change.
+   * Requests the headers below the commit certificate of the first call in this epoch change.
    *
    * @param sharedHeight the highest height at which that branch is expected to be committed here
    */
   public void requestHeaderRanges(Certificate tip, long sharedHeight) {
     if (ranges == null && isFrozen) {
       ranges = new HeaderRanges(context, selector, tip, sharedHeight);
+    } else if (ranges != null) {
+      // After a partition, the holders are only just connecting.
+      ranges.sendRequests();
     }
   }
 

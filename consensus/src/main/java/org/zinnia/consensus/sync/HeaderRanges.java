@@ -22,6 +22,9 @@ final class HeaderRanges {
   private static final int MAXIMUM_REQUEST_COUNT = 8;
   private static final int MINIMUM_RANGE_LENGTH = 32;
 
+  /** What the two nearest holders are asked for at once. */
+  private static final int PREFERRED_RANGE_COUNT = 2 * RequestWindow.MINIMUM_SIZE;
+
   /** Until the culprits are proven, most holders can be faulty. */
   private static final int MAXIMUM_RETRY_COUNT = 4 * MAXIMUM_REQUEST_COUNT;
 
@@ -47,10 +50,9 @@ final class HeaderRanges {
     nextHeight = tip.getRank().height();
     rangeLength =
         Math.clamp(
-            Math.ceilDiv(nextHeight - sharedHeight, MAXIMUM_REQUEST_COUNT),
+            Math.ceilDiv(nextHeight - sharedHeight, PREFERRED_RANGE_COUNT),
             MINIMUM_RANGE_LENGTH,
             Message.MAXIMUM_HEADER_COUNT);
-    progressMillis = context.getTimeMillis();
     sendRequests();
   }
 
@@ -106,10 +108,11 @@ final class HeaderRanges {
         nextHeight -= count;
       }
       RangeRequest request = unsentRequests.getFirst();
-      if (!requests.send(request.height(), request, tip.signers(), request)) {
+      if (!requests.sendToFastSeat(request.height(), request, tip.signers(), request)) {
         return;
       }
       unsentRequests.removeFirst();
+      progressMillis = context.getTimeMillis();
     }
   }
 

@@ -124,6 +124,25 @@ final class RequestTable<K, V> {
     return new Assignment(peer, (int) Math.min(skipCount, MAXIMUM_SKIP_COUNT));
   }
 
+  /**
+   * Like {@link #sendToSeat}, for a small request on which much waits. It rather stays unsent than
+   * goes to a peer that takes over twice as long as the fastest one that was not asked for it.
+   */
+  boolean sendToFastSeat(K key, V value, BankSet seats, Message message) {
+    List<PublicKey> asked = listAskedPeers(key);
+    Predicate<Peer> isNew =
+        peer -> seats.contains(peer.getBank()) && !asked.contains(peer.getKey());
+    Peer fastest = findFastestPeer(seats, isNew);
+    if (fastest == null) {
+      return sendToSeat(key, value, seats, message);
+    }
+    long limitMillis = 2 * estimateLatencyMillis(fastest);
+    Predicate<Peer> isFast =
+        peer -> hasCapacity(peer) && estimateLatencyMillis(peer) <= limitMillis;
+    return sendToPeer(
+        key, value, 1, seats, () -> findFastestPeer(seats, isNew.and(isFast)), message);
+  }
+
   /** Notes that {@code peer} was asked for {@code key}, so that another peer is asked next. */
   void recordAskedPeer(K key, Peer peer) {
     List<PublicKey> asked = askedPeers.computeIfAbsent(key, _ -> new ArrayList<>());
@@ -246,8 +265,8 @@ final class RequestTable<K, V> {
       } else if (request.connectionCount != request.peer.getConnectionCount()
           || !context.getPeers().isReachable(request.peer)) {
         // When a partition heals, both ends dial, and one connection soon replaces the other.
+        // So the peer is not avoided, but the next request for this key prefers another one.
         iterator.remove();
-        selector.recordMiss(request.peer);
         onExpired.accept(request.value);
       }
     }

@@ -58,11 +58,12 @@ public final class SyncServer {
         peer, () -> readBlocks(ids), new SyncMessage.BlockResponse(ids.getFirst(), List.of()));
   }
 
-  public void onContentRequest(Peer peer, SyncMessage.ContentRequest request) {
+  /** A frozen replica orders nothing, so it reads twice as much for each peer. */
+  public void onContentRequest(Peer peer, SyncMessage.ContentRequest request, boolean isFrozen) {
     InvalidDataException.require(!request.ids().isEmpty(), "content request names no block");
     responses.addJob(
         peer,
-        () -> readContent(request),
+        () -> readContent(request, isFrozen ? 4 : 2),
         new SyncMessage.ContentResponse(request.ids().getFirst(), List.of()));
   }
 
@@ -139,7 +140,7 @@ public final class SyncServer {
 
   private ResponseQueue.Response readBlocks(List<BlockId> ids) {
     if (store.hasBlock(ids.getFirst()) && !store.hasWholeBlock(ids.getFirst())) {
-      return readContent(new SyncMessage.ContentRequest(ids, 0));
+      return readContent(new SyncMessage.ContentRequest(ids, 0), 2);
     }
     List<FullBlock> blocks = new ArrayList<>();
     long costBytes = 0;
@@ -155,8 +156,8 @@ public final class SyncServer {
         new SyncMessage.BlockResponse(ids.getFirst(), blocks), costBytes);
   }
 
-  /** The budget is charged half of the bytes that were read, or more if more are sent. */
-  private ResponseQueue.Response readContent(SyncMessage.ContentRequest request) {
+  /** The budget is charged the bytes that are sent, and at least a fraction of those read. */
+  private ResponseQueue.Response readContent(SyncMessage.ContentRequest request, int readDivisor) {
     List<BlockId> ids = request.ids();
     List<CompactBlock> blocks = new ArrayList<>();
     long readBytes = 0;
@@ -175,7 +176,7 @@ public final class SyncServer {
     }
     return new ResponseQueue.Response(
         new SyncMessage.ContentResponse(ids.getFirst(), blocks),
-        Math.max(sentBytes, readBytes / 2));
+        Math.max(sentBytes, readBytes / readDivisor));
   }
 
   private ResponseQueue.Response readManifest(CertifiedSnapshot state) {
