@@ -23,7 +23,7 @@ import org.zinnia.transport.api.TransportSetup;
  */
 final class FrameReceiver<MessageT> {
   private static final int COST_PER_FRAME = 256;
-  private static final int COST_PER_ROUND = 512 << 10;
+  private static final int COST_PER_ROUND = 4 << 20;
   private static final ThrottledLog LOG = new ThrottledLog(FrameReceiver.class);
 
   private record Delivery<MessageT>(Inbox inbox, MessageT message, int cost) {}

@@ -24,8 +24,8 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
   private static final long MEBIBYTE = 1 << 20;
 
   /**
-   * Gives the collector and fsync precedence over a replica's other threads, and those over
-   * background work. No nice value is negative, so this needs no privilege.
+   * Gives the collector, the compiler and fsync precedence over a replica's other threads, and
+   * those over background work. No nice value is negative, so this needs no privilege.
    */
   private static final List<String> PRIORITY_OPTIONS =
       List.of(
@@ -33,7 +33,7 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
           "-XX:JavaPriority10_To_OSPriority=0",
           "-XX:JavaPriority9_To_OSPriority=0",
           "-XX:JavaPriority5_To_OSPriority=4",
-          "-XX:CompilerThreadPriority=4",
+          "-XX:CompilerThreadPriority=0",
           "-XX:JavaPriority1_To_OSPriority=12");
 
   /** Less inlining halves the compilation time at the same speed; see journal/jvm-options.md. */
