@@ -53,8 +53,11 @@ public record NodeThreads(
         coreGroup.next(),
         workerCount == 0
             ? coreGroup
-            : NettyTransport.createEventLoops(
-                "zinnia-peer", Math.ceilDiv(workerCount, WORKERS_PER_SOCKET_LOOP)),
+            : NettyTransport.createDeferringLoops(
+                "zinnia-peer",
+                Math.ceilDiv(workerCount, WORKERS_PER_SOCKET_LOOP),
+                MAXIMUM_POLL_DEFERRAL,
+                false),
         // A scheduled task waits for the next poll, where an executed one would starve the sockets.
         workerCount == 0
             ? task -> coreGroup.schedule(task, 0, TimeUnit.NANOSECONDS)

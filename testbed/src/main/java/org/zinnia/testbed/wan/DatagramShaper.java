@@ -51,6 +51,11 @@ public final class DatagramShaper extends ChannelOutboundHandlerAdapter {
 
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    // On a real network, the figures must be those of the product's own system calls.
+    if (path.isIdeal() && conditions.getExtraDelayMicros() == 0 && isOpen()) {
+      context.write(message, promise);
+      return;
+    }
     if (message instanceof SegmentedDatagramPacket group) {
       shapeDatagrams(group.content(), group.segmentSize());
     } else {
@@ -62,6 +67,11 @@ public final class DatagramShaper extends ChannelOutboundHandlerAdapter {
   @Override
   public void flush(ChannelHandlerContext context) {
     finishGroup();
+    context.flush();
+  }
+
+  private boolean isOpen() {
+    return !conditions.isCut() && !conditions.isUdpBlocked();
   }
 
   private void finishGroup() {
@@ -75,7 +85,7 @@ public final class DatagramShaper extends ChannelOutboundHandlerAdapter {
 
   private void shapeDatagrams(ByteBuf datagrams, int segmentLength) {
     long nowMicros = MonotonicClock.getMicros();
-    while (datagrams.isReadable() && !conditions.isCut() && !conditions.isUdpBlocked()) {
+    while (datagrams.isReadable() && isOpen()) {
       int length = Math.min(segmentLength, datagrams.readableBytes());
       long arrivalMicros = path.sampleArrivalMicros(length, nowMicros);
       if (arrivalMicros != PacketPath.LOST) {

@@ -42,6 +42,11 @@ public final class PacketPath {
     return departureMicros + Math.round(roundTripMicros / 2 * (1 + jitter));
   }
 
+  /** Returns whether no packet is ever delayed or lost. */
+  boolean isIdeal() {
+    return roundTripMicros == 0 && lossProbability == 0 && uplink.isUnlimited();
+  }
+
   long getRoundTripMicros() {
     return Math.round(roundTripMicros);
   }

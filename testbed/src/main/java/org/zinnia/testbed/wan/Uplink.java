@@ -16,9 +16,13 @@ public final class Uplink {
     microsPerByte = megabitsPerSecond == 0 ? 0 : Byte.SIZE / megabitsPerSecond;
   }
 
+  boolean isUnlimited() {
+    return microsPerByte == 0;
+  }
+
   /** Returns when the packet has left, or {@link #DROPPED} if the queue is full. */
   long transmitPacket(int byteCount, long nowMicros) {
-    if (microsPerByte == 0) {
+    if (isUnlimited()) {
       return nowMicros;
     }
     synchronized (this) {
