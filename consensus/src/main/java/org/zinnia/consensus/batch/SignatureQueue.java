@@ -21,9 +21,6 @@ final class SignatureQueue {
   /** A task takes a few milliseconds, for which a host with one thread reads no message. */
   private static final int TASK_ENTRY_COUNT = 1_024;
 
-  /** With a backlog, longer tasks leave more of such a thread's time to the checks. */
-  private static final int BACKLOG_TASK_ENTRY_COUNT = 4_096;
-
   /** Fewer entries wait for more, because each task wakes threads and evicts their caches. */
   private static final int MINIMUM_TASK_ENTRY_COUNT = 512;
 
@@ -122,9 +119,7 @@ final class SignatureQueue {
 
   private void startTask(GatewayKeys keys) {
     List<PooledBatch> selected = new ArrayList<>();
-    int shareCount = entryCount / (4 * context.getEnvironment().getSignatureTaskLimit());
-    int targetCount = Math.clamp(shareCount, TASK_ENTRY_COUNT, BACKLOG_TASK_ENTRY_COUNT);
-    for (int count = 0; count < targetCount && entryCount > 0; ) {
+    for (int count = 0; count < TASK_ENTRY_COUNT && entryCount > 0; ) {
       PooledBatch pooled = proposed.isEmpty() ? selectFairBatch() : proposed.getFirst();
       removeBatch(pooled);
       pooled.isInCheck = true;
