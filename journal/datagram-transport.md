@@ -69,7 +69,7 @@ Behind a token bucket of 100 Mbit/s, bulk data alone gets 93. A CUBIC flow then 
 
 ## Not solved
 
-When every link is on TCP and the load exceeds their capacity, the log continues far below that capacity. Batches that a peer has already fetched are still sent to it.
+With every link on TCP the log carries about 2,000 a second, which [turned out to be their capacity](overload.md#every-link-on-tcp). Batches that a peer has already fetched are still sent to it.
 
 ## Each step on 31 machines
 
@@ -81,5 +81,5 @@ The standard network test on `heavy-loss` at 60,000 a second, one run unless sta
 | `9077ae8` | The new leader rules | 363 / 485 | 22.2 |
 | `252f068b` | Finality for every block, batch order, and the rest; median of three | 379 / 544 | 23.7 |
 
-The last row ran beside three other test clusters, so its rise is not isolated. We measured one machine only at the end, and found that [its overload now collapses](../docs/performance.md#one-machine). The suspects are the
+The last row ran beside three other test clusters, so its rise is not isolated. We measured one machine only at the end, and found that its overload collapsed. [The causes](overload.md) were others. The suspects were the
 cost of emulating each packet, and timeouts that remove every leader once all processors are busy. Neither was tested.

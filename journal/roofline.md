@@ -63,3 +63,29 @@ Single runs on a machine that other jobs also used (1 to 5 cores), so neighborin
 The replicas need 23 cores and the load generator 4.7. At that load each of a transfer's ten or so passes through a thread waits about 10 ms, which is the distance to the p50 target.
 The p99 is mostly the first seconds: the compiler still takes 2 cores when the full rate begins, and a replica that falls behind gains little on the others. It verifies every batch
 even if a certificate already covers its block. Skipping that is the next candidate.
+
+## With the datagram transport
+
+One CPU profile of one replica in the standard network test: `heavy-loss`, 60,000 a second, a machine of its own with 6 cores, 23.3 µs in all.
+
+| Item | Lower bound, µs | Measured, µs | What the difference is |
+|---|---|---|---|
+| Gateway signatures | 2.7 | 5.0 | Two thirds are cache misses in the tables |
+| Peer sockets and the emulation's timer | 1.5, for 16,000 datagrams a second in both directions at 6 µs | 8.4 | Waiting and waking 2.0, receiving 2.8, building packets 1.7, sending 1.4 |
+| Core: messages | | 1.7 | 22,500 acknowledgements a second take 0.7 |
+| Core: execution, commit and timers | 0.4 | 2.8 | Its tasks run after each of the peer threads' rounds |
+| Own gateways | 0.9 | 2.1 | About two TLS writes for each transfer |
+| Disk, indexes and state root | 0.6 | 1.2 | |
+| Compiler and collector | 0 | 0.9 | |
+| The rest, mostly the core's wake-ups | | 1.2 | |
+
+The profile showed that the testbed copied each datagram and sent it from a timer even with `"wan": "none"`, so every earlier figure of that test includes this. It now passes them through.
+The peer threads now poll at their timers, as a single thread did before. Neither change has been timed in that test.
+
+Candidates that remain, by their size:
+
+- Status messages are 6 kB each, four times a second to each peer: 12% of the bytes between replicas. Most repeat a certificate that the peer has.
+- A heartbeat names each batch by its digest. A sequence number for each origin would replace 750 map updates a second for each peer by 25 array updates.
+- A cold JVM: on one machine the compilers take 6 cores 15 s after the load begins, and 1 core a minute later. Replicas that share a machine do not use the start-up cache.
+
+One machine is far from 9 µs; see [the overload](overload.md#each-step-on-one-machine) for its figures.

@@ -48,7 +48,9 @@ The guess was that goodput is low because links carry batches that the peer has 
 With 7 replicas on `heavy-loss` and 6,000 offered a second, one run each saved 3,204 a second without it and 3,049 with it. So the guess was not confirmed.
 In both runs the leader changed often, and two replicas stayed over 100 blocks behind. Votes wait behind lost packets of batches on the single connection, which is the next thing to measure.
 
-## Open
+## Open at the time
+
+[Both were closed later](overload.md#faulty-peers).
 
 - **A faulty peer can hide congestion.** It reports the count of received packets and its own delay, and can acknowledge a packet that it has not seen. Its link then never slows down, up to its budget of 32 MiB a second for bulk data,
   while the correct links on the same uplink do. A proof of receipt would not be enough, because the peer can also inflate its minimum round trip. The remedy is one limit for all bulk data, which falls when more links than the fault bound see a queue.
