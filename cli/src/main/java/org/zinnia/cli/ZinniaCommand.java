@@ -1,5 +1,6 @@
 package org.zinnia.cli;
 
+import java.util.List;
 import org.zinnia.cli.audit.EvidenceCommand;
 import org.zinnia.cli.audit.IncidentCommand;
 import org.zinnia.cli.audit.LogCommand;
@@ -18,6 +19,7 @@ import org.zinnia.cli.operations.NodeCommand;
 import org.zinnia.cli.operations.StatusCommand;
 import org.zinnia.cli.transfer.AccountCommand;
 import org.zinnia.cli.transfer.TransferCommand;
+import org.zinnia.node.LibraryPreloader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
@@ -62,6 +64,16 @@ public final class ZinniaCommand extends BaseCommand {
   }
 
   public static void main(String[] arguments) {
+    List<String> words = List.of(arguments);
+    switch (words.isEmpty() ? "" : words.getFirst()) {
+      case "transfer", "account" -> LibraryPreloader.startForClient();
+      case "node" -> {
+        if (words.contains("start")) {
+          LibraryPreloader.startForNode();
+        }
+      }
+      default -> {}
+    }
     CommandRunner.runAndExit(new ZinniaCommand(), arguments);
   }
 }

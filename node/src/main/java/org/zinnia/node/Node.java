@@ -3,6 +3,7 @@ package org.zinnia.node;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -55,13 +56,19 @@ public final class Node implements AutoCloseable {
     VerifierTables tables = new VerifierTables();
     EpochHistory anchor = Documents.readAnchor(config.genesisFile(), tables.getVerifier());
     NodeKeys keys = NodeKeys.read(config);
+    LibraryPreloader.awaitNetwork();
     NodeThreads threads = NodeThreads.create(config.workerThreads());
     Node node = new Node(threads, new ReplicaRunner(config, hooks, keys, anchor, threads));
     try {
       OperatorServer operatorServer = node.startOperatorServerAndLoad(config, hooks);
-      tables.prepareForLoad(node.runner);
+      CompletableFuture<?> preparation =
+          CompletableFuture.runAsync(
+              () -> tables.prepareForLoad(node.runner), threads.maintenanceExecutor());
+      node.runner.diskMonitor.checkFreeSpace();
+      node.startGatewayServer(keys, operatorServer);
+      preparation.join();
       node.startMaintenance(tables);
-      node.startServers(config, keys, operatorServer);
+      node.connectPeers(config);
     } catch (IOException | RuntimeException exception) {
       node.close();
       throw exception;
@@ -155,7 +162,6 @@ public final class Node implements AutoCloseable {
   }
 
   private void startMaintenance(VerifierTables tables) {
-    runner.diskMonitor.checkFreeSpace();
     threads
         .maintenanceExecutor()
         .scheduleWithFixedDelay(
@@ -204,11 +210,13 @@ public final class Node implements AutoCloseable {
     return routes;
   }
 
-  private void startServers(NodeConfig config, NodeKeys keys, OperatorServer operatorServer)
-      throws IOException {
+  private void startGatewayServer(NodeKeys keys, OperatorServer operatorServer) throws IOException {
     GatewayServer gateway = GatewayServer.start(runner);
     servers.add(gateway);
     operatorServer.setRoutes(createOperatorRoutes(keys, gateway));
+  }
+
+  private void connectPeers(NodeConfig config) throws IOException {
     runner.link.transport.bindListener(config.peerListenAddress());
     LOG.atInfo()
         .addKeyValue("chain_id", runner.getHead().history().getChainId().toHex())

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
+import org.zinnia.node.LibraryPreloader;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
 import picocli.CommandLine.Option;
@@ -30,7 +31,7 @@ public final class GenesisOption {
 
   public static ClientRuntime createRuntime(Path anchorFile) throws IOException {
     EpochHistory anchor = Documents.readAnchor(anchorFile);
-    ClientRuntime runtime = new ClientRuntime(anchor);
+    ClientRuntime runtime = openRuntime(anchor);
     try {
       runtime.persistEpochs(selectEpochsFile(anchorFile, anchor));
       return runtime;
@@ -46,7 +47,12 @@ public final class GenesisOption {
   }
 
   public static ClientRuntime connectRuntime(EpochHistory history) {
-    return fetchEpochs(new ClientRuntime(history));
+    return fetchEpochs(openRuntime(history));
+  }
+
+  private static ClientRuntime openRuntime(EpochHistory history) {
+    LibraryPreloader.awaitNetwork();
+    return new ClientRuntime(history);
   }
 
   /** The file is beside the anchor, or in the user's state directory if that is read-only. */

@@ -1,5 +1,6 @@
 package org.zinnia.ledger.signature;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,8 +65,9 @@ public final class GatewayKeys {
    * that for the keys that it installs, and the host calls this after loading a state.
    */
   public void registerKeys() {
-    keys.entrySet().parallelStream()
-        .forEach(entry -> registerKey(entry.getKey(), entry.getValue()));
+    // Gateway ids fall into few bins of the map, which would therefore not split among threads.
+    new ArrayList<>(keys.entrySet())
+        .parallelStream().forEach(entry -> registerKey(entry.getKey(), entry.getValue()));
   }
 
   /** Builds the verifier's table for a valid key, unless that exceeds its bank's quota. */

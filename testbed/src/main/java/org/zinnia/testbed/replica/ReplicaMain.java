@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.slf4j.LoggerFactory;
+import org.zinnia.node.LibraryPreloader;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.MessageInterceptor;
@@ -40,6 +41,7 @@ public final class ReplicaMain {
   }
 
   public static void main(String[] arguments) {
+    LibraryPreloader.startForNode();
     ReplicaMain process =
         new ReplicaMain(
             new ClusterDirectory(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
