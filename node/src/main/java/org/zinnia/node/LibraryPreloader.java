@@ -1,11 +1,12 @@
 package org.zinnia.node;
 
 import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.zinnia.io.NettyTransport;
 import org.zinnia.io.TlsIdentity;
-import org.zinnia.node.runner.VerifierTables;
+import org.zinnia.protocol.crypto.FixedKeyVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
@@ -33,7 +34,8 @@ public final class LibraryPreloader {
   }
 
   public static void startForNode() {
-    startTask(VerifierTables::new);
+    // Only one task may use the logger: events during its initialization cause a warning.
+    startTask(() -> FixedKeyVerifier.create().warmUp(Duration.ZERO));
     CompletableFuture<SigningKey> key = startSupplier(LibraryPreloader::createKey);
     network =
         startTask(

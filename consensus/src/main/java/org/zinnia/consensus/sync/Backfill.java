@@ -46,7 +46,8 @@ public final class Backfill {
       requestedChangeCount = fetcher.getChangeCount();
       repair.requestBlocks();
       if (store.getLowestHeight() > 0) {
-        if (context.getEnvironment().hasSpaceForBackfill()) {
+        // A replay can need an old block.
+        if (context.getEnvironment().hasSpaceForBackfill() || fetcher.isRecovering()) {
           history.requestBlocks();
         }
       } else {

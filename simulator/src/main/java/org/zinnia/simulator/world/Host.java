@@ -36,6 +36,7 @@ public final class Host {
   private long queuedBytes;
   private int signaturesPerSecond = Integer.MAX_VALUE;
   private long signatureCheckCount;
+  private boolean hasSpaceForBackfill = true;
 
   Host(
       Cluster cluster,
@@ -184,6 +185,14 @@ public final class Host {
 
   public List<SigningKey> getReplicaKeys() {
     return replicaKeys;
+  }
+
+  public void setSpaceForBackfill(boolean hasSpace) {
+    hasSpaceForBackfill = hasSpace;
+  }
+
+  boolean hasSpaceForBackfill() {
+    return hasSpaceForBackfill;
   }
 
   public MemoryDisk getDisk() {

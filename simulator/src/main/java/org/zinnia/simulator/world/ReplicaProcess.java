@@ -223,6 +223,11 @@ final class ReplicaProcess implements Environment, ReplicaListener {
         });
   }
 
+  @Override
+  public boolean hasSpaceForBackfill() {
+    return host.hasSpaceForBackfill();
+  }
+
   /** The work and its result are separate events, so the replica can change between them. */
   @Override
   public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {

@@ -70,6 +70,21 @@ class SyncTest {
   }
 
   @Test
+  void pausesABackfillWhileTheDiskLacksSpace() {
+    var script = startCluster(Trace.Level.MESSAGES);
+    script.getHost(0).setSpaceForBackfill(false);
+    script.restartWithDisk(0, new MemoryDisk(null));
+    script.runUntilAll(TARGET, status -> status.lowestHeight() > 0 && status.isSigning());
+    long lowestHeight = script.getStatus(0).lowestHeight();
+
+    script.runUnderLoad(20);
+    assertThat(script.getStatus(0).lowestHeight()).isEqualTo(lowestHeight);
+
+    script.getHost(0).setSpaceForBackfill(true);
+    script.runUntilAll(TARGET, status -> status.lowestHeight() == 0);
+  }
+
+  @Test
   void repeatsARequestAtOnceIfItsConnectionIsReplaced() {
     var script = new ScriptedCluster(7, BankSet.EMPTY);
     script.runUnderLoad(10);
