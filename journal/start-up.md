@@ -30,3 +30,29 @@ The gain is small, because the vector module disables the cache's class linking.
 
 **A node's options.** The launcher now has the compiler options of [the shared machine](jvm-options.md) and huge pages, and the testbed's former heap of half the memory. The testbed takes them from the launcher.
 They were not measured again on a dedicated machine.
+
+## A restart at peak
+
+31 replicas of 6 cores at 60,000 transfers a second, without the cache, before the changes below. One run.
+
+| Event | Result | Target |
+|---|---|---|
+| All killed, and started 1 s later | Writes stopped for 11.5 s; three sampled processes listened 7.3 to 8.8 s after their start | 6 s beyond the restart |
+| One restarted | It listened after 11 s and voted after 16 s. It executed about 4 million entries, and its first use of memory took half of the machine for a second. | 5 s |
+| One without data and signer state | It listened after 5 s, had a snapshot after 13 s, and signed after 20 s, two views later. | 20 s |
+
+The machines were half idle during a start. Stack samples of a 10 s start with 600 MB above genesis gave: libraries and the genesis file 2.8 s, the snapshot 1.4 s, execution 3.1 s, key tables 1.35 s, the gateway API 0.9 s.
+
+- One thread built nearly all key tables, because gateway ids fall into a sixteenth of their map's bins, and a parallel stream splits by bin. The keys are now copied to a list.
+- The tables are built while the gateway API starts.
+- Netty, TLS, the signature library and the JSON parser are initialized on their own threads. Netty has only one, since concurrent initialization of its classes can deadlock.
+
+Alternating runs at a load average of 35 to 50 on 32 cores, so only the ratios count. The three changes were not timed apart.
+
+| Median, in s | Before | After | Before, with the cache | After, with the cache |
+|---|---|---|---|---|
+| `node start` until it listens, three runs | 10.8 | 10.1 | 9.0 | 8.3 |
+| One payment to `FINAL`, six runs | 3.7 | 3.1 | 2.7 | 2.3 |
+
+**Open.** Execution above the snapshot is the largest item. Half the snapshot interval would halve it for 1.2 MB/s more writes; its effect on p99 was not measured.
+The cache is better, but creating it at a service's start would delay that start by a minute, so it stays a step of the installation and of the container image.

@@ -1,0 +1,39 @@
+# The archive in an object store
+
+**Problem.** The log grows by 27 GB an hour at peak, and its index, 3% of that, never left the data directory. A store that somebody else runs may be slow or wrong, and a CRC does not resist forgery.
+
+## Trusting a range
+
+| Option | Why not |
+|---|---|
+| Verify the block against its id | The id covers neither the justify certificate's signatures nor an index page. |
+| A MAC beside each chunk in the object | It needs a secret to keep, and the object is no longer a segment that any tool can copy back. |
+| **A digest of each 64 KiB in a local file** | Chosen. It costs 0.025% of the log locally, and up to 128 KiB more for each read. |
+
+Names contain a digest of the content. That made conditional puts, listing and its paging unnecessary, so a store's consistency matters only as a failed read-back, which is repeated.
+Object Lock protects versions and not names: a deletion still hides the object. So the reference records the version, and the test deletes every object before it reads.
+
+## The index
+
+Sequence numbers are 96% of the index: 3.2 bytes for each transfer, against 500 bytes for each block.
+
+- **Archiving whole tables** would put commits and headers behind the network, and the core thread reads those at any height that a peer names. It also costs three reads for each table that is searched.
+- **Chosen:** at 64 segments a table's sequence buckets move to a file that is never merged again, and the table keeps pointers. The largest merge at 200 GB falls from about 2 GB to under 0.1 GB, by computation.
+- **One object read for a receipt, and a bounded disk, exclude each other.** Sequence files therefore stay local until they equal the retained segments: 2.4 TB of log by default. Older receipts take two reads.
+- **Not solved:** headers, commits, the history tree, pointers and references still grow, by 0.17% of the log.
+
+## Waiting
+
+The background threads hashed states and read for peers, so any peer could have blocked them all on a silent store. Peers now have their own threads.
+A reload closes the store, so an upload runs outside its lock. A prefetch is awaited by the core thread, so it may not wait either.
+
+**Found by tests.** A deleted sequence file was noticed only at its first read, so a table now lists its files. `log verify` called an unreachable store corruption.
+A test history without a snapshot did not start without the store: its blocks were cut off and no peer could serve them. A node never archives those segments, and the test's history now has a snapshot.
+
+## Generating 200 GB
+
+One machine sends a few hundred Mbit/s through the test network, which is 90 minutes. So each machine of the store generates its own share and writes to its own volume server.
+Only the headers are sequential. A part signs once to get them and again to write, which is cheaper than keeping 4 GB. The ledger at the end is computed, since transfers cancel in pairs.
+
+On a virtual machine with up to 25% steal time, one part of 4.2 GB took 367 s on one core, a third of it for the first pass. About 1.8 GB crossed the network each way between two such machines, despite the preference for the local volume server.
+The full 200 GB has not been run.
