@@ -54,10 +54,15 @@ Wrong guesses:
 | 2 | 17,787 | 37 | 9 | 8 | 0 |
 | 3 | 19,801 | 29 | 14 | 10 | 0 |
 | 100 | 18,045 | 38 | 10 | 6 | 0 |
+| 11 | 17,447 | 40 | 8 | 7 | 0 |
+| 12 | 19,744 | 37 | 12 | 10 | 0 |
+| 13 | 17,432 | 28 | 13 | 8 | 0 |
+| 14 | 17,853 | 29 | 13 | 9 | 0 |
 
+The first four ran before the changes of wrong guesses 1 to 3. In the last four a third of the orders had a deadline of up to 3 s, and 245 to 688 were cancelled in each run.
 The other pauses were not diagnosed. Finality stops during a fork, and an instance that is paused inside a transaction keeps its locks.
 
-The example has 218 lines, against 236 for the first service, which was written more densely: without imports, comments and white space they have 4,984 and 8,361 characters.
+Before it took deadlines, the example had 218 lines, against 236 for the first service, which was written more densely: without imports, comments and white space they had 4,984 and 8,361 characters.
 The first one also booked saved events. It had no accounts, no way to enter an order, and reconciled at most 512 accounts.
 
 ## Proof of an unused number
