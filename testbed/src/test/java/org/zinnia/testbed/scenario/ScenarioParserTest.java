@@ -72,7 +72,7 @@ class ScenarioParserTest {
           "replicas": 4    | "replicas": 3  | replicas is 3; expected an integer from 4 to 128
           "gateways": 8,   | ''             | lacks the key "gateways"
           "harsh"          | "fast"         | expected none, reference, heavy-loss, harsh or an existing file
-          "kill"           | "crash"        | events[0].action is "crash"; expected one of kill, start
+          "kill"           | "crash"        | events[0].action is "crash"; expected one of kill, stop
           "leader"         | [4]            | events[0].replicas[0] is 4; expected an integer from 0 to 3
           "leader"         | [1, 1]         | lists a replica twice
           [[0], [2]]       | [[0], [0, 2]]  | on more than one side
