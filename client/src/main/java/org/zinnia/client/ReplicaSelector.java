@@ -3,6 +3,7 @@ package org.zinnia.client;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,7 +54,10 @@ final class ReplicaSelector {
   /** About half a second at the peak, which covers the age of a shared probe. */
   private static final int MAXIMUM_LAG_BLOCK_COUNT = 8;
 
-  private static final int COMPARISON_PROBE_COUNT = 5;
+  private static final int COMPARISON_PROBE_COUNT = 6;
+
+  /** All the replicas of one site may be faulty, so a comparison samples two distance groups. */
+  private static final int COMPARISON_PROBES_PER_GROUP = 3;
 
   /** No single replica's claim makes a client leave its own. */
   private static final int FASTER_REPLICA_COUNT = 2;
@@ -101,6 +105,11 @@ final class ReplicaSelector {
   private int redirectingBank = -1;
 
   private long redirectMillis;
+
+  /** How many replicas the client has left for a fault since its last receipt. */
+  private int consecutiveFaultCount;
+
+  private int lastFaultyBank = -1;
 
   /**
    * {@code order} has each bank once; the first is the home. The first {@code preferredCount} keep
@@ -163,8 +172,11 @@ final class ReplicaSelector {
     if (redirectingBank >= 0 && nowMillis - redirectMillis >= REDIRECT_SEARCH_MILLIS) {
       suspendedUntilMillis[redirectingBank] = 0;
     }
+    List<Integer> banks = listOthers(currentBank, nowMillis);
     ProbeRound search =
-        startRound(listOthers(currentBank, nowMillis), probes -> selectReplica(probes, isStandby));
+        startRound(
+            consecutiveFaultCount > 1 ? rankSiteLast(banks, lastFaultyBank) : banks,
+            probes -> selectReplica(probes, isStandby));
     search.probeBest(PARALLEL_PROBE_COUNT);
     search.probeOther(cursor++);
   }
@@ -225,7 +237,7 @@ final class ReplicaSelector {
                 .findFirst()
                 .ifPresent(
                     answer -> {
-                      recordFault(current.bank, caller.getLoop().getNowMillis());
+                      suspendReplica(current.bank, caller.getLoop().getNowMillis());
                       connectReplica(answer);
                     });
     if (spreadRound != null) {
@@ -258,7 +270,9 @@ final class ReplicaSelector {
             probes.probeBest(COMPARISON_PROBE_COUNT);
           }
         };
-    startRound(listOthers(currentBank, nowMillis), selectFaster).probeBest(COMPARISON_PROBE_COUNT);
+    List<Integer> banks = sampleGroups(currentBank, nowMillis);
+    startRound(consecutiveFaultCount > 0 ? rankSiteLast(banks, currentBank) : banks, selectFaster)
+        .probeBest(COMPARISON_PROBE_COUNT);
   }
 
   /** Avoids a replica that has asked for that. */
@@ -289,6 +303,7 @@ final class ReplicaSelector {
   }
 
   void recordProgress() {
+    consecutiveFaultCount = 0;
     backoffMillis = MINIMUM_BACKOFF_MILLIS;
   }
 
@@ -297,10 +312,15 @@ final class ReplicaSelector {
         Math.max(suspendedUntilMillis[bank], nowMillis + DISCONNECT_SUSPENSION_MILLIS);
   }
 
-  /**
-   * Records a timeout, a permanent refusal or invalid data. Each repetition doubles the suspension.
-   */
+  /** Records a timeout, a permanent refusal or invalid data. */
   void recordFault(int bank, long nowMillis) {
+    consecutiveFaultCount++;
+    lastFaultyBank = bank;
+    suspendReplica(bank, nowMillis);
+  }
+
+  /** Each repetition doubles the suspension. */
+  private void suspendReplica(int bank, long nowMillis) {
     if (nowMillis - suspendedUntilMillis[bank]
         > FAULT_SUSPENSION_MILLIS << MAXIMUM_SUSPENSION_DOUBLINGS) {
       faultCounts[bank] = 0;
@@ -313,6 +333,7 @@ final class ReplicaSelector {
   void clearSuspensions() {
     Arrays.fill(suspendedUntilMillis, 0);
     Arrays.fill(faultCounts, (byte) 0);
+    consecutiveFaultCount = 0;
     nextSearchMillis = 0;
     nextSpreadMillis = 0;
     backoffMillis = MINIMUM_BACKOFF_MILLIS;
@@ -342,6 +363,33 @@ final class ReplicaSelector {
 
   private List<Integer> listOthers(int currentBank, long nowMillis) {
     return listCandidates(nowMillis).stream().filter(bank -> bank != currentBank).toList();
+  }
+
+  /** Returns the other candidates: the first few of every distance group, and then the rest. */
+  private List<Integer> sampleGroups(int currentBank, long nowMillis) {
+    Stream<Integer> samples =
+        groupCandidates(-1, nowMillis).stream()
+            .flatMap(
+                group ->
+                    group.stream()
+                        .filter(bank -> bank != currentBank)
+                        .limit(COMPARISON_PROBES_PER_GROUP));
+    return Stream.concat(samples, listOthers(currentBank, nowMillis).stream()).distinct().toList();
+  }
+
+  /**
+   * Moves the distance group of {@code faultyBank} to the end of {@code banks}. After a failover
+   * that did not help, the client would otherwise time out at each replica of a faulty site.
+   */
+  private List<Integer> rankSiteLast(List<Integer> banks, int faultyBank) {
+    List<Integer> site =
+        caller.getRuntime().getDistances().groupByDistance(caller, order).stream()
+            .filter(group -> group.contains(faultyBank))
+            .flatMap(List::stream)
+            .toList();
+    return banks.stream()
+        .sorted(Comparator.comparing(bank -> site.contains(bank) && !isPreferred(bank)))
+        .toList();
   }
 
   /** The last round continues, because a far replica's answer can take longer than the backoff. */
