@@ -14,7 +14,7 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
-/** The results of a pacs.008 or pacs.009 message as a pacs.002.001.10 message. */
+/** The results of a payment message as a pacs.002.001.10 message. */
 public final class StatusReport {
   private static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
 
@@ -61,15 +61,14 @@ public final class StatusReport {
   private void writeTransactionStatus(PaymentResult result) throws XMLStreamException {
     Payment.Identification identification =
         Objects.requireNonNull(result.payment().identification());
-    UUID reference = result.payment().transfer().reference();
+    UUID uetr = identification.uetr() == null ? null : UUID.fromString(identification.uetr());
     // The schema admits only a version 4 UUID.
-    boolean hasValidUetr =
-        result.payment().hasUetr() && reference.version() == 4 && reference.variant() == 2;
+    String validUetr = uetr != null && uetr.version() == 4 && uetr.variant() == 2 ? uetr.toString() : null;
     startGroup("TxInfAndSts");
     writeField("OrgnlInstrId", identification.instructionId());
     writeField("OrgnlEndToEndId", identification.endToEndId());
     writeField("OrgnlTxId", identification.transactionId());
-    writeField("OrgnlUETR", hasValidUetr ? reference.toString() : null);
+    writeField("OrgnlUETR", validUetr);
     writeField("TxSts", result.getStatus().name());
     switch (result) {
       case PaymentResult.Unsent unsent -> {
