@@ -1,5 +1,6 @@
 package org.zinnia.cli;
 
+import org.zinnia.io.PortRanges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -39,17 +40,13 @@ class SingleBankTest {
 
   @BeforeEach
   void startNode() throws IOException, InterruptedException {
-    String operatorAddress;
-    try (var peer = TestConsortium.reservePort();
-        var gateway = TestConsortium.reservePort();
-        var operator = TestConsortium.reservePort()) {
+    String operatorAddress = PortRanges.reserveAddress();
       var replica =
           new ReplicaIdentity(
               generateKey("replica"),
               generateKey("transport"),
-              formatAddress(peer),
-              formatAddress(gateway));
-      operatorAddress = formatAddress(operator);
+              PortRanges.reserveAddress(),
+              PortRanges.reserveAddress());
       var genesis =
           new Genesis(
               "test",
@@ -59,7 +56,6 @@ class SingleBankTest {
       Documents.write(
           directory.resolve("genesis.json"),
           GenesisDocument.of(genesis).addApproval(KeyFiles.read(directory.resolve("admin.key"))));
-    }
     runJson(0, INIT + " --dir @node --operator-listen " + operatorAddress);
     var overrides =
         Map.of(
@@ -256,7 +252,4 @@ class SingleBankTest {
     return PublicKey.fromHex(generated.get("public_key").asString());
   }
 
-  private static String formatAddress(ServerSocket socket) {
-    return "127.0.0.1:" + socket.getLocalPort();
-  }
 }

@@ -1,5 +1,6 @@
 package org.zinnia.cli;
 
+import org.zinnia.io.PortRanges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -36,12 +37,11 @@ final class TestConsortium implements AutoCloseable {
   static final String GENESIS = " --genesis @genesis.json";
   private static final Duration TIMEOUT = Duration.ofSeconds(120);
 
-  private static int nextPort = 10_000 + new Random().nextInt(20_000);
 
   private final Path directory;
   private final @Nullable String keyScheme;
   private final Map<String, Node> nodes = new HashMap<>();
-  private final Map<String, List<ServerSocket>> reservedPorts = new HashMap<>();
+  private final Map<String, List<String>> addresses = new HashMap<>();
 
   TestConsortium(Path directory) {
     this(directory, null);
@@ -141,15 +141,14 @@ final class TestConsortium implements AutoCloseable {
   /** Creates the keys and the member file of a machine in the directory {@code machine}. */
   void createMachine(int bank, String machine, String adminKey) throws IOException {
     Files.createDirectories(directory.resolve(machine));
-    reservedPorts.put(machine, List.of(reservePort(), reservePort(), reservePort()));
+    addresses.put(machine, Stream.generate(PortRanges::reserveAddress).limit(3).toList());
     generateKey(machine + "/transport.key");
     createMember(bank, machine, adminKey, generateKey(machine + "/replica.key"), "member.json");
   }
 
   /** Changes the port in the next member file of {@code machine}, but not in its node.toml. */
-  void moveGatewayPort(String machine) throws IOException {
-    List<ServerSocket> ports = Objects.requireNonNull(reservedPorts.get(machine));
-    reservedPorts.put(machine, List.of(ports.get(0), reservePort(), ports.get(2)));
+  void moveGatewayPort(String machine) {
+    addresses.put(machine, List.of(getAddress(machine, 0), PortRanges.reserveAddress(), getAddress(machine, 2)));
   }
 
   void createMember(int bank, String machine, String adminKey, String replicaKey, String file) {
@@ -176,7 +175,6 @@ final class TestConsortium implements AutoCloseable {
 
   /** Does what 'node start' does, with short intervals and without blocking. */
   void startNode(String machine) throws IOException {
-    releasePorts(machine);
     var overrides =
         Map.of(
             "worker_threads",
@@ -238,30 +236,9 @@ final class TestConsortium implements AutoCloseable {
   @Override
   public void close() throws IOException {
     nodes.values().forEach(Node::close);
-    for (String machine : reservedPorts.keySet()) {
-      releasePorts(machine);
-    }
   }
 
   private String getAddress(String machine, int index) {
-    return "127.0.0.1:"
-        + Objects.requireNonNull(reservedPorts.get(machine)).get(index).getLocalPort();
-  }
-
-  private void releasePorts(String machine) throws IOException {
-    for (ServerSocket socket : Objects.requireNonNull(reservedPorts.get(machine))) {
-      socket.close();
-    }
-  }
-
-  /** An outgoing connection of any process could take an ephemeral port before its node starts. */
-  static synchronized ServerSocket reservePort() throws IOException {
-    while (true) {
-      try {
-        return new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress());
-      } catch (BindException exception) {
-        // The port is in use; the next one is tried.
-      }
-    }
+    return Objects.requireNonNull(addresses.get(machine)).get(index);
   }
 }

@@ -1,5 +1,6 @@
 package org.zinnia.node;
 
+import org.zinnia.io.PortRanges;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -154,7 +155,7 @@ public final class TestCluster implements AutoCloseable {
     options.putAll(
         Map.of(
             "operator_listen_address",
-            TestNetwork.findFreeAddress(),
+            PortRanges.reserveAddress(),
             "worker_threads",
             index % 2,
             "minimum_free_bytes",

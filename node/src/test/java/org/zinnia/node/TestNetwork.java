@@ -1,5 +1,6 @@
 package org.zinnia.node;
 
+import org.zinnia.io.PortRanges;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -27,8 +28,6 @@ public record TestNetwork(List<Bank> banks, Genesis genesis) {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
-  /** Below the range from which Linux assigns the ports of outgoing connections. */
-  private static int nextPort = 10_000 + new Random().nextInt(20_000);
 
   public record Bank(
       SoftwareSigningKey adminKey,
@@ -43,8 +42,8 @@ public record TestNetwork(List<Bank> banks, Genesis genesis) {
           SoftwareSigningKey.generate(),
           SoftwareSigningKey.generate(),
           SoftwareSigningKey.generate(),
-          findFreeAddress(),
-          findFreeAddress());
+          PortRanges.reserveAddress(),
+          PortRanges.reserveAddress());
     }
 
     public Member createMember(PublicKey admin) {
@@ -90,16 +89,6 @@ public record TestNetwork(List<Bank> banks, Genesis genesis) {
         observer.createMember(adminKey.getPublicKey()), genesis.computeChainId(), adminKey);
   }
 
-  public static synchronized String findFreeAddress() {
-    for (int attempt = 0; attempt < 1000; attempt++) {
-      try (var socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
-        return "127.0.0.1:" + socket.getLocalPort();
-      } catch (IOException exception) {
-        // The port is in use; the next one is tried.
-      }
-    }
-    throw new IllegalStateException("no free port below " + nextPort);
-  }
 
   public static void waitUntil(String description, BooleanSupplier condition) {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();

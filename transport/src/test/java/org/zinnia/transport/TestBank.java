@@ -1,5 +1,6 @@
 package org.zinnia.transport;
 
+import org.zinnia.io.PortRanges;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -18,15 +19,13 @@ record TestBank(
     SoftwareSigningKey replicaKey,
     SoftwareSigningKey transportKey,
     String peerAddress) {
-  /** Below the range from which Linux assigns the ports of outgoing connections. */
-  private static int nextPort = 10_000 + new Random().nextInt(20_000);
 
   static TestBank generate() {
     return new TestBank(
         SoftwareSigningKey.generate(),
         SoftwareSigningKey.generate(),
         SoftwareSigningKey.generate(),
-        findFreeAddress());
+        PortRanges.reserveAddress());
   }
 
   static Genesis createGenesis(String name, List<TestBank> banks) {
@@ -51,13 +50,4 @@ record TestBank(
             replica.peerAddress));
   }
 
-  private static synchronized String findFreeAddress() {
-    while (true) {
-      try (var socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
-        return "127.0.0.1:" + socket.getLocalPort();
-      } catch (IOException _) {
-        // The port is in use; the next one is tried.
-      }
-    }
-  }
 }

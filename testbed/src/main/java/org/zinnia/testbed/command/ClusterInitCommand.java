@@ -12,7 +12,6 @@ import org.zinnia.testbed.cluster.ClusterInitializer;
 import org.zinnia.testbed.cluster.HistoryGenerator;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
-import org.zinnia.testbed.layout.PortRanges;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.WanProfile;
 import org.zinnia.testbed.store.TestObjectStore;
@@ -112,7 +111,7 @@ final class ClusterInitCommand extends BaseCommand {
     int firstPort =
         basePort != null
             ? basePort
-            : hosts.isEmpty() ? PortRanges.findFreeBasePort(replicaCount) : DEFAULT_HOST_BASE_PORT;
+            : hosts.isEmpty() ? ClusterSpecification.reserveBasePort(replicaCount) : DEFAULT_HOST_BASE_PORT;
     ClusterSpecification specification =
         new ClusterSpecification(
             ClusterSpecification.FORMAT_VERSION,

@@ -1,5 +1,6 @@
 package org.zinnia.testbed.layout;
 
+import org.zinnia.io.PortRanges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,7 +131,7 @@ public record ClusterSpecification(
    */
   public ClusterSpecification findStandbyPorts(int highestReplica) throws IOException {
     int standbyBasePort =
-        hosts.isEmpty() ? PortRanges.findFreeBasePort(highestReplica + 1) : basePort;
+        hosts.isEmpty() ? reserveBasePort(highestReplica + 1) : basePort;
     return new ClusterSpecification(formatVersion, shape, wan, hosts, standbyBasePort, keySeed);
   }
 
@@ -147,5 +148,10 @@ public record ClusterSpecification(
 
   private String formatAddress(String host, int replica, Endpoint endpoint) {
     return host + ":" + (basePort + PORTS_PER_REPLICA * replica + endpoint.ordinal());
+  }
+
+  /** Returns a base port at which {@code replicaCount} replicas can listen on this machine. */
+  public static int reserveBasePort(int replicaCount) {
+    return PortRanges.reservePorts(replicaCount * PORTS_PER_REPLICA);
   }
 }

@@ -22,7 +22,6 @@ import org.zinnia.testbed.cluster.ReplicaGroup;
 import org.zinnia.testbed.cluster.ReplicaLauncher;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
-import org.zinnia.testbed.layout.PortRanges;
 import org.zinnia.testbed.load.LoadGenerator;
 import org.zinnia.testbed.load.Shard;
 import org.zinnia.testbed.record.StatusSample;
@@ -114,7 +113,7 @@ public final class ScenarioRunner {
             shape,
             scenario.wan(),
             List.of(),
-            PortRanges.findFreeBasePort(shape.replicaCount()),
+            ClusterSpecification.reserveBasePort(shape.replicaCount()),
             new SplittableRandom().nextLong(1L << 53));
     Map<String, Object> nodeOptions = ClusterInitializer.createTimingOptions(scenario);
     nodeOptions.putAll(options.nodeOptions);

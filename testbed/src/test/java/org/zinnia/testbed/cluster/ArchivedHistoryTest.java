@@ -25,7 +25,6 @@ import org.zinnia.storage.archive.S3ObjectStore;
 import org.zinnia.testbed.TestbedCommand;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
-import org.zinnia.testbed.layout.PortRanges;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.WanProfile;
 import org.zinnia.testbed.store.TestObjectStore;
@@ -53,7 +52,7 @@ class ArchivedHistoryTest {
     cluster = new ClusterDirectory(directory.resolve("cluster"));
     objectStore =
         new TestObjectStore(
-            List.of(directory.resolve("store")), List.of(), null, PortRanges.findFreeBasePort(3));
+            List.of(directory.resolve("store")), List.of(), null, ClusterSpecification.reserveBasePort(3));
     objectStore.startProcesses();
   }
 
@@ -100,7 +99,7 @@ class ArchivedHistoryTest {
             SHAPE,
             WanProfile.load("none", directory),
             List.of(),
-            PortRanges.findFreeBasePort(SHAPE.replicaCount()),
+            ClusterSpecification.reserveBasePort(SHAPE.replicaCount()),
             1);
     S3Bucket bucket = objectStore.getBucket();
     new ClusterInitializer(specification)
