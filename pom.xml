@@ -51,29 +51,18 @@
     <native.classifier>linux-x86_64</native.classifier>
     <test.heap.size>2g</test.heap.size>
     <!--
-      Disabled checks concern style or Javadoc, or reject deliberate idioms: records with array
-      components, enum ordinals as indexes, identity comparison and ignored Netty futures.
+      Why each check is off:
+      ArrayRecordComponent      Records carry signatures and payloads, and are not compared by them.
+      ByteBufferBackingArray    The codecs allocate their own buffers, at offset 0.
+      EnumOrdinal               Ordinals index arrays, and are the codes of the formats.
+      FutureReturnValueIgnored  Netty returns a future from every write, close and timer.
+      ReferenceEquality         Caches compare by identity on the transfer path.
+      UnnamedVariable           The client's modules compile for Java 21, which lacks "_".
     -->
     <errorprone.options>
-      -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepIgnoreUnknownCheckNames
-      -Xep:AddressSelection:OFF -Xep:AlmostJavadoc:OFF -Xep:AnnotateFormatMethod:OFF
-      -Xep:ArrayRecordComponent:OFF -Xep:AssignmentExpression:OFF -Xep:AvoidCommonTypeNames:OFF
-      -Xep:BadImport:OFF -Xep:BooleanLiteral:OFF -Xep:ByteBufferBackingArray:OFF
-      -Xep:CanonicalDuration:OFF -Xep:EffectivelyPrivate:OFF -Xep:EmptyBlockTag:OFF
-      -Xep:EnumOrdinal:OFF -Xep:EscapedEntity:OFF -Xep:ExposedPrivateType:OFF
-      -Xep:FutureReturnValueIgnored:OFF -Xep:ImmutableEnumChecker:OFF
-      -Xep:InconsistentCapitalization:OFF -Xep:InlineFormatString:OFF -Xep:InlineMeSuggester:OFF
-      -Xep:InvalidBlockTag:OFF -Xep:InvalidInlineTag:OFF -Xep:InvalidLink:OFF
-      -Xep:InvalidParam:OFF -Xep:InvalidThrows:OFF -Xep:JavaDurationGetSecondsToToSeconds:OFF
-      -Xep:JavaLangClash:OFF -Xep:JdkObsolete:OFF -Xep:MalformedInlineTag:OFF
-      -Xep:MissingSummary:OFF -Xep:MixedMutabilityReturnType:OFF -Xep:MutablePublicArray:OFF
-      -Xep:NonApiType:OFF -Xep:NotJavadoc:OFF -Xep:OperatorPrecedence:OFF
-      -Xep:PatternMatchingInstanceof:OFF -Xep:ReferenceEquality:OFF -Xep:ReturnFromVoid:OFF
-      -Xep:SameNameButDifferent:OFF -Xep:StatementSwitchToExpressionSwitch:OFF
-      -Xep:StringConcatToTextBlock:OFF -Xep:StringSplitter:OFF -Xep:ThreadPriorityCheck:OFF
-      -Xep:TypeParameterUnusedInFormals:OFF -Xep:UnescapedEntity:OFF -Xep:UnnamedVariable:OFF
-      -Xep:UnnecessaryLambda:OFF -Xep:UnnecessaryParentheses:OFF -Xep:UnnecessaryStringBuilder:OFF
-      -Xep:UnrecognisedJavadocTag:OFF
+      -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:ArrayRecordComponent:OFF
+      -Xep:ByteBufferBackingArray:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF
+      -Xep:ReferenceEquality:OFF -Xep:UnnamedVariable:OFF
     </errorprone.options>
   </properties>
 

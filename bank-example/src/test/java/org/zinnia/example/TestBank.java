@@ -26,7 +26,7 @@ import org.zinnia.testbed.layout.ClusterDirectory;
 
 /** One instance of the service in a test cluster, and the checks of its database. */
 final class TestBank implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   final CoreBankingService service;
   private final ClientRuntime runtime;

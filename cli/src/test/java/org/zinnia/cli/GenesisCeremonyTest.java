@@ -106,9 +106,14 @@ class GenesisCeremonyTest {
   void readsExactAmountsAsASpreadsheetSavesThem() throws IOException {
     Files.writeString(
         directory.resolve("accounts.csv"),
-        "\uFEFFBIC;Index;Currency;Balance minor units;Credit limit minor units;\r\n"
-            + "BANKDEF1; 4294967295 ;jpy;-5;5;\r\n;;;;;\r\n\r\n"
-            + "\"BANKDEF0\";8;EUR;9223372036854775807;;\r\nBANKDEF0;7;EUR;9223372036854775807;0;\r\n");
+        """
+        \uFEFFBIC;Index;Currency;Balance minor units;Credit limit minor units;\r
+        BANKDEF1; 4294967295 ;jpy;-5;5;\r
+        ;;;;;\r
+        \r
+        "BANKDEF0";8;EUR;9223372036854775807;;\r
+        BANKDEF0;7;EUR;9223372036854775807;0;\r
+        """);
 
     banks.assertError(1, CREATE, "--delimiter");
     banks.runJson(0, CREATE + " --delimiter ;");

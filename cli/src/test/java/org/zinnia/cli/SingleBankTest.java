@@ -1,10 +1,8 @@
 package org.zinnia.cli;
 
-import org.zinnia.io.PortRanges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.io.PortRanges;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
@@ -41,21 +40,21 @@ class SingleBankTest {
   @BeforeEach
   void startNode() throws IOException, InterruptedException {
     String operatorAddress = PortRanges.reserveAddress();
-      var replica =
-          new ReplicaIdentity(
-              generateKey("replica"),
-              generateKey("transport"),
-              PortRanges.reserveAddress(),
-              PortRanges.reserveAddress());
-      var genesis =
-          new Genesis(
-              "test",
-              List.of(new Member("First Bank", "TESTUS00", generateKey("admin"), replica)),
-              List.of(new Genesis.Gateway(1, generateKey("gateway"))),
-              List.of(new Genesis.AccountRange(0, 2, Currency.parseCode("EUR"), 100, 0)));
-      Documents.write(
-          directory.resolve("genesis.json"),
-          GenesisDocument.of(genesis).addApproval(KeyFiles.read(directory.resolve("admin.key"))));
+    var replica =
+        new ReplicaIdentity(
+            generateKey("replica"),
+            generateKey("transport"),
+            PortRanges.reserveAddress(),
+            PortRanges.reserveAddress());
+    var genesis =
+        new Genesis(
+            "test",
+            List.of(new Member("First Bank", "TESTUS00", generateKey("admin"), replica)),
+            List.of(new Genesis.Gateway(1, generateKey("gateway"))),
+            List.of(new Genesis.AccountRange(0, 2, Currency.parseCode("EUR"), 100, 0)));
+    Documents.write(
+        directory.resolve("genesis.json"),
+        GenesisDocument.of(genesis).addApproval(KeyFiles.read(directory.resolve("admin.key"))));
     runJson(0, INIT + " --dir @node --operator-listen " + operatorAddress);
     var overrides =
         Map.of(
@@ -251,5 +250,4 @@ class SingleBankTest {
     assertThat(runJson(0, "key show @" + name + ".key")).isEqualTo(generated);
     return PublicKey.fromHex(generated.get("public_key").asString());
   }
-
 }

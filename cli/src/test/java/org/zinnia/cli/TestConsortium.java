@@ -1,12 +1,8 @@
 package org.zinnia.cli;
 
-import org.zinnia.io.PortRanges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,13 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.io.PortRanges;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
@@ -35,8 +31,7 @@ import tools.jackson.databind.JsonNode;
 final class TestConsortium implements AutoCloseable {
   static final int BANK_COUNT = 4;
   static final String GENESIS = " --genesis @genesis.json";
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
-
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final Path directory;
   private final @Nullable String keyScheme;
@@ -148,7 +143,9 @@ final class TestConsortium implements AutoCloseable {
 
   /** Changes the port in the next member file of {@code machine}, but not in its node.toml. */
   void moveGatewayPort(String machine) {
-    addresses.put(machine, List.of(getAddress(machine, 0), PortRanges.reserveAddress(), getAddress(machine, 2)));
+    addresses.put(
+        machine,
+        List.of(getAddress(machine, 0), PortRanges.reserveAddress(), getAddress(machine, 2)));
   }
 
   void createMember(int bank, String machine, String adminKey, String replicaKey, String file) {

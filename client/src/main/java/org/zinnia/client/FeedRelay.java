@@ -47,6 +47,8 @@ public final class FeedRelay implements AutoCloseable {
   }
 
   /**
+   * A comparison of the books with the ledger.
+   *
    * @param point the proven balances
    * @param differences by account id, the booked minus the proven balance at the height of {@code
    *     point}; empty if the books equal the ledger

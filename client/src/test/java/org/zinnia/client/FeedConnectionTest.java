@@ -10,6 +10,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.util.internal.PlatformDependent;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,7 +141,7 @@ class FeedConnectionTest {
   /** Serves {@code service} at the address and under the transport key of {@code bank}. */
   private void replaceServer(int bank, BindableService service) throws Exception {
     Server original = cluster.replicas.get(bank).server;
-    var address = new InetSocketAddress("127.0.0.1", original.getPort());
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), original.getPort());
     original.shutdownNow().awaitTermination();
     servers.add(
         NettyServerBuilder.forAddress(address)

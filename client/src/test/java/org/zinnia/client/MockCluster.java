@@ -4,6 +4,7 @@ import io.grpc.BindableService;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,7 +78,7 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
   /** Serves {@code service} at the address and under the transport key of {@code bank}. */
   void replaceServer(int bank, BindableService service) throws IOException, InterruptedException {
     Server original = replicas.get(bank).server;
-    var address = new InetSocketAddress("127.0.0.1", original.getPort());
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), original.getPort());
     original.shutdownNow().awaitTermination();
     replacedServers.add(
         NettyServerBuilder.forAddress(address)

@@ -1,7 +1,6 @@
 package org.zinnia.io;
 
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -18,7 +17,9 @@ public final class PortRanges {
   private static final int FIRST_PORT = 10_000;
   private static final int BLOCK_SIZE = 64;
 
-  /** The lock ports follow the blocks, and end below 32,768, where Linux's ephemeral ports start. */
+  /**
+   * The lock ports follow the blocks, and end below 32,768, where Linux's ephemeral ports start.
+   */
   private static final int BLOCK_COUNT = 350;
 
   private static final int FIRST_LOCK_PORT = FIRST_PORT + BLOCK_COUNT * BLOCK_SIZE;
@@ -32,7 +33,9 @@ public final class PortRanges {
 
   private PortRanges() {}
 
-  /** Returns the first of {@code portCount} consecutive ports that are free on the loopback address. */
+  /**
+   * Returns the first of {@code portCount} consecutive ports that are free on the loopback address.
+   */
   public static synchronized int reservePorts(int portCount) {
     for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
       if (nextPort + portCount <= endPort || lockBlocks(Math.ceilDiv(portCount, BLOCK_SIZE))) {
@@ -44,7 +47,8 @@ public final class PortRanges {
       }
     }
     throw new IllegalStateException(
-        "found no %d consecutive free ports from %d to %d".formatted(portCount, FIRST_PORT, FIRST_LOCK_PORT - 1));
+        "found no %d consecutive free ports from %d to %d"
+            .formatted(portCount, FIRST_PORT, FIRST_LOCK_PORT - 1));
   }
 
   /** Returns an address such as "127.0.0.1:10000". */

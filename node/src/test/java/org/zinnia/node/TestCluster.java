@@ -1,6 +1,5 @@
 package org.zinnia.node;
 
-import org.zinnia.io.PortRanges;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.zinnia.io.PortRanges;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.host.ReplicaHost;

@@ -1,16 +1,12 @@
 package org.zinnia.node;
 
-import org.zinnia.io.PortRanges;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.zinnia.io.PortRanges;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -27,7 +23,6 @@ public record TestNetwork(List<Bank> banks, Genesis genesis) {
   public static final long OPENING_BALANCE = 1_000_000;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
-
 
   public record Bank(
       SoftwareSigningKey adminKey,
@@ -88,7 +83,6 @@ public record TestNetwork(List<Bank> banks, Genesis genesis) {
     return MemberDocument.sign(
         observer.createMember(adminKey.getPublicKey()), genesis.computeChainId(), adminKey);
   }
-
 
   public static void waitUntil(String description, BooleanSupplier condition) {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();

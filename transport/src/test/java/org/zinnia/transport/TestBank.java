@@ -1,11 +1,7 @@
 package org.zinnia.transport;
 
-import org.zinnia.io.PortRanges;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.List;
-import java.util.Random;
+import org.zinnia.io.PortRanges;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -49,5 +45,4 @@ record TestBank(
             replica.peerAddress,
             replica.peerAddress));
   }
-
 }

@@ -76,12 +76,12 @@ public final class IncidentCommand extends BaseCommand {
           id,
           incidentCount);
       ThrottledProgress progress = new ThrottledProgress(this::printProgress);
-      JsonNode incident;
-      while ((incident = Documents.parseJson(operator.getResource(RESOURCE + "/" + id)))
-          .path("summary_computing")
-          .asBoolean()) {
+      String resource = RESOURCE + "/" + id;
+      JsonNode incident = Documents.parseJson(operator.getResource(resource));
+      while (incident.path("summary_computing").asBoolean()) {
         progress.accept(incident.path("summary_status").asString());
         Thread.sleep(POLL_INTERVAL_MILLIS);
+        incident = Documents.parseJson(operator.getResource(resource));
       }
       JsonNode members = Documents.parseJson(operator.getResource("/v1/members")).path("members");
       printResult(

@@ -26,7 +26,7 @@ final class BankProposals {
 
   private BankProposals() {}
 
-  private abstract static class BankChange extends ProposalCreateCommand.Creation {
+  abstract static class BankChange extends ProposalCreateCommand.Creation {
     @Option(
         names = "--number",
         paramLabel = "N",
@@ -42,7 +42,7 @@ final class BankProposals {
     }
   }
 
-  private abstract static class LedgerDecision extends ProposalCreateCommand.Creation {
+  abstract static class LedgerDecision extends ProposalCreateCommand.Creation {
     abstract Operation createApproval(long nowMillis);
 
     @Override

@@ -56,7 +56,7 @@ public final class GenesisCommand extends BaseCommand {
   }
 
   /** A command whose result is a genesis. */
-  private abstract static class Reporting extends BaseCommand {
+  abstract static class Reporting extends BaseCommand {
     /** Returns whether every bank has approved. {@code ownBank} is -1 if the caller is unknown. */
     final boolean printGenesis(Path file, GenesisDocument document, int ownBank) {
       BankSet missing = document.findMissingApprovals(LibraryVerifier.INSTANCE);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.math.BigInteger;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -112,7 +113,7 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
     return new InputStreamReader(
-        input, Objects.requireNonNullElse(input.getBOMCharsetName(), "UTF-8"));
+        input, Charset.forName(Objects.requireNonNullElse(input.getBOMCharsetName(), "UTF-8")));
   }
 
   /** Two stray quotation marks make one cell of all the rows between them. */

@@ -63,7 +63,8 @@ public final class StatusReport {
         Objects.requireNonNull(result.payment().identification());
     UUID uetr = identification.uetr() == null ? null : UUID.fromString(identification.uetr());
     // The schema admits only a version 4 UUID.
-    String validUetr = uetr != null && uetr.version() == 4 && uetr.variant() == 2 ? uetr.toString() : null;
+    String validUetr =
+        uetr != null && uetr.version() == 4 && uetr.variant() == 2 ? uetr.toString() : null;
     startGroup("TxInfAndSts");
     writeField("OrgnlInstrId", identification.instructionId());
     writeField("OrgnlEndToEndId", identification.endToEndId());

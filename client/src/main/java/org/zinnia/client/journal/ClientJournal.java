@@ -27,6 +27,8 @@ public final class ClientJournal implements AutoCloseable {
   private static final long COMPACTION_SLACK_BYTES = 16 << 20;
 
   /**
+   * The settings of a journal.
+   *
    * @param writer runs the journal's blocking writes, one task at a time
    * @param clock the wall clock, for the retention
    */

@@ -3,6 +3,7 @@ package org.zinnia.consensus.batch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -53,7 +54,7 @@ final class Acknowledgements {
   }
 
   void addHolder(Digest digest, int bank, long expiryMillis) {
-    LinkedHashMap<Digest, Long> expiries = getExpiries(bank);
+    SequencedMap<Digest, Long> expiries = getExpiries(bank);
     if (expiries.put(digest, expiryMillis) != null) {
       return;
     }
@@ -104,7 +105,7 @@ final class Acknowledgements {
     onChanged.accept(digest);
   }
 
-  private LinkedHashMap<Digest, Long> getExpiries(int bank) {
+  private SequencedMap<Digest, Long> getExpiries(int bank) {
     return expiriesBySeat.computeIfAbsent(bank, _ -> new LinkedHashMap<>());
   }
 }

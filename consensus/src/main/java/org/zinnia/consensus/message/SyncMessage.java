@@ -83,6 +83,8 @@ public sealed interface SyncMessage extends Message {
   }
 
   /**
+   * The headers of one range of a branch.
+   *
    * @param tip null if the sender lacks the range
    * @param path shows the first header in the history of {@code tip}; empty if they are the same
    */

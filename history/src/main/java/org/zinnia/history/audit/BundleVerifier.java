@@ -47,6 +47,8 @@ public final class BundleVerifier {
   private static final long SYNC_INTERVAL_BYTES = 32 << 20;
 
   /**
+   * What a valid bundle proves.
+   *
    * @param finality the verdict of the last surviving block
    * @param isConfirmed false if the summary rests on what only a closed epoch's keys have certified
    * @param findings one sentence for each element

@@ -19,6 +19,8 @@ import org.zinnia.protocol.hash.MerkleFrontier;
 public final class LogVerifier {
 
   /**
+   * What a verified log contains.
+   *
    * @param checkpointHeight that of the checkpoint whose state root was recomputed, or 0
    * @param contentOnlyCount the blocks whose entries' signatures are not stored, and were not
    *     checked

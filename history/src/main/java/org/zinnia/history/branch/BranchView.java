@@ -115,9 +115,9 @@ public final class BranchView {
             .visitResults(
                 (batch, index, _, _) ->
                     elements.add(
-                        BlockResults.hashIdentity(
+                        (BlockResults.hashIdentity(
                                     batch.getGatewayId(index), batch.getSequence(index))
-                                & ~BLOCK_INDEX_MASK
+                                & ~BLOCK_INDEX_MASK)
                             | suffix));
       }
       entryIndex = elements.toLongArray();

@@ -25,8 +25,13 @@ import org.zinnia.node.hook.NodeHooks;
 @Timeout(120)
 class OperatorLimitsTest {
   private static final String POST_HEADER =
-      "POST /v1/evidence HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
-          + "Content-Length: 1000000\r\n\r\n";
+      """
+      POST /v1/evidence HTTP/1.1\r
+      Host: localhost\r
+      Content-Type: application/json\r
+      Content-Length: 1000000\r
+      \r
+      """;
 
   @TempDir static Path directory;
   private static TestCluster cluster;

@@ -39,6 +39,8 @@ public sealed interface Proposal {
   }
 
   /**
+   * A committee change.
+   *
    * @param seatSignatures those of the seat files, one for each seat with an occupant. They show a
    *     signer that the coordinator altered no seat. Null in a file of an earlier version.
    * @param members the member statements of the same seats. They show a signer that the coordinator

@@ -29,6 +29,8 @@ public record BankControls(
       new BankControls(List.of(), List.of(), List.of(), List.of());
 
   /**
+   * The limits of one gateway, and their use.
+   *
    * @param height that of the block that applied {@code limits}, or 0 for version 0
    * @param periodAmount the sum of the amounts in the period from {@code periodStartMillis}
    */

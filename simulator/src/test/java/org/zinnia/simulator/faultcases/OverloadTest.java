@@ -97,7 +97,7 @@ class OverloadTest {
   private void recordWastedMessages() {
     script.dropMessages(
         (_, _, message) -> {
-          if (message instanceof BatchMessage(_, boolean isRequested, _) && isRequested
+          if ((message instanceof BatchMessage(_, boolean isRequested, _) && isRequested)
               || message instanceof SyncMessage.BlockRequest
               || message instanceof OrderingMessage.Timeout) {
             wastedMessages.add(message.getClass().getSimpleName());

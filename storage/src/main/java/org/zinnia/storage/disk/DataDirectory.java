@@ -90,7 +90,7 @@ public record DataDirectory(Path root) {
       throw new IOException(root + " is not a data directory: it has no FORMAT file");
     }
     String[] fields =
-        Files.readString(getFormatFile(), StandardCharsets.ISO_8859_1).strip().split(" ");
+        Files.readString(getFormatFile(), StandardCharsets.ISO_8859_1).strip().split(" ", -1);
     boolean hasFormatName = fields.length >= 2 && fields[0].equals(FORMAT_NAME);
     if (hasFormatName && !fields[1].equals(Integer.toString(FORMAT_VERSION))) {
       throw new IOException(

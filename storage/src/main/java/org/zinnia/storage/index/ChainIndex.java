@@ -2,6 +2,7 @@ package org.zinnia.storage.index;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -28,6 +29,8 @@ public final class ChainIndex {
   private static final int CACHED_COMMIT_COUNT = 16_384;
 
   /**
+   * The committed chain as of one index generation.
+   *
    * @param generation the number of rollbacks and resets; a height is committed once in each
    * @param resetPosition the log position of the last reset, or 0
    * @param resets stored under its own key
@@ -115,7 +118,7 @@ public final class ChainIndex {
 
   /** Returns the values that an index needs to append to a chain that was never rolled back. */
   public static SortedMap<byte[], byte[]> createTipValues(BlockId tip, MerkleFrontier history) {
-    SortedMap<byte[], byte[]> values = new TreeMap<>(IndexKeys.ORDER);
+    NavigableMap<byte[], byte[]> values = new TreeMap<>(IndexKeys.ORDER);
     ChainState chain = new ChainState(tip, 0, 0, 0, ResetHistory.EMPTY);
     values.put(IndexKeys.createChainStateKey(), chain.encode());
     putPeaks(chain, history, values::put);

@@ -132,7 +132,8 @@ final class TransferTable {
 
     void setExecution(long height, Outcome outcome) {
       setField(
-          EXECUTION, height << 16 | (long) outcome.ordinal() << 8 | getField(EXECUTION) & 0xff);
+          EXECUTION,
+          (height << 16) | ((long) outcome.ordinal() << 8) | (getField(EXECUTION) & 0xff));
     }
 
     boolean hasFlag(Flag flag) {

@@ -28,7 +28,7 @@ final class FixedNonceKey implements SigningKey {
     // RFC 8032, section 5.1.5.
     byte[] bytes = Arrays.copyOf(createHasher().digest(seed), SCALAR_LENGTH);
     bytes[0] &= (byte) 0xf8;
-    bytes[SCALAR_LENGTH - 1] = (byte) (bytes[SCALAR_LENGTH - 1] & 0x3f | 0x40);
+    bytes[SCALAR_LENGTH - 1] = (byte) ((bytes[SCALAR_LENGTH - 1] & 0x3f) | 0x40);
     scalar = decodeLittleEndian(bytes);
   }
 

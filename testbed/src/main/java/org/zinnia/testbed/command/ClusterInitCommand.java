@@ -111,7 +111,9 @@ final class ClusterInitCommand extends BaseCommand {
     int firstPort =
         basePort != null
             ? basePort
-            : hosts.isEmpty() ? ClusterSpecification.reserveBasePort(replicaCount) : DEFAULT_HOST_BASE_PORT;
+            : hosts.isEmpty()
+                ? ClusterSpecification.reserveBasePort(replicaCount)
+                : DEFAULT_HOST_BASE_PORT;
     ClusterSpecification specification =
         new ClusterSpecification(
             ClusterSpecification.FORMAT_VERSION,

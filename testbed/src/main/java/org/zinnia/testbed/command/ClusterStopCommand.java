@@ -25,8 +25,8 @@ final class ClusterStopCommand extends DetachedClusterCommand {
     }
     long deadlineMicros = WallClock.getMicros() + GRACE_MICROS;
     for (int replica : replicas) {
-      for (Optional<ProcessHandle> process;
-          (process = getCluster().getProcessFile(replica).findProcess()).isPresent(); ) {
+      Optional<ProcessHandle> process = getCluster().getProcessFile(replica).findProcess();
+      while (process.isPresent()) {
         if (WallClock.getMicros() > deadlineMicros
             && !process.get().destroyForcibly()
             && process.get().isAlive()) {
@@ -34,6 +34,7 @@ final class ClusterStopCommand extends DetachedClusterCommand {
               "cannot stop process " + process.get().pid() + " of replica " + replica);
         }
         Thread.sleep(50);
+        process = getCluster().getProcessFile(replica).findProcess();
       }
     }
     printResult(

@@ -1,6 +1,5 @@
 package org.zinnia.testbed.layout;
 
-import org.zinnia.io.PortRanges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.io.PortRanges;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.scenario.ClusterShape;
@@ -130,8 +130,7 @@ public record ClusterSpecification(
    * cluster may use the ports above this one's.
    */
   public ClusterSpecification findStandbyPorts(int highestReplica) throws IOException {
-    int standbyBasePort =
-        hosts.isEmpty() ? reserveBasePort(highestReplica + 1) : basePort;
+    int standbyBasePort = hosts.isEmpty() ? reserveBasePort(highestReplica + 1) : basePort;
     return new ClusterSpecification(formatVersion, shape, wan, hosts, standbyBasePort, keySeed);
   }
 

@@ -1,5 +1,6 @@
 package org.zinnia.testbed.report;
 
+import com.google.errorprone.annotations.FormatMethod;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
@@ -110,6 +111,7 @@ final class SvgPlot {
     return TOP + plotHeight * (1 - level);
   }
 
+  @FormatMethod
   private void append(String format, Object... arguments) {
     body.append(String.format(Locale.ROOT, format, arguments));
   }

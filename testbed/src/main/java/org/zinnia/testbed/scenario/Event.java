@@ -49,6 +49,8 @@ public sealed interface Event {
   record Phase(String name) implements Event {}
 
   /**
+   * Starts a fork.
+   *
    * @param sides the two groups of honest replicas
    * @param isDisjoint whether no gateway reaches a malicious replica, whose batches go to both
    *     sides

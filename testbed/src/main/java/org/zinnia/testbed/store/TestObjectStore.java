@@ -48,7 +48,7 @@ public final class TestObjectStore implements Closeable {
 
   private static final String LOOPBACK = "127.0.0.1";
   private static final String BUCKET_NAME = "zinnia";
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(180);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final String IDENTITIES =
       """
       {"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],

@@ -136,7 +136,7 @@ class PromiseCheckerTest {
   void requiresEveryStepOfTheAudit() throws IOException {
     var file = editor.records().getAuditFile();
     assertThat(AuditStep.readFile(file))
-        .extracting(step -> step.command().split(" ")[1])
+        .extracting(step -> step.command().split(" ", -1)[1])
         .containsExactly("log", "incident", "verify");
 
     AuditStep.writeFile(file, List.of(new AuditStep("zinnia log verify", false, "INVALID")));

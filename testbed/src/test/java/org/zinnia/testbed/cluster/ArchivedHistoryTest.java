@@ -52,7 +52,10 @@ class ArchivedHistoryTest {
     cluster = new ClusterDirectory(directory.resolve("cluster"));
     objectStore =
         new TestObjectStore(
-            List.of(directory.resolve("store")), List.of(), null, ClusterSpecification.reserveBasePort(3));
+            List.of(directory.resolve("store")),
+            List.of(),
+            null,
+            ClusterSpecification.reserveBasePort(3));
     objectStore.startProcesses();
   }
 
