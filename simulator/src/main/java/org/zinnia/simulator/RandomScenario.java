@@ -27,6 +27,7 @@ import org.zinnia.simulator.world.MemoryDisk;
 /** The script of one seeded run: random faults and attacks, and then the final audit. */
 public final class RandomScenario {
   private static final double TRANSFER_RATE = 1;
+  private static final int FULL_JUNK_MILLIS = 3_000;
   private static final int FLOOD_RATE = 10;
   private static final long STEP_TIMEOUT_MILLIS = 20_000;
 
@@ -167,9 +168,14 @@ public final class RandomScenario {
   private boolean runTimedAttack() {
     simulation.runUntilCommitted(3);
     TimedAttack timed = new TimedAttack(simulation);
-    int durationMillis = random.nextInt(5_000, 13_000);
     MisbehaviorMode mode = RandomChoices.selectElement(random, List.of(MisbehaviorMode.values()));
-    var command = new AdversaryCommand.Misbehave(mode, FLOOD_RATE);
+    // Only a backlog of junk at its full size tests the fair queueing.
+    boolean isFullSize =
+        mode.isJunk() && cluster.getOptions().replicaCount() < 31 && random.nextInt(4) == 0;
+    int durationMillis = isFullSize ? FULL_JUNK_MILLIS : random.nextInt(5_000, 13_000);
+    var command =
+        new AdversaryCommand.Misbehave(
+            mode, isFullSize ? AdversaryCommand.Misbehave.DEFAULT_FLOOD_RATE : FLOOD_RATE);
     if (mode == MisbehaviorMode.RECOVERY_TIMEOUTS) {
       recordAttack(mode.getName());
       timed.attackEpochChange(command);
@@ -185,7 +191,12 @@ public final class RandomScenario {
         recordAttack("selective");
         SelectiveAttacker attacker = new SelectiveAttacker(simulation);
         if (cluster.getOptions().replicaCount() < 31 && random.nextBoolean()) {
-          attacker.sendDecoyBatches();
+          BankSet voters = cluster.getHonestBanks().subtract(BankSet.of(attacker.getLeader()));
+          BankSet others =
+              RandomChoices.selectBanks(random, voters, random.nextInt(voters.size() - 1));
+          attacker.sendDecoyBatches(cluster.getHonestBanks().subtract(voters).union(others));
+        } else if (random.nextBoolean()) {
+          attacker.sendBurst(random.nextInt(1, 9), 1 << random.nextInt(7, 13), random.nextInt(2));
         }
         timed.checkDuring(() -> attacker.attackFor(durationMillis));
       }
@@ -193,6 +204,9 @@ public final class RandomScenario {
         recordAttack(mode.getName());
         timed.attackOrdering(command, durationMillis);
       }
+    }
+    if (isFullSize) {
+      simulation.setMisbehavior(malicious, new AdversaryCommand.Misbehave(mode, FLOOD_RATE));
     }
     return !timed.hasEpochEnded();
   }

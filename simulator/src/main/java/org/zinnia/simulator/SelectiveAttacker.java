@@ -1,7 +1,9 @@
 package org.zinnia.simulator;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
@@ -28,7 +30,7 @@ import org.zinnia.simulator.world.MessageFilter;
 public final class SelectiveAttacker implements MessageFilter {
   private static final int STEP_MILLIS = 80;
   private static final int STAGGER_MILLIS = 700;
-  private static final int DECOYS_PER_HOLDER = 600;
+  private static final int BATCHES_PER_QUOTA = 1_024;
 
   /** Which honest replicas get a batch, and which get the malicious acknowledgements of it. */
   private enum Tactic {
@@ -39,7 +41,9 @@ public final class SelectiveAttacker implements MessageFilter {
     /** It becomes due at the leader, while most voters must fetch it. */
     LEADER_AND_FAULT_BOUND,
     /** One voter sees it long before the others. */
-    STAGGERED
+    STAGGERED,
+    /** One replica has it, and as few others as make it due learn of that. */
+    SINGLE_HOLDER
   }
 
   private final Simulation simulation;
@@ -49,6 +53,7 @@ public final class SelectiveAttacker implements MessageFilter {
   private final boolean isAnsweringPings;
   private boolean isInjecting;
   private boolean isRunning;
+  private boolean hasSentDecoys;
   private long timedOutView;
   private long nonce;
 
@@ -78,20 +83,54 @@ public final class SelectiveAttacker implements MessageFilter {
   }
 
   /**
-   * Fills the leader's quota for one origin with batches that each have one honest holder, and too
-   * few acknowledgements to become due.
+   * Each malicious origin gives batches to the leader and {@code voterCount} honest voters, from
+   * which all others must fetch them.
    */
-  void sendDecoyBatches() {
-    int origin = malicious.toArray()[0];
-    BankSet leader =
-        BankSet.of(cluster.getHonestHosts().getFirst().getReplica().getStatus().leader());
-    for (int holder : cluster.getHonestBanks().subtract(leader).toArray()) {
-      for (int count = 0; count < DECOYS_PER_HOLDER; count++) {
-        Batch decoy = Forgery.createJunkBatch(0, origin, 1, nonce++);
-        injectMessage(origin, BankSet.of(holder), new BatchMessage(decoy));
-        acknowledgeBatch(decoy, leader);
+  public void sendBurst(int batchCount, int entryCount, int voterCount) {
+    BankSet leader = BankSet.of(getLeader());
+    BankSet voters = cluster.getHonestBanks().subtract(leader);
+    for (int origin : malicious.toArray()) {
+      for (int count = 0; count < batchCount; count++) {
+        Batch batch = Forgery.createJunkBatch(0, origin, entryCount, nonce++);
+        injectMessage(
+            origin,
+            RandomChoices.selectBanks(random, voters, voterCount).union(leader),
+            new BatchMessage(batch));
+        acknowledgeBatch(batch, cluster.getHonestBanks());
       }
     }
+  }
+
+  /**
+   * Fills the quota that each of {@code victims} has for one origin, with batches that have one
+   * honest holder and too few acknowledgements to become due.
+   */
+  public void sendDecoyBatches(BankSet victims) {
+    int[] holders = cluster.getHonestBanks().subtract(victims).toArray();
+    hasSentDecoys = true;
+    int[] banks = victims.toArray();
+    int groupSize = Math.max(1, Thresholds.getFaultBound(cluster.getOptions().replicaCount()) - 1);
+    for (int start = 0; start < banks.length; start += groupSize) {
+      BankSet group =
+          BankSet.of(Arrays.copyOfRange(banks, start, Math.min(banks.length, start + groupSize)));
+      BankSet holder = BankSet.of(holders[start / groupSize % holders.length]);
+      List<Batch> decoys =
+          Stream.generate(() -> Forgery.createJunkBatch(0, getFirstOrigin(), 1, nonce++))
+              .limit(BATCHES_PER_QUOTA)
+              .toList();
+      for (Batch decoy : decoys) {
+        injectMessage(decoy.getOrigin(), holder, new BatchMessage(decoy));
+        acknowledgeBatch(decoy, group);
+      }
+    }
+  }
+
+  int getLeader() {
+    return cluster.getHonestHosts().getFirst().getReplica().getStatus().leader();
+  }
+
+  private int getFirstOrigin() {
+    return malicious.toArray()[0];
   }
 
   @Override
@@ -125,13 +164,20 @@ public final class SelectiveAttacker implements MessageFilter {
     BankSet leader = BankSet.of(leaderBank);
     BankSet voters = cluster.getHonestBanks().subtract(leader);
     int faultBound = Thresholds.getFaultBound(cluster.getOptions().replicaCount());
-    switch (RandomChoices.selectElement(random, List.of(Tactic.values()))) {
+    switch (hasSentDecoys && origin == getFirstOrigin()
+        ? Tactic.SINGLE_HOLDER
+        : RandomChoices.selectElement(random, List.of(Tactic.values()))) {
       case LEADER_ONLY -> deliverBatch(batch, leader, voters.union(leader));
       case MINORITY_OF_VOTERS ->
           deliverBatch(batch, RandomChoices.selectBanks(random, voters, faultBound + 1), voters);
       case LEADER_AND_FAULT_BOUND ->
           deliverBatch(
               batch, RandomChoices.selectBanks(random, voters, faultBound).union(leader), leader);
+      case SINGLE_HOLDER ->
+          deliverBatch(
+              batch,
+              RandomChoices.selectBanks(random, voters, 1),
+              RandomChoices.selectBanks(random, voters, faultBound + 1));
       case STAGGERED -> {
         BankSet first = RandomChoices.selectBanks(random, voters, 1);
         deliverBatch(batch, first, first);
@@ -152,7 +198,7 @@ public final class SelectiveAttacker implements MessageFilter {
   private void acknowledgeBatch(Batch batch, BankSet informed) {
     // A round trip of 0 tells each leader that it is distant.
     Heartbeat.State state = new Heartbeat.State(0, Instance.MAIN, false, true, 0, 0);
-    var acknowledgement = new Heartbeat.Acknowledgement(batch.getDigest(), Integer.MAX_VALUE);
+    var acknowledgement = new Heartbeat.Acknowledgement(batch.getDigest(), Integer.MAX_VALUE, true);
     for (int bank : malicious.toArray()) {
       injectMessage(bank, informed, new Heartbeat(state, 0, List.of(acknowledgement)));
     }

@@ -3,7 +3,9 @@ package org.zinnia.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.protocol.committee.BankSet;
@@ -25,10 +27,52 @@ class WideAreaAttackTest {
 
   private static final int LEADER = 0;
 
-  /** The faulty replicas are spread over the regions, or are the best connected. */
+  private static final String SPREAD = "1,3,4,6,9,11,14,16,18,21";
+  private static final String BEST_CONNECTED = "5,10,15,20,25,30,2,7,12,17";
+
   @ParameterizedTest
-  @ValueSource(strings = {"1,3,4,6,9,11,14,16,18,21", "5,10,15,20,25,30,2,7,12,17"})
+  @ValueSource(strings = {SPREAD, BEST_CONNECTED})
   void keepsAnHonestLeaderUnderSelectiveBatchesAndAcknowledgements(String faultyBanks) {
+    var simulation = startSimulation(faultyBanks);
+    long view = simulation.getStatus(LEADER).view();
+    assertLeaderIsKept(simulation, new SelectiveAttacker(simulation), 12_000);
+    assertThat(simulation.getStatus(LEADER).view()).isEqualTo(view + 31);
+  }
+
+  /** Every voter would have to fetch 160,000 entries, or as many as the leader risks, from it. */
+  @ParameterizedTest
+  @CsvSource({"2, 8000, 0", "40, 100, 0", "2, 8000, 10"})
+  void keepsAnHonestLeaderThatGetsABurstOfWithheldBatches(
+      int batchCount, int entryCount, int voterCount) {
+    var simulation = startSimulation(BEST_CONNECTED);
+    var attacker = new SelectiveAttacker(simulation);
+    attacker.sendBurst(batchCount, entryCount, voterCount);
+    assertLeaderIsKept(simulation, attacker, 2_500);
+  }
+
+  /** Most acknowledgements of that origin's batches then come from replicas that lack them. */
+  @Test
+  void keepsAnHonestLeaderWhenDecoysFillTheQuotasOfMostReplicas() {
+    var simulation = startSimulation(BEST_CONNECTED);
+    var attacker = new SelectiveAttacker(simulation);
+    attacker.sendDecoyBatches(
+        simulation.getCluster().getHonestBanks().subtract(BankSet.of(8, 13, 19, 23, 28)));
+    simulation.runFor(1_500);
+    assertLeaderIsKept(simulation, attacker, 2_500);
+  }
+
+  private static void assertLeaderIsKept(
+      Simulation simulation, SelectiveAttacker attacker, long durationMillis) {
+    long view = simulation.getStatus(LEADER).view();
+    var timed = new TimedAttack(simulation);
+
+    timed.checkDuring(() -> attacker.attackFor(durationMillis));
+
+    assertThat(simulation.getStatus(LEADER).view()).isIn(view, view + 31);
+    assertThat(timed.getLongestWaitMillis()).isBetween(1L, 1_500L);
+  }
+
+  private static Simulation startSimulation(String faultyBanks) {
     BankSet faulty =
         BankSet.of(Arrays.stream(faultyBanks.split(",")).mapToInt(Integer::parseInt).toArray());
     var simulation =
@@ -45,12 +89,8 @@ class WideAreaAttackTest {
     simulation.runUntilCommitted(3);
     simulation.moveLeadTo(LEADER);
     simulation.runUntilCommitted(10);
-    long view = simulation.getStatus(LEADER).view();
-    var timed = new TimedAttack(simulation);
-
-    timed.checkDuring(() -> new SelectiveAttacker(simulation).attackFor(12_000));
-
-    assertThat(simulation.getStatus(LEADER).view()).isEqualTo(view + 31);
-    assertThat(timed.getLongestWaitMillis()).isBetween(1L, 1_500L);
+    // Until then a new leader takes only due batches.
+    simulation.runFor(1_500);
+    return simulation;
   }
 }

@@ -33,6 +33,9 @@ public interface ReplicaListener {
   /** A recovery has reached a step, for the first time since the start of this process. */
   default void onRecoveryStep(RecoveryStep step) {}
 
+  /** This replica has begun to time out {@code view}. */
+  default void onViewTimedOut(long view, int leader, TimeoutReason reason) {}
+
   /** A peer's message failed verification or exceeded a budget. This is never evidence. */
   default void onMessageRejected(PublicKey peer, String messageType, String reason) {}
 }

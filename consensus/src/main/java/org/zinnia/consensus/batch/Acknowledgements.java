@@ -3,10 +3,11 @@ package org.zinnia.consensus.batch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
@@ -19,49 +20,59 @@ final class Acknowledgements {
   /** A seat's oldest acknowledgement is forgotten beyond this. */
   private static final int COUNT_PER_SEAT = 32_768;
 
-  private static final class Tally {
+  /** The acknowledgements of one batch. Only the enclosing class changes them. */
+  static final class Tally {
     BankSet holders = BankSet.EMPTY;
     long dueMillis = NOT_DUE;
+
+    /** The holders that got the batch from its origin. */
+    BankSet recipients = BankSet.EMPTY;
+
+    /** Since when a quorum has had the batch from its origin. */
+    long owedMillis = NOT_DUE;
   }
 
+  private static final Tally EMPTY_TALLY = new Tally();
+
   private final ReplicaContext context;
-  private final Consumer<Digest> onChanged;
+  private final BiConsumer<Digest, Tally> onChanged;
   private final Map<Digest, Tally> tallies = new LinkedHashMap<>();
   private final Map<Integer, LinkedHashMap<Digest, Long>> expiriesBySeat = new TreeMap<>();
 
   /** {@code onChanged} sees each digest whose holders have changed. */
-  Acknowledgements(ReplicaContext context, Consumer<Digest> onChanged) {
+  Acknowledgements(ReplicaContext context, BiConsumer<Digest, Tally> onChanged) {
     this.context = context;
     this.onChanged = onChanged;
   }
 
+  Tally getTally(Digest digest) {
+    return tallies.getOrDefault(digest, EMPTY_TALLY);
+  }
+
   BankSet getHolders(Digest digest) {
-    Tally tally = tallies.get(digest);
-    return tally == null ? BankSet.EMPTY : tally.holders;
+    return getTally(digest).holders;
   }
 
   boolean hasCorrectHolder(Digest digest) {
     return getHolders(digest).size() > Thresholds.getFaultBound(context.getCommittee().getSize());
   }
 
-  long getDueMillis(Digest digest) {
-    Tally tally = tallies.get(digest);
-    return tally == null ? NOT_DUE : tally.dueMillis;
-  }
-
   Set<Digest> getDigests() {
     return tallies.keySet();
   }
 
-  void addHolder(Digest digest, int bank, long expiryMillis) {
+  void addHolder(Digest digest, int bank, long expiryMillis, boolean isFromOrigin) {
     SequencedMap<Digest, Long> expiries = getExpiries(bank);
-    if (expiries.put(digest, expiryMillis) != null) {
-      return;
-    }
+    expiries.put(digest, expiryMillis);
     if (expiries.size() > COUNT_PER_SEAT) {
       removeHolder(expiries.firstEntry().getKey(), bank);
     }
-    setHolders(digest, getHolders(digest).add(bank));
+    Tally tally = tallies.computeIfAbsent(digest, _ -> new Tally());
+    if (!(isFromOrigin ? tally.recipients : tally.holders).contains(bank)) {
+      tally.holders = tally.holders.add(bank);
+      tally.recipients = isFromOrigin ? tally.recipients.add(bank) : tally.recipients;
+      updateTally(digest, tally);
+    }
   }
 
   void removeDigest(Digest digest) {
@@ -89,20 +100,25 @@ final class Acknowledgements {
 
   private void removeHolder(Digest digest, int bank) {
     getExpiries(bank).remove(digest);
-    setHolders(digest, getHolders(digest).subtract(BankSet.of(bank)));
+    Tally tally = Objects.requireNonNull(tallies.get(digest));
+    tally.holders = tally.holders.subtract(BankSet.of(bank));
+    tally.recipients = tally.recipients.intersect(tally.holders);
+    updateTally(digest, tally);
   }
 
-  private void setHolders(Digest digest, BankSet holders) {
-    Tally tally = tallies.computeIfAbsent(digest, _ -> new Tally());
-    tally.holders = holders;
-    tally.dueMillis =
-        holders.size() < context.getCommittee().getQuorum()
-            ? NOT_DUE
-            : Math.min(tally.dueMillis, context.getTimeMillis());
-    if (holders.isEmpty()) {
+  private void updateTally(Digest digest, Tally tally) {
+    tally.dueMillis = computeQuorumMillis(tally.holders, tally.dueMillis);
+    tally.owedMillis = computeQuorumMillis(tally.recipients, tally.owedMillis);
+    if (tally.holders.isEmpty()) {
       tallies.remove(digest);
     }
-    onChanged.accept(digest);
+    onChanged.accept(digest, tally);
+  }
+
+  private long computeQuorumMillis(BankSet seats, long previousMillis) {
+    return seats.size() < context.getCommittee().getQuorum()
+        ? NOT_DUE
+        : Math.min(previousMillis, context.getTimeMillis());
   }
 
   private SequencedMap<Digest, Long> getExpiries(int bank) {

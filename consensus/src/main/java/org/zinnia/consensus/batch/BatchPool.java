@@ -23,7 +23,8 @@ import org.zinnia.protocol.hash.Digest;
 /**
  * The uncommitted batches of the current epoch, and the promises to hold them. A batch is
  * <i>due</i> once a quorum has acknowledged it. Every correct replica then fetches and acknowledges
- * it, so it becomes due at every correct leader.
+ * it, so it becomes due at every correct leader. It is <i>owed</i> once a quorum has it from its
+ * origin. A faulty origin can delay the spread of any other batch, so those start no wait.
  */
 public final class BatchPool {
   private final ReplicaContext context;
@@ -176,8 +177,13 @@ public final class BatchPool {
   }
 
   void markFromOrigin(PooledBatch pooled) {
+    boolean isAcknowledgedAsCopy = !pooled.isFromOrigin && pooled.isAuthentic && pooled.isChecked;
     updateBatch(pooled, () -> pooled.isFromOrigin = true);
-    acknowledgeBatch(pooled);
+    if (isAcknowledgedAsCopy) {
+      announceBatch(pooled);
+    } else {
+      acknowledgeBatch(pooled);
+    }
   }
 
   void setOrdered(PooledBatch pooled, boolean isOrdered) {
@@ -200,7 +206,10 @@ public final class BatchPool {
     Digest digest = acknowledgement.digest();
     if (!committed.isInLatestBlocks(digest, CommittedBatches.ANCESTOR_COUNT / 2)) {
       acknowledgements.addHolder(
-          digest, bank, context.getTimeMillis() + acknowledgement.remainingMillis());
+          digest,
+          bank,
+          context.getTimeMillis() + acknowledgement.remainingMillis(),
+          acknowledgement.isFromOrigin());
     }
   }
 
@@ -242,7 +251,11 @@ public final class BatchPool {
   }
 
   OriginQueue getQueue(PooledBatch pooled) {
-    return origins.computeIfAbsent(pooled.batch.getOrigin(), OriginQueue::new);
+    return getQueue(pooled.batch.getOrigin());
+  }
+
+  OriginQueue getQueue(int origin) {
+    return origins.computeIfAbsent(origin, OriginQueue::new);
   }
 
   Acknowledgements getAcknowledgements() {
@@ -271,7 +284,7 @@ public final class BatchPool {
   }
 
   private boolean isDue(Digest digest) {
-    return acknowledgements.getDueMillis(digest) != Acknowledgements.NOT_DUE;
+    return acknowledgements.getTally(digest).dueMillis != Acknowledgements.NOT_DUE;
   }
 
   /** A batch that no block may repeat yet must not become due, or every leader would fail. */
@@ -289,7 +302,7 @@ public final class BatchPool {
     pooled.account = account;
     pooled.isChecked = batch.getSignatureChecks() != null;
     batches.put(batch.getDigest(), pooled);
-    onHoldersChanged(batch.getDigest());
+    onHoldersChanged(batch.getDigest(), acknowledgements.getTally(batch.getDigest()));
     return pooled;
   }
 
@@ -310,7 +323,8 @@ public final class BatchPool {
     }
   }
 
-  private void onHoldersChanged(Digest digest) {
+  /** Runs for each seat and batch, so it avoids lookups. */
+  private void onHoldersChanged(Digest digest, Acknowledgements.Tally tally) {
     PooledBatch pooled = batches.get(digest);
     if (pooled == null) {
       if (isNeeded(digest)) {
@@ -318,13 +332,17 @@ public final class BatchPool {
       }
       return;
     }
-    pooled.holders = acknowledgements.getHolders(digest);
-    long dueMillis = acknowledgements.getDueMillis(digest);
-    if (dueMillis != pooled.dueMillis) {
-      updateBatch(pooled, () -> pooled.dueMillis = dueMillis);
+    pooled.holders = tally.holders;
+    if (tally.dueMillis != pooled.dueMillis || tally.owedMillis != pooled.owedMillis) {
+      updateBatch(
+          pooled,
+          () -> {
+            pooled.dueMillis = tally.dueMillis;
+            pooled.owedMillis = tally.owedMillis;
+          });
       window.finishBatch(digest);
     }
-    if (isEligible(digest)) {
+    if (!(pooled.isAuthentic && pooled.isChecked) && isEligible(digest)) {
       acknowledgeBatch(pooled);
     }
   }
@@ -354,7 +372,8 @@ public final class BatchPool {
     pooled.expiryMillis = computeExpiryMillis();
     if (ownBank >= 0) {
       unannouncedBatches.add(pooled);
-      acknowledgements.addHolder(pooled.getDigest(), ownBank, pooled.expiryMillis);
+      acknowledgements.addHolder(
+          pooled.getDigest(), ownBank, pooled.expiryMillis, pooled.isFromOrigin);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.protocol.entry.Batch;
 
 /**
@@ -19,7 +20,7 @@ public final class BatchSelector {
   private final BatchPool pool;
   private final SignatureRefresher refresher;
   private long virtualTime;
-  private long takeoverEndMillis = Long.MIN_VALUE;
+
   private boolean isLastBlockFull;
 
   public BatchSelector(ReplicaContext context, BatchPool pool, SignatureRefresher refresher) {
@@ -33,7 +34,10 @@ public final class BatchSelector {
    * the deadline. So it starts with due batches, which shows those origins before a voter fetches.
    */
   public void beginTakeover() {
-    takeoverEndMillis = context.getTimeMillis() + context.getTimeouts().getDeadlineMillis(0);
+    long endMillis = context.getTimeMillis() + context.getTimeouts().getDeadlineMillis(0);
+    for (int origin : context.getCommittee().getBanks().toArray()) {
+      pool.getQueue(origin).requireDueBatches(endMillis);
+    }
   }
 
   /** Returns whether the last selection ended at a batch that did not fit. */
@@ -57,6 +61,12 @@ public final class BatchSelector {
     PooledBatch next;
     while ((next = selection.candidates.poll()) != null
         && weight + BatchWeight.of(next.batch) <= BatchWeight.BLOCK_LIMIT) {
+      OriginQueue queue = pool.getQueue(next);
+      // Other origins may have used up the allowance since this batch became a candidate.
+      if (!next.isDue() && !selection.allowance.hasRoom(next)) {
+        queue.finishTag = 0;
+        continue;
+      }
       // Passing over this batch would let later key changes keep its verdicts stale for good.
       if (!signatures.pollVerdicts(next.batch)) {
         break;
@@ -65,7 +75,6 @@ public final class BatchSelector {
       selected.add(next.batch);
       selection.addUnprepared(next.batch);
       pool.setOrdered(next, true);
-      OriginQueue queue = pool.getQueue(next);
       virtualTime = Math.max(virtualTime, queue.finishTag);
       queue.finishTag = 0;
       selection.addCandidate(queue);
@@ -79,6 +88,7 @@ public final class BatchSelector {
         new PriorityQueue<>(
             Comparator.<PooledBatch>comparingLong(pooled -> pool.getQueue(pooled).finishTag)
                 .thenComparingLong(pooled -> pooled.sequence));
+    final UndueAllowance allowance = new UndueAllowance(context, pool);
     private final Map<Integer, Integer> unpreparedWeights = new HashMap<>();
     private final long height;
     private final boolean knowsAncestors;
@@ -94,16 +104,15 @@ public final class BatchSelector {
 
     void addCandidate(OriginQueue queue) {
       long nowMillis = context.getTimeMillis();
-      // A due batch repeats no ancestor's, and needs no fetch if its origin has crashed.
-      // Batches that an origin withholds during its penalty stay undue, and so extend it.
-      boolean mustBeDue =
-          nowMillis < Math.max(queue.penaltyEndMillis, takeoverEndMillis)
-              || queue.hasUndueBatchBefore(nowMillis - context.getTimeouts().getResendMillis())
-              || !knowsAncestors
-              || !context.getPeers().isReachable(queue.origin);
+      Timeouts timeouts = context.getTimeouts();
+      // A correct voter that knows the ancestors acknowledges none of their batches.
+      boolean isTrusted = knowsAncestors && queue.isTrusted(nowMillis, timeouts.getResendMillis());
       PooledBatch next =
           OriginOrder.findNextBatch(
-              pool, queue, mustBeDue, nowMillis - context.getTimeouts().unitMillis());
+              pool,
+              queue,
+              undue -> isTrusted && allowance.hasRoom(undue),
+              nowMillis - timeouts.unitMillis());
       if (next == null
           || unpreparedWeights.getOrDefault(queue.origin, 0) >= BatchWeight.ORIGIN_SHARE
           || pool.isRepeated(next.getDigest(), height)) {

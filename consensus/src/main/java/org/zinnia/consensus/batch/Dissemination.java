@@ -271,8 +271,8 @@ public final class Dissemination {
         && !pooled.requesters.contains(requester)) {
       pooled.requesters = pooled.requesters.add(requester);
       if (pooled.requesters.size() > Thresholds.getFaultBound(context.getCommittee().getSize())) {
-        pool.getQueue(pooled).penaltyEndMillis =
-            context.getTimeMillis() + context.getTimeouts().getPenaltyMillis();
+        pool.getQueue(pooled)
+            .requireDueBatches(context.getTimeMillis() + context.getTimeouts().getPenaltyMillis());
       }
     }
   }
@@ -321,7 +321,8 @@ public final class Dissemination {
             pooled ->
                 new Heartbeat.Acknowledgement(
                     pooled.getDigest(),
-                    Math.clamp(pooled.expiryMillis - nowMillis, 0, Integer.MAX_VALUE)))
+                    Math.clamp(pooled.expiryMillis - nowMillis, 0, Integer.MAX_VALUE),
+                    pooled.isFromOrigin))
         .toList();
   }
 }

@@ -97,15 +97,20 @@ public final class HolderFetcher<K> {
           nowMillis
               + (backlogMillis > 0 ? context.getTimeouts().getFetchStepMillis() : GROUPING_MILLIS);
       Map<Peer, List<K>> requests = new LinkedHashMap<>();
+      List<Peer> nearestPeers =
+          context
+              .getRoundTrips()
+              .findNearestPeers(context.getCommittee().getBanks(), Integer.MAX_VALUE);
       while (!steps.isEmpty() && steps.element().stepMillis <= nowMillis) {
-        runStep(steps.remove(), backlogMillis, requests);
+        runStep(steps.remove(), backlogMillis, nearestPeers, requests);
       }
       requests.forEach(sendRequest);
     }
     return steps.isEmpty() ? Long.MAX_VALUE : Math.max(nextPassMillis, steps.element().stepMillis);
   }
 
-  private void runStep(Item<K> item, long backlogMillis, Map<Peer, List<K>> requests) {
+  private void runStep(
+      Item<K> item, long backlogMillis, List<Peer> nearestPeers, Map<Peer, List<K>> requests) {
     if (!item.equals(items.get(item.key))) {
       return;
     }
@@ -117,7 +122,11 @@ public final class HolderFetcher<K> {
       item.lastRequestMillis = nowMillis;
     } else {
       BankSet unasked = holders.subtract(item.askedSeats);
-      for (Peer holder : context.getRoundTrips().findNearestPeers(unasked, HOLDERS_PER_STEP)) {
+      for (Peer holder :
+          nearestPeers.stream()
+              .filter(peer -> unasked.contains(peer.getBank()))
+              .limit(HOLDERS_PER_STEP)
+              .toList()) {
         item.askedSeats = item.askedSeats.add(holder.getBank());
         item.lastRequestMillis = nowMillis;
         requests.computeIfAbsent(holder, _ -> new ArrayList<>()).add(item.key);

@@ -2,7 +2,9 @@ package org.zinnia.consensus.batch;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.zinnia.protocol.committee.Thresholds;
 
 /** By how much each origin's batches have recently arrived after this replica had heard of them. */
 final class LateArrivals {
@@ -15,16 +17,19 @@ final class LateArrivals {
   }
 
   /**
-   * Returns the delay that most of {@code seatCount} origins have reached after {@code
-   * sinceMillis}, or 0. Faulty origins alone are too few to raise it.
+   * Returns the longest delay that more origins than the fault bound have reached after {@code
+   * sinceMillis}, or 0 unless most of {@code seatCount} origins were late. Faulty origins alone are
+   * too few to raise it.
    */
   long computeDelayMillis(long sinceMillis, int seatCount) {
-    return arrivalsByOrigin.values().stream()
-        .filter(arrival -> arrival.timeMillis > sinceMillis)
-        .map(Arrival::delayMillis)
-        .sorted(Comparator.reverseOrder())
-        .skip(seatCount / 2)
-        .findFirst()
-        .orElse(0L);
+    List<Long> delaysMillis =
+        arrivalsByOrigin.values().stream()
+            .filter(arrival -> arrival.timeMillis > sinceMillis)
+            .map(Arrival::delayMillis)
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    return delaysMillis.size() > seatCount / 2
+        ? delaysMillis.get(Thresholds.getFaultBound(seatCount))
+        : 0;
   }
 }

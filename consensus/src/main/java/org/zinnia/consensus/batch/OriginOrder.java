@@ -1,5 +1,6 @@
 package org.zinnia.consensus.batch;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,31 +18,18 @@ final class OriginOrder {
   /**
    * Returns the batch of {@code queue} that a leader takes next, or null.
    *
+   * @param acceptsUndue whether the leader may take a batch that is not due
    * @param staleMillis a batch that was known before this time waits for no predecessor
    */
   static @Nullable PooledBatch findNextBatch(
-      BatchPool pool, OriginQueue queue, boolean mustBeDue, long staleMillis) {
-    PooledBatch oldest = queue.findNextBatch(mustBeDue, staleMillis);
-    PooledBatch next = findFirstPredecessor(pool, queue, oldest, mustBeDue, staleMillis);
-    // A batch that is not due must not extend the wait of one that is.
-    return next != null || mustBeDue
-        ? next
-        : findFirstPredecessor(
-            pool, queue, queue.findNextBatch(true, staleMillis), false, staleMillis);
-  }
-
-  /** Returns {@code start} or its earliest unordered predecessor, or null if it must wait. */
-  private static @Nullable PooledBatch findFirstPredecessor(
-      BatchPool pool,
-      OriginQueue queue,
-      @Nullable PooledBatch start,
-      boolean mustBeDue,
-      long staleMillis) {
-    if (start == null) {
+      BatchPool pool, OriginQueue queue, Predicate<PooledBatch> acceptsUndue, long staleMillis) {
+    PooledBatch current = queue.findNextBatch();
+    if (current == null) {
       return null;
     }
-    boolean canWait = start.knownMillis >= staleMillis;
-    PooledBatch current = start;
+    boolean canWait = current.knownMillis >= staleMillis;
+    // A batch that is not due must not extend the wait of one that is.
+    boolean canYield = canWait || !current.isDue();
     for (int step = 0; step < MAXIMUM_STEP_COUNT && current.predecessor != null; step++) {
       PooledBatch predecessor = pool.findUncommittedBatch(current.predecessor);
       if (predecessor == null ? pool.isKnown(current.predecessor) : predecessor.isOrdered) {
@@ -49,17 +37,14 @@ final class OriginOrder {
       }
       if (predecessor == null
           || !queue.isWaiting(predecessor)
-          || !(predecessor.isDue()
-              || (!mustBeDue && canPrecede(predecessor, start, staleMillis)))) {
-        return canWait ? null : current;
+          || !(predecessor.isDue() || canYield)) {
+        if (canWait) {
+          return null;
+        }
+        break;
       }
       current = predecessor;
     }
-    return current;
-  }
-
-  /** A batch that is not due precedes only one of the same age, and never a stale due one. */
-  private static boolean canPrecede(PooledBatch undue, PooledBatch start, long staleMillis) {
-    return start.knownMillis >= staleMillis ? undue.knownMillis >= staleMillis : !start.isDue();
+    return current.isDue() || acceptsUndue.test(current) ? current : null;
   }
 }

@@ -2,7 +2,9 @@ package org.zinnia.consensus.batch;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +23,16 @@ final class OriginQueue {
   long finishTag;
 
   /** Until then, a leader takes only due batches. */
-  long penaltyEndMillis = Long.MIN_VALUE;
+  private long dueOnlyEndMillis = Long.MIN_VALUE;
+
+  private final Set<PooledBatch> orderedUndue = new HashSet<>();
+  private int orderedUndueWeight;
 
   private final NavigableSet<PooledBatch> unordered = new TreeSet<>(BY_ARRIVAL);
   private final NavigableSet<PooledBatch> unorderedDue = new TreeSet<>(BY_ARRIVAL);
-  private final NavigableSet<PooledBatch> due =
+  private final NavigableSet<PooledBatch> owed =
       new TreeSet<>(
-          Comparator.<PooledBatch>comparingLong(pooled -> pooled.dueMillis)
+          Comparator.<PooledBatch>comparingLong(pooled -> pooled.owedMillis)
               .thenComparing(BY_ARRIVAL));
   private final ArrayDeque<Commit> recentCommits = new ArrayDeque<>();
   private int recentWeight;
@@ -39,8 +44,11 @@ final class OriginQueue {
 
   /** The fields of {@code pooled} must not change until {@link #removeBatch}. */
   void addBatch(PooledBatch pooled) {
-    if (pooled.isDue()) {
-      due.add(pooled);
+    if (pooled.isOwed()) {
+      owed.add(pooled);
+    }
+    if (pooled.isOrdered && !pooled.isDue() && orderedUndue.add(pooled)) {
+      orderedUndueWeight += BatchWeight.of(pooled.batch);
     }
     // Few replicas may hold a relayed batch, and its origin cannot be penalized for that.
     if (!pooled.isOrdered && (pooled.isFromOrigin || pooled.isDue())) {
@@ -52,36 +60,43 @@ final class OriginQueue {
   }
 
   void removeBatch(PooledBatch pooled) {
-    due.remove(pooled);
+    if (orderedUndue.remove(pooled)) {
+      orderedUndueWeight -= BatchWeight.of(pooled.batch);
+    }
+    owed.remove(pooled);
     unordered.remove(pooled);
     unorderedDue.remove(pooled);
   }
 
+  int getOrderedUndueWeight() {
+    return orderedUndueWeight;
+  }
+
+  /** Until {@code endMillis}, the leader takes this origin's batches only when they are due. */
+  void requireDueBatches(long endMillis) {
+    dueOnlyEndMillis = Math.max(dueOnlyEndMillis, endMillis);
+  }
+
   /**
-   * Returns the oldest unordered batch. One that arrived before {@code staleMillis} and is still
-   * not due yields to a due one: voters wait for that, and may not count this towards the share.
+   * Returns whether the leader may take a batch of this origin before it is due. A batch that is
+   * still not due after {@code timeoutMillis} was withheld, and extends the restriction.
    */
-  @Nullable PooledBatch findNextBatch(boolean mustBeDue, long staleMillis) {
-    PooledBatch oldestDue = unorderedDue.isEmpty() ? null : unorderedDue.first();
-    if (mustBeDue || unordered.isEmpty()) {
-      return oldestDue;
-    }
-    PooledBatch oldest = unordered.first();
-    return oldestDue != null && oldest.arrivalMillis < staleMillis ? oldestDue : oldest;
+  boolean isTrusted(long nowMillis, long timeoutMillis) {
+    return nowMillis >= dueOnlyEndMillis
+        && (unordered.isEmpty()
+            || unordered.first().isDue()
+            || nowMillis - unordered.first().arrivalMillis <= timeoutMillis);
+  }
+
+  /** Due batches go first: voters wait for them, and may count no other towards the share. */
+  @Nullable PooledBatch findNextBatch() {
+    NavigableSet<PooledBatch> batches = unorderedDue.isEmpty() ? unordered : unorderedDue;
+    return batches.isEmpty() ? null : batches.first();
   }
 
   /** Returns whether {@code pooled} is of this origin, and waits for a leader to take it. */
   boolean isWaiting(PooledBatch pooled) {
     return unordered.contains(pooled);
-  }
-
-  /**
-   * Returns whether the oldest unordered batch arrived before {@code timeMillis} and is not due.
-   */
-  boolean hasUndueBatchBefore(long timeMillis) {
-    return !unordered.isEmpty()
-        && !unordered.first().isDue()
-        && unordered.first().arrivalMillis < timeMillis;
   }
 
   /** Keeps the newest commits that together weigh less than one share. */
@@ -96,12 +111,12 @@ final class OriginQueue {
   }
 
   /**
-   * Returns when the oldest batch became due, or when the latest share began to commit if that is
+   * Returns when the oldest batch became owed, or when the latest share began to commit if that is
    * later, so that an origin's own backlog does not count against the leader.
    */
   long getWaitStartMillis() {
-    return due.isEmpty()
+    return owed.isEmpty()
         ? Acknowledgements.NOT_DUE
-        : Math.max(due.first().dueMillis, shareStartMillis);
+        : Math.max(owed.first().owedMillis, shareStartMillis);
   }
 }

@@ -19,6 +19,9 @@ final class PooledBatch {
   /** Since when a quorum has acknowledged it. */
   long dueMillis = Acknowledgements.NOT_DUE;
 
+  /** Since when a quorum has had it from its origin. Only that starts a wait. */
+  long owedMillis = Acknowledgements.NOT_DUE;
+
   /** Whether it came on its origin's link. The origin field itself is not signed. */
   boolean isFromOrigin;
 
@@ -64,6 +67,10 @@ final class PooledBatch {
 
   BatchMessage createMessage(boolean isRequested) {
     return new BatchMessage(batch, isRequested, predecessor);
+  }
+
+  boolean isOwed() {
+    return owedMillis != Acknowledgements.NOT_DUE;
   }
 
   boolean isDue() {

@@ -121,6 +121,16 @@ public final class MainChain implements InstanceChain {
   }
 
   @Override
+  public boolean isBehindCommit() {
+    return committer.getRemainingCount() > 0;
+  }
+
+  @Override
+  public void beginTerm() {
+    selector.beginTakeover();
+  }
+
+  @Override
   public boolean hasBacklog() {
     return executor.isReplayingAtHead() || selector.isLastBlockFull();
   }
@@ -350,10 +360,6 @@ public final class MainChain implements InstanceChain {
   }
 
   private List<Batch> selectBatches(BlockSlot slot) {
-    long parentView = executor.getHeadHeader().getRank(slot.epoch()).view();
-    if (parentView > 0 && (slot.view() - parentView) % context.getCommittee().getSize() != 0) {
-      selector.beginTakeover();
-    }
     long preparedHeight = slot.justify() == null ? 0 : slot.justify().getRank().height();
     Stream<Batch> unprepared =
         executor

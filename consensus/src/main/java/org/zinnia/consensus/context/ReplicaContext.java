@@ -196,7 +196,7 @@ public final class ReplicaContext {
   }
 
   /** Returns whether the last heartbeats of a quorum satisfy {@code condition}. */
-  public boolean isReportedByQuorum(Predicate<Heartbeat.State> condition) {
+  private boolean isReportedByQuorum(Predicate<Heartbeat.State> condition) {
     return getCommittee()
         .isSufficient(
             peers.findSeats(peer -> peer.getState() != null && condition.test(peer.getState())));

@@ -64,9 +64,17 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
     return 3 * unitMillis;
   }
 
-  /** A replica declines to lead this far into a sync, before the silence would be noticed. */
-  public long getStalledSyncMillis() {
-    return unitMillis;
+  /**
+   * A replica declines to lead this far into a sync, before the silence would be noticed. The
+   * jitter of a disk that is always slow is no stall.
+   */
+  public long getStalledSyncMillis(long meanSyncMillis) {
+    return unitMillis + Math.min(unitMillis, meanSyncMillis);
+  }
+
+  /** A round trip that is shorter by less than this is not worth a change of leader. */
+  public long getDistanceMarginMillis() {
+    return minimumUnitMillis / 15;
   }
 
   /** A wait below this is normal: a prepare round and a commit round. */
@@ -77,6 +85,11 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
   /** The backoff halves after this long with one leader and only short waits. */
   public long getBackoffDecayMillis() {
     return 10 * unitMillis;
+  }
+
+  /** A leader is replaced if the backoff stays raised for this long: five chances to lower it. */
+  public long getRaisedTermMillis() {
+    return 5 * getBackoffDecayMillis();
   }
 
   /** The status calls a leader slow if it causes a wait above this. */

@@ -10,6 +10,9 @@ final class Backoff {
   private int declinedCount;
   private long shortWaitsSinceMillis;
 
+  /** When the leader or the factor last changed. */
+  private long unchangedSinceMillis;
+
   Backoff(long nowMillis) {
     shortWaitsSinceMillis = nowMillis;
   }
@@ -24,6 +27,7 @@ final class Backoff {
    */
   void recordLeaderChange(boolean hasDeclined, int seatCount, long nowMillis) {
     shortWaitsSinceMillis = nowMillis;
+    unchangedSinceMillis = nowMillis;
     if (hasDeclined
         ? ++declinedCount >= seatCount
         : ++failedCount > Thresholds.getFaultBound(seatCount)) {
@@ -37,8 +41,14 @@ final class Backoff {
       shortWaitsSinceMillis = nowMillis;
     } else if (nowMillis - shortWaitsSinceMillis > timeouts.getBackoffDecayMillis()) {
       shortWaitsSinceMillis = nowMillis;
+      unchangedSinceMillis = nowMillis;
       setFactor(factor / 2);
     }
+  }
+
+  /** A faulty leader can keep the backoff raised by long waits, so another one gets a turn. */
+  boolean isDecayOverdue(Timeouts timeouts, long nowMillis) {
+    return factor > 1 && nowMillis - unchangedSinceMillis > timeouts.getRaisedTermMillis();
   }
 
   private void setFactor(int newFactor) {

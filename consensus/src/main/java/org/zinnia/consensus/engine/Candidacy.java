@@ -7,6 +7,7 @@ import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.committee.BankSet;
 
 /** Whether this replica declines to lead one consensus instance, and whether its peers do. */
 final class Candidacy {
@@ -30,14 +31,26 @@ final class Candidacy {
   boolean isDeclining(Timeouts timeouts) {
     return context.isDeclineRequested()
         || !isReady()
-        || signer.getSyncAgeMillis() > timeouts.getStalledSyncMillis()
+        || signer.getSyncAgeMillis() > timeouts.getStalledSyncMillis(signer.getMeanSyncMillis())
         || context.isAloneOnFallback();
   }
 
-  /** Minima are compared, so that load and attacks on a leader's links do not move the lead. */
+  /**
+   * Returns whether most seats are clearly nearer to a quorum. Minima are compared, so that load
+   * and attacks on a leader's links do not move the lead.
+   */
   boolean isDistant() {
-    int ownMillis = context.getRoundTrips().getLeastQuorumMillis();
-    return context.isReportedByQuorum(state -> state.leastQuorumRoundTripMillis() < ownMillis);
+    long nearMillis =
+        context.getRoundTrips().getLeastQuorumMillis()
+            - context.getTimeouts().getDistanceMarginMillis();
+    BankSet nearSeats =
+        context
+            .getPeers()
+            .findSeats(
+                peer ->
+                    peer.getState() != null
+                        && peer.getState().leastQuorumRoundTripMillis() < nearMillis);
+    return 2 * nearSeats.size() > context.getCommittee().getSize();
   }
 
   /** A seat that is being re-keyed has two machines, and declines only if both do. */

@@ -3,6 +3,7 @@ package org.zinnia.consensus.engine;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.TimeoutReason;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
@@ -357,7 +358,7 @@ public final class ConsensusInstance {
     }
     // A leader that restarts in its own view must not propose a second chain.
     proposer.finishView();
-    pacemaker.abandonView();
+    pacemaker.abandonView(TimeoutReason.SIGNER_REFUSED);
     return false;
   }
 

@@ -63,6 +63,14 @@ public interface InstanceChain extends Ancestry {
    */
   long pollWaitStartMillis();
 
+  /** Returns whether a known commit certificate covers blocks that are still to be executed. */
+  default boolean isBehindCommit() {
+    return false;
+  }
+
+  /** Announces that the lead has passed to another seat, or that a timeout has renewed it. */
+  default void beginTerm() {}
+
   /** Returns whether the next block can follow the last built one at once. */
   default boolean hasBacklog() {
     return false;

@@ -52,7 +52,8 @@ final class OwnTime {
     while (!executions.isEmpty() && executions.getFirst().endMillis <= waitStartMillis) {
       executions.removeFirst();
     }
-    long ownMillis = SYNC_COUNT * signer.getMedianSyncMillis();
+    // A median would follow a disk that has just become slow only after the deadline.
+    long ownMillis = SYNC_COUNT * signer.getMeanSyncMillis();
     int weight = 0;
     for (Execution execution : executions) {
       if (weight >= getWeightLimit()) {

@@ -1,6 +1,7 @@
 package org.zinnia.consensus.engine;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.TimeoutReason;
 import org.zinnia.consensus.context.PeerTable;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.context.RoundTripProbe;
@@ -26,6 +27,7 @@ final class Pacemaker {
   private final LeaderSchedule schedule;
   private final Backoff backoff;
   private InstanceRules rules;
+
   private Timeouts timeouts;
   private int roundTripMillis;
 
@@ -41,7 +43,7 @@ final class Pacemaker {
   private long termFirstView = 1;
   private long termStartMillis;
   private BankSet termTimeoutSenders = BankSet.EMPTY;
-  private boolean hasLateBlockTime;
+  private long lateTimeSinceMillis = Long.MAX_VALUE;
   private long slowUntilMillis = Long.MIN_VALUE;
 
   /** Since when this replica has been able to vote. It has no waits before that. */
@@ -134,10 +136,11 @@ final class Pacemaker {
           !rules.activeSeats().contains(oldLeader) || hasLeaderDeclined(),
           schedule.getSeatCount(),
           nowMillis);
+      chain.beginTerm();
       termFirstView = nextView;
       termStartMillis = nowMillis;
       termTimeoutSenders = timeoutSenders;
-      hasLateBlockTime = false;
+      lateTimeSinceMillis = Long.MAX_VALUE;
       slowUntilMillis = Long.MIN_VALUE;
     }
     isDistant = isSameTerm && oldLeader == context.getPeers().getOwnBank() && candidacy.isDistant();
@@ -159,15 +162,19 @@ final class Pacemaker {
   }
 
   /**
-   * Notes a block whose time lags the committee's. Faulty seats can make a correct leader choose
-   * such a time if a correct clock is wrong too, so the leader first gets one view's time.
+   * Notes whether a block's time lags the committee's. A correct leader can choose such a time if a
+   * correct clock is wrong or has just been set, so the lag may last for one view's time.
    */
-  void recordLateBlockTime() {
-    hasLateBlockTime = true;
+  void recordBlockTime(boolean isLate) {
+    lateTimeSinceMillis =
+        isLate ? Math.min(lateTimeSinceMillis, context.getTimeMillis()) : Long.MAX_VALUE;
   }
 
-  void abandonView() {
-    hasTimedOut = true;
+  void abandonView(TimeoutReason reason) {
+    if (!hasTimedOut) {
+      hasTimedOut = true;
+      context.getListener().onViewTimedOut(view, getLeader(view), reason);
+    }
   }
 
   /**
@@ -227,21 +234,42 @@ final class Pacemaker {
   /** Returns whether to send this view's timeout now, for the first time or again. */
   boolean isTimeoutDue() {
     long nowMillis = context.getTimeMillis();
-    int leader = getLeader(view);
-    hasTimedOut |=
-        checkWait()
-            || !rules.activeSeats().contains(leader)
-            || isSilent(leader)
-            // Replicas that start together become ready one after another.
-            || (nowMillis - readyMillis > timeouts.getGraceMillis() && hasLeaderDeclined())
-            || nowMillis - Math.max(viewStartMillis, readyMillis) > timeouts.getViewLimitMillis()
-            || (hasLateBlockTime && nowMillis - termStartMillis > timeouts.viewMillis())
-            || isTermRejected();
+    TimeoutReason reason = findTimeoutReason(nowMillis);
+    if (reason != null) {
+      abandonView(reason);
+    }
     if (!hasTimedOut || nowMillis < resendMillis) {
       return false;
     }
     resendMillis = nowMillis + context.getTimeouts().getResendMillis();
     return true;
+  }
+
+  private @Nullable TimeoutReason findTimeoutReason(long nowMillis) {
+    int leader = getLeader(view);
+    if (checkWait()) {
+      return TimeoutReason.DEADLINE;
+    }
+    if (!rules.activeSeats().contains(leader)) {
+      return TimeoutReason.PROVEN_FAULTY;
+    }
+    if (isSilent(leader)) {
+      return TimeoutReason.SILENT;
+    }
+    // Replicas that start together become ready one after another.
+    if (nowMillis - readyMillis > timeouts.getGraceMillis() && hasLeaderDeclined()) {
+      return TimeoutReason.DECLINED;
+    }
+    if (nowMillis - Math.max(viewStartMillis, readyMillis) > timeouts.getViewLimitMillis()) {
+      return TimeoutReason.VIEW_LIMIT;
+    }
+    if (nowMillis - timeouts.viewMillis() > lateTimeSinceMillis) {
+      return TimeoutReason.LATE_BLOCK_TIME;
+    }
+    if (backoff.isDecayOverdue(timeouts, nowMillis)) {
+      return TimeoutReason.RAISED_BACKOFF;
+    }
+    return isTermRejected() ? TimeoutReason.OTHER_SEATS : null;
   }
 
   /** Records the longest wait, and returns whether it has passed the deadline. */
@@ -255,7 +283,9 @@ final class Pacemaker {
     if (waitMillis > context.getTimeouts().getSlowWaitMillis()) {
       slowUntilMillis = nowMillis + timeouts.viewMillis();
     }
-    return waitMillis > timeouts.getDeadlineMillis(0)
+    // Those blocks may end the wait. More than f correct replicas hold them, and are not behind.
+    return !chain.isBehindCommit()
+        && waitMillis > timeouts.getDeadlineMillis(0)
         && waitMillis > timeouts.getDeadlineMillis(ownTime.computeMillis(startMillis));
   }
 

@@ -4,6 +4,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.TimeoutReason;
 import org.zinnia.consensus.context.CommitteeClock;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -70,7 +71,7 @@ final class Voter {
     CommitteeClock clock = context.getClock();
     if (isTimeJudged(header) && clock.isBehind(header.timestampMillis())) {
       if (header.view() == pacemaker.getView()) {
-        pacemaker.recordLateBlockTime();
+        pacemaker.recordBlockTime(true);
       }
       if (clock.isBehindAll(header.timestampMillis(), leader.getBank())) {
         return;
@@ -136,7 +137,7 @@ final class Voter {
         context.rejectPeerData(proposal.sender(), "Proposal", exception);
         proposals.finishView(view);
         if (view == pacemaker.getView()) {
-          pacemaker.abandonView();
+          pacemaker.abandonView(TimeoutReason.INVALID_PROPOSAL);
         }
       }
     }
@@ -162,6 +163,11 @@ final class Voter {
     }
     if (validity == InstanceChain.Validity.VALID) {
       ownTime.recordExecution(block, startMillis);
+      // No descendant can be earlier, so only a valid block ends a lag.
+      if (header.view() == pacemaker.getView()
+          && !context.getClock().isBehind(header.timestampMillis())) {
+        pacemaker.recordBlockTime(false);
+      }
       fetcher.retainBlock(id, block);
       remainingEntryCount -=
           Math.max(header.resultCount(), block.getEntryPayload().outcomes().length);

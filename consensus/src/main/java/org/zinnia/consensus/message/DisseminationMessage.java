@@ -104,15 +104,20 @@ public sealed interface DisseminationMessage extends Message {
       }
     }
 
-    /** A promise to hold a batch until it commits, or for {@code remainingMillis}. */
-    public record Acknowledgement(Digest digest, int remainingMillis) implements Encodable {
+    /**
+     * A promise to hold a batch until it commits, or for {@code remainingMillis}.
+     *
+     * @param isFromOrigin whether the batch came on its origin's link
+     */
+    public record Acknowledgement(Digest digest, int remainingMillis, boolean isFromOrigin)
+        implements Encodable {
       static Acknowledgement read(ByteReader reader) {
-        return new Acknowledgement(Digest.read(reader), reader.readInt());
+        return new Acknowledgement(Digest.read(reader), reader.readInt(), reader.readBoolean());
       }
 
       @Override
       public void write(ByteWriter writer) {
-        writer.write(digest).writeInt(remainingMillis);
+        writer.write(digest).writeInt(remainingMillis).writeBoolean(isFromOrigin);
       }
     }
 

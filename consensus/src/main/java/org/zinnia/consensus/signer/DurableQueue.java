@@ -11,7 +11,7 @@ import org.zinnia.consensus.api.Environment;
 
 /** Holds back actions until the store and the signer state are on disk, with one sync for many. */
 final class DurableQueue {
-  private static final int MEASURED_SYNC_COUNT = 9;
+  private static final int MEASURED_SYNC_COUNT = 10;
 
   private final Environment environment;
   private final ArrayDeque<Long> syncDurationsMillis = new ArrayDeque<>();
@@ -66,11 +66,7 @@ final class DurableQueue {
     return isSyncing ? environment.getTimeMillis() - syncStartMillis : 0;
   }
 
-  long getMedianSyncMillis() {
-    return syncDurationsMillis.stream()
-        .sorted()
-        .skip(syncDurationsMillis.size() / 2)
-        .findFirst()
-        .orElse(0L);
+  long getMeanSyncMillis() {
+    return syncDurationsMillis.stream().mapToLong(Long::longValue).sum() / MEASURED_SYNC_COUNT;
   }
 }

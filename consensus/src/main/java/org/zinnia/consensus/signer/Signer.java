@@ -293,8 +293,8 @@ public final class Signer {
   }
 
   /** Returns the median duration of the latest syncs, or 0. */
-  public long getMedianSyncMillis() {
-    return durableQueue.getMedianSyncMillis();
+  public long getMeanSyncMillis() {
+    return durableQueue.getMeanSyncMillis();
   }
 
   /** Starts a sync for the signatures made since the last one. */

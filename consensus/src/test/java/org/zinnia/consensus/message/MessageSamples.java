@@ -64,7 +64,7 @@ final class MessageSamples {
         new Heartbeat(
             new Heartbeat.State(3, Instance.EPOCH_CHANGE, true, false, 170, 12),
             1_800_000_000_000L,
-            List.of(new Heartbeat.Acknowledgement(id.hash(), 30_000))),
+            List.of(new Heartbeat.Acknowledgement(id.hash(), 30_000, true))),
         new OrderingMessage.ProposalRequest(id),
         new OrderingMessage.ProposalResponse(new Block(header, EntryPayload.EMPTY, null)),
         new SyncMessage.HeaderRequest(id, 9),

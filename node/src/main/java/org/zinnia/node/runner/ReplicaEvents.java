@@ -12,6 +12,7 @@ import org.zinnia.consensus.api.RecoveryStep;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.api.TimeoutReason;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.Certificate;
@@ -123,6 +124,11 @@ final class ReplicaEvents implements ReplicaListener {
   @Override
   public void onRecoveryStep(RecoveryStep step) {
     notifyListeners(listener -> listener.onRecoveryStep(step));
+  }
+
+  @Override
+  public void onViewTimedOut(long view, int leader, TimeoutReason reason) {
+    notifyListeners(listener -> listener.onViewTimedOut(view, leader, reason));
   }
 
   @Override

@@ -9,6 +9,7 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.RecoveryStep;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.api.TimeoutReason;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Culprit;
@@ -66,6 +67,15 @@ final class ReplicaLog implements ReplicaListener {
         .addKeyValue("leader", step.leader())
         .addKeyValue("fetched_bytes", step.fetchedBytes())
         .log("recovery step");
+  }
+
+  @Override
+  public void onViewTimedOut(long view, int leader, TimeoutReason reason) {
+    LOG.atInfo()
+        .addKeyValue("view", view)
+        .addKeyValue("leader", leader)
+        .addKeyValue("reason", reason)
+        .log("view timed out");
   }
 
   @Override

@@ -96,9 +96,10 @@ public final class Adversary {
       case CORRUPT_SYNC -> new SyncCorruption(context, output);
       case WITHHOLD_BATCHES -> new BatchWithholding(context, output, command);
       case CENSOR -> new Censorship(context, output, command);
-      case SLOW_LEADER -> new SlowLeadership(context, output, command);
+      case SLOW_LEADER, EDGE_LEADER -> new SlowLeadership(context, output, command);
       case STARVE_COMMITS -> new CommitStarvation(context, output, command);
-      case JUNK_BATCHES, UNEQUAL_JUNK, WITHHELD_JUNK -> new JunkBatches(context, output, command);
+      case JUNK_BATCHES, UNEQUAL_JUNK, WITHHELD_JUNK, FORGED_JUNK ->
+          new JunkBatches(context, output, command);
       case COSTLY_ENTRIES -> new CostlyEntries(context, output, command);
       case NO_VOTES -> new VoteWithholding(context, output);
       case RECOVERY_TIMEOUTS -> new RecoveryTimeouts(context, output);

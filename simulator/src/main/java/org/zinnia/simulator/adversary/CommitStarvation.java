@@ -19,7 +19,7 @@ import org.zinnia.protocol.crypto.PublicKey;
  * commit votes never do.
  */
 final class CommitStarvation extends LeaderMisbehavior {
-  private final BankSet accomplices;
+
   private OrderingMessage.@Nullable Proposal splitProposal;
 
   CommitStarvation(
@@ -27,7 +27,6 @@ final class CommitStarvation extends LeaderMisbehavior {
       BiConsumer<List<PublicKey>, Message> output,
       AdversaryCommand.Misbehave command) {
     super(command, context, output);
-    accomplices = command.accomplices();
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.consensus.message.DisseminationMessage.BatchRequest;
@@ -13,6 +14,11 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 
 /**
@@ -65,7 +71,9 @@ final class JunkBatches extends LeaderMisbehavior {
     if (command.mode() == MisbehaviorMode.JUNK_BATCHES) {
       sendTinyAndRepeatedBatches();
     } else if (backlogMillis.size() < LARGE_BACKLOG_COUNT) {
-      boolean isLarge = isWithheld() || command.accomplices().countBelow(context.getBank()) == 0;
+      boolean isLarge =
+          command.mode() != MisbehaviorMode.UNEQUAL_JUNK
+              || command.accomplices().countBelow(context.getBank()) == 0;
       sendNewBatch(command.scaleCount(isLarge ? LARGE_ENTRY_COUNT : MEDIUM_ENTRY_COUNT));
     }
   }
@@ -85,10 +93,31 @@ final class JunkBatches extends LeaderMisbehavior {
 
   private Batch sendNewBatch(int entryCount) {
     int epoch = context.getCommittee().getEpoch();
-    Batch batch = Forgery.createJunkBatch(epoch, context.getBank(), entryCount, nonce++);
+    Batch batch =
+        command.mode() == MisbehaviorMode.FORGED_JUNK
+            ? createForgedBatch(entryCount)
+            : Forgery.createJunkBatch(epoch, context.getBank(), entryCount, nonce++);
     backlogMillis.put(batch.getDigest(), context.getTimeMillis());
     sendBatch(batch);
     return batch;
+  }
+
+  /** The signature is of another sequence number, so only the whole check rejects an entry. */
+  private Batch createForgedBatch(int entryCount) {
+    EpochHistory history = context.getHead().history();
+    int adminId = Ids.createAdminId(context.getBank());
+    Entry signed =
+        Entry.sign(
+            history.getChainId(),
+            history.getEpoch(),
+            new EntryContent(adminId, 0, new Operation.Cancel()),
+            context.getAdminKey());
+    List<Entry> entries =
+        Stream.generate(() -> new EntryContent(adminId, nonce++, new Operation.Cancel()))
+            .limit(entryCount)
+            .map(content -> new Entry(signed.epoch(), content, signed.signature()))
+            .toList();
+    return Batch.of(history.getEpoch(), context.getBank(), entries);
   }
 
   private void sendBatch(Batch batch) {

@@ -17,7 +17,7 @@ import org.zinnia.protocol.crypto.PublicKey;
  * does not count as a deviation.
  */
 abstract class LeaderMisbehavior extends Misbehavior {
-  private final BankSet accomplices;
+  final BankSet accomplices;
   private long timedOutView;
 
   LeaderMisbehavior(

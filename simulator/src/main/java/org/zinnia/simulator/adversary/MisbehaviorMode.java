@@ -40,7 +40,11 @@ public enum MisbehaviorMode {
   /** Stays connected and leads, but votes for no block of another leader. */
   NO_VOTES,
   /** Times out every view of an epoch change in advance. */
-  RECOVERY_TIMEOUTS;
+  RECOVERY_TIMEOUTS,
+  /** Keeps a backlog of the largest batches, in which each entry fails its signature check. */
+  FORGED_JUNK,
+  /** Delays each proposal by as much as lets it keep the lead, and sends it only to a quorum. */
+  EDGE_LEADER;
 
   public static MisbehaviorMode parseName(String name) {
     return ModeNames.parseName(values(), name);
@@ -48,7 +52,14 @@ public enum MisbehaviorMode {
 
   /** Returns whether the mode changes nothing until the replica leads a view. */
   public boolean needsLeadership() {
-    return this == CENSOR || this == SLOW_LEADER || this == STARVE_COMMITS;
+    return this == CENSOR || this == SLOW_LEADER || this == STARVE_COMMITS || this == EDGE_LEADER;
+  }
+
+  /**
+   * Returns whether the mode keeps a backlog of entries that are skipped without a signature check.
+   */
+  public boolean isJunk() {
+    return this == JUNK_BATCHES || this == UNEQUAL_JUNK || this == WITHHELD_JUNK;
   }
 
   public String getName() {

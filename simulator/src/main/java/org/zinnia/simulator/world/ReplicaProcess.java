@@ -16,6 +16,7 @@ import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.api.TimeoutReason;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.Priority;
 import org.zinnia.history.branch.BranchRegistry;
@@ -285,6 +286,14 @@ final class ReplicaProcess implements Environment, ReplicaListener {
         host.isMalicious() ? Trace.Level.COMMITS : Trace.Level.EVENTS,
         host,
         () -> Trace.formatStatus(status));
+  }
+
+  @Override
+  public void onViewTimedOut(long view, int leader, TimeoutReason reason) {
+    trace.record(
+        Trace.Level.COMMITS,
+        host,
+        () -> "timed out v%d of bank %d: %s".formatted(view, leader, reason));
   }
 
   @Override

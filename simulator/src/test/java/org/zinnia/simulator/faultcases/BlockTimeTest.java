@@ -131,6 +131,27 @@ class BlockTimeTest {
   }
 
   @Test
+  void keepsALeaderThatLearnsLateOfClocksThatWereSetForward() {
+    script.hideDistances();
+    script.runUnderLoad(5);
+    int leader = script.getStatus(0).leader();
+    script.dropMessages(
+        (_, receiver, message) -> receiver.getBank() == leader && message instanceof Heartbeat);
+    // One clock stays behind, so the voters accept the late blocks.
+    script
+        .cluster
+        .getHosts(script.getBanks().subtract(BankSet.of((leader + 1) % 7)))
+        .forEach(host -> host.setWallClockOffsetMillis(TRUE_OFFSET_MILLIS + DAY_MILLIS));
+    script.simulation.runFor(600);
+    script.removeFilters();
+    script.hideDistances();
+
+    script.simulation.runFor(4_000);
+
+    assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT)).isEmpty();
+  }
+
+  @Test
   void keepsCommittingAfterAllClocksAreSetBack() {
     script.runUnderLoad(5);
     script.cluster.getHosts().forEach(host -> host.setWallClockOffsetMillis(DAY_MILLIS));

@@ -103,6 +103,9 @@ class ControlsAcrossForkTest {
           TIMEOUT_MILLIS);
     }
 
+    // Two reports suffice, so a decision could omit the long branch while it is being fetched.
+    simulation.getHost(1).pauseReplica(3_000);
+
     assertThat(simulation.finishRun()).isNotNull();
     assertThat(
             loser.getReplica().getHead().history().getRecords().getFirst().decision().displaced())

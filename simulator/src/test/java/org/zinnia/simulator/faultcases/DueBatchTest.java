@@ -156,6 +156,30 @@ class DueBatchTest {
     assertThat(countCommits(withheld)).isZero();
   }
 
+  /** The faulty origin could have delayed its spread to the leader for as long. */
+  @Test
+  void blamesNoLeaderForABatchThatMostVotersHadToFetch() {
+    Batch batch = spreadBatchWithoutLeader();
+
+    simulation.runFor(3_000);
+
+    assertThat(script.cluster.getHosts(voters))
+        .allMatch(host -> host.getReplica().isBatchKnown(batch.getDigest()));
+    assertThat(countCommits(batch)).isZero();
+    assertLeaderIsKept();
+  }
+
+  @Test
+  void blamesTheLeaderForABatchWhoseCopiesOvertookItsOrigin() {
+    Batch batch = spreadBatchWithoutLeader();
+    simulation.runFor(500);
+
+    script.injectMessage(ORIGIN, voters, new BatchMessage(batch));
+    simulation.runFor(3_000);
+
+    assertThat(script.getStatus(LEADERS[0]).leader()).isNotEqualTo(LEADER);
+  }
+
   /** Each step sends four proposals for the previous view that name 512 unknown batches each. */
   private void sendLateProposals(long durationMillis) {
     Host host = script.getHost(LEADER);
@@ -185,6 +209,19 @@ class DueBatchTest {
     }
   }
 
+  /** One voter gets it from its origin, and the others fetch it. */
+  private Batch spreadBatchWithoutLeader() {
+    Batch batch = createBatch();
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == LEADER
+                && message instanceof BatchMessage sent
+                && sent.batch().getDigest().equals(batch.getDigest()));
+    script.injectMessage(ORIGIN, BankSet.of(LEADERS[0]), new BatchMessage(batch));
+    sendAcknowledgements(MALICIOUS, voters, List.of(batch));
+    return batch;
+  }
+
   private Batch sendBatchToVoters() {
     Batch batch = createBatch();
     script.injectMessage(ORIGIN, voters, new BatchMessage(batch));
@@ -198,7 +235,7 @@ class DueBatchTest {
             new Heartbeat.State(0, Instance.MAIN, false, true, Integer.MAX_VALUE, 0),
             0,
             batches.stream()
-                .map(batch -> new Heartbeat.Acknowledgement(batch.getDigest(), 20_000))
+                .map(batch -> new Heartbeat.Acknowledgement(batch.getDigest(), 20_000, true))
                 .toList());
     for (int sender : senders.toArray()) {
       script.injectMessage(sender, receivers, heartbeat);

@@ -13,8 +13,10 @@ import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
@@ -87,6 +89,23 @@ class LeaderChangeTest {
     assertNoHonestTimeout();
   }
 
+  /** With the faulty replicas' timeouts, this one would remove the leader. */
+  @Test
+  void blamesNoLeaderWhileCommittedBlocksAreStillToBeExecuted() {
+    script.runUnderLoad(5);
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == WITNESS
+                && (message instanceof OrderingMessage.Proposal
+                    || message instanceof OrderingMessage.ProposalResponse
+                    || message instanceof SyncMessage));
+
+    script.simulation.runFor(2_500);
+
+    assertThat(script.getHeight(LEADER) - script.getHeight(WITNESS)).isBetween(10L, 64L);
+    assertNoHonestTimeout();
+  }
+
   @Test
   void keepsTheLeaderWhenEverySyncTakes280Milliseconds() {
     script.hideDistances();
@@ -102,6 +121,32 @@ class LeaderChangeTest {
         25_000);
 
     assertThat(script.getHeight(WITNESS)).isGreaterThan(height + 50);
+    assertNoHonestTimeout();
+  }
+
+  /** The waits grow before most syncs have been slow, and later syncs outlast the unit. */
+  @Test
+  void keepsTheLeaderWhenEveryDiskBecomesSlowAtOnceUnderLoad() {
+    script.hideDistances();
+    script.delayMessages(140, (_, _, message) -> !(message instanceof OrderingMessage.Pong));
+    script.runUnderLoad(5);
+    script.cluster.setTransferRate(20);
+    script.simulation.runFor(2_000);
+    long endMillis = script.simulation.getTimeMillis() + 3_000;
+
+    script.simulation.tryRunUntil(
+        () -> {
+          int syncMillis = script.simulation.getTimeMillis() < endMillis ? 280 : 350;
+          script
+              .cluster
+              .getHosts()
+              .forEach(
+                  host ->
+                      host.getDisk().stallNextSync(host.getBank() == LEADER ? syncMillis : 500));
+          return false;
+        },
+        6_000);
+
     assertNoHonestTimeout();
   }
 
@@ -123,6 +168,31 @@ class LeaderChangeTest {
     script.delayMessages(100, (sender, _, _) -> sender.getBank() == LEADER);
     script.cluster.setTransferRate(2);
 
+    script.simulation.runFor(TIMEOUTS.viewMillis() - 1_000);
+    assertNoHonestTimeout();
+
+    assertLeaderIsReplacedWithin(3_000);
+  }
+
+  /** Four seats reach a quorum in 20 ms, and the three others in 100 ms. */
+  @Test
+  void passesOnTheLeadIfMostSeatsAreNearerAlthoughNoQuorumIs() {
+    BankSet near = BankSet.of(LEADERS[1], LEADERS[2], LEADERS[3], LEADERS[4]);
+    List<BankSet> sites =
+        List.of(
+            near,
+            BankSet.of(LEADERS[1], LEADERS[2], LEADERS[5]),
+            BankSet.of(LEADERS[3], LEADERS[4], WITNESS));
+    for (Host sender : script.cluster.getHosts()) {
+      for (Host receiver : script.cluster.getHosts()) {
+        boolean isNear =
+            sites.stream()
+                .anyMatch(
+                    site -> site.contains(sender.getBank()) && site.contains(receiver.getBank()));
+        script.simulation.getNetwork().setDelay(sender, receiver, isNear ? 10 : 50);
+      }
+    }
+    script.cluster.setTransferRate(2);
     script.simulation.runFor(TIMEOUTS.viewMillis() - 1_000);
     assertNoHonestTimeout();
 
@@ -236,6 +306,86 @@ class LeaderChangeTest {
     script.simulation.runFor(20_000);
 
     assertThat(script.getStatus(WITNESS).reason()).contains("the leader, bank " + LEADERS[3]);
+  }
+
+  @Test
+  void replacesALeaderThatKeepsTheBackoffRaised() {
+    script.hideDistances();
+    script.runUnderLoad(5);
+    script.dropMessages(
+        (sender, _, message) ->
+            sender.getBank() != LEADERS[4] && message instanceof OrderingMessage.Proposal);
+    script.delayMessages(
+        1_500,
+        (sender, _, message) ->
+            sender.getBank() == LEADERS[4] && message instanceof OrderingMessage.Proposal);
+    script.runUntilAll(script.getBanks(), status -> status.leader() == LEADERS[4]);
+    script.simulation.runFor(20_000);
+    assertThat(script.getStatus(WITNESS).leader()).isEqualTo(LEADERS[4]);
+
+    script.simulation.runUntil(() -> script.getStatus(WITNESS).leader() == LEADERS[5], 15_000);
+  }
+
+  /** The faulty replicas are near everyone, and with some near honest ones they form a quorum. */
+  @Test
+  void commitsWhenFaultyReplicasHideRoundTripsOfThreeSeconds() {
+    script.runUnderLoad(5);
+    Clusters.setMode(script.simulation, MisbehaviorMode.NO_VOTES);
+    script.delayMessages(
+        1_500,
+        (sender, receiver, _) ->
+            !sender.isMalicious()
+                && !receiver.isMalicious()
+                && (sender.getBank() == WITNESS || receiver.getBank() == WITNESS));
+    script.simulation.runFor(30_000);
+    long entryCount = script.getStatus(WITNESS).entryCount();
+
+    script.simulation.runFor(30_000);
+
+    assertThat(script.getStatus(WITNESS).entryCount()).isGreaterThan(entryCount + 250);
+  }
+
+  /** A replica that is 64 blocks behind restarts its waits, so each lags in turn. */
+  @Test
+  void replacesACensorThatRushesEmptyBlocksPastTheVoters() {
+    var config = new ReplicaConfig(2, 2, 60_000, 300, 5_000, 250, 4_096, 16 << 20);
+    var rushed =
+        new ScriptedCluster(
+            ScriptedCluster.createOptions(7, BankSet.of(LEADER, LEADERS[4])).withConfig(config));
+    rushed.runUnderLoad(5);
+    rushed.dropMessages(
+        (sender, receiver, message) ->
+            (receiver.getBank() == LEADER && message instanceof BatchMessage)
+                || (sender.isMalicious() && message instanceof OrderingMessage.Timeout));
+    BankSet honest = rushed.cluster.getHonestBanks();
+
+    rushed.dropMessages(
+        (_, receiver, message) -> {
+          long turn = rushed.simulation.getTimeMillis() / 450;
+          return honest.contains(receiver.getBank())
+              && Math.floorMod(honest.countBelow(receiver.getBank()) - 2 * turn, 5) < 2
+              && (message instanceof OrderingMessage.Proposal
+                  || message instanceof OrderingMessage.ProposalResponse
+                  || message instanceof GossipMessage.Status
+                  || ScriptedCluster.hasVote(message, vote -> vote.kind().isBlockVote()));
+        });
+
+    rushed.simulation.runUntil(() -> rushed.getStatus(WITNESS).leader() != LEADER, 5_000);
+
+    assertThat(rushed.getHeight(WITNESS)).isGreaterThan(200);
+  }
+
+  @Test
+  void namesALeaderAtTheEdgeOfItsDeadlineAndBoundsItsWaits() {
+    script.runUnderLoad(5);
+    script.simulation.moveLeadTo(LEADERS[3]);
+    var attack = new TimedAttack(script.simulation);
+
+    attack.attackOrdering(new AdversaryCommand.Misbehave(MisbehaviorMode.EDGE_LEADER), 7_000);
+
+    assertThat(script.getStatus(WITNESS).reason()).contains("the leader, bank " + LEADERS[3]);
+    assertThat(attack.getLongestWaitMillis())
+        .isBetween(TIMEOUTS.getSlowWaitMillis(), TIMEOUTS.computeCommitBoundMillis(0));
   }
 
   @Test

@@ -135,7 +135,7 @@ class PeerBudgetTest {
         new Heartbeat(
             new Heartbeat.State(0, Instance.MAIN, false, true, 0, 0),
             0,
-            Collections.nCopies(512, new Heartbeat.Acknowledgement(Digest.ZERO, 1_000)));
+            Collections.nCopies(512, new Heartbeat.Acknowledgement(Digest.ZERO, 1_000, true)));
     for (int count = 0; count < 1_000; count++) {
       deliverMessage(message);
     }

@@ -22,7 +22,7 @@ import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.MessageFilter.Verdict;
 
-/** Blocks are 60 ms apart, and links take 1 to 150 ms. */
+/** Blocks are 50 ms apart, and links take 1 to 150 ms. */
 class SelectiveAttestationTest {
   private static final int HONEST_COUNT = 25;
 

@@ -11,11 +11,16 @@ import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.scenario.Event;
 
-/** How soon the first fork shows as delayed finality, and how soon receipts are final after it. */
+/**
+ * How soon a fork of epoch 0 shows as delayed finality, and how soon receipts are final after it.
+ * The fork starts with the first receipt of a block that another one conflicts with.
+ */
 public final class FinalityFigures {
   private final CheckInput input;
   private final long forkMicros;
   private final Map<Integer, Long> reportMicrosByGateway = new HashMap<>();
+  private final Map<Long, GatewayRecord.Saved> firstReceiptsByHeight = new HashMap<>();
+  private long splitMicros = Long.MAX_VALUE;
   private long resumeMicros = Long.MAX_VALUE;
   private long finalMicros = Long.MAX_VALUE;
 
@@ -41,6 +46,9 @@ public final class FinalityFigures {
 
   void addReceipt(GatewayRecord.Saved saved) {
     GatewayRecord.CertifiedBlock block = saved.block();
+    if (saved.timeMicros() > forkMicros && block.epoch() == 0) {
+      firstReceiptsByHeight.merge(block.id().height(), saved, this::compareReceipts);
+    }
     if (saved.timeMicros() > forkMicros && block.epoch() > 0 && !block.isReplay()) {
       resumeMicros = Math.min(resumeMicros, saved.timeMicros());
       if (block.isFinal()) {
@@ -52,7 +60,7 @@ public final class FinalityFigures {
   /** Returns the time until every honest replica has reported the delay, or null if one has not. */
   public @Nullable Double findReplicaReportSeconds(List<StatusTimeline> timelines) {
     return toSeconds(
-        forkMicros,
+        splitMicros,
         Arrays.stream(input.getHonestReplicas().toArray())
             .mapToLong(
                 replica ->
@@ -69,12 +77,22 @@ public final class FinalityFigures {
   public @Nullable Double findGatewayReportSeconds() {
     return reportMicrosByGateway.size() < input.shape().gatewayCount()
         ? null
-        : toSeconds(forkMicros, Collections.max(reportMicrosByGateway.values()));
+        : toSeconds(splitMicros, Collections.max(reportMicrosByGateway.values()));
   }
 
   /** Returns the time from the first receipt of a new block to the first final one, or null. */
   public @Nullable Double findResumptionSeconds() {
     return toSeconds(resumeMicros, finalMicros);
+  }
+
+  /** Returns the earlier of two receipts of one height. If they conflict, the fork had begun. */
+  private GatewayRecord.Saved compareReceipts(
+      GatewayRecord.Saved first, GatewayRecord.Saved second) {
+    GatewayRecord.Saved earlier = first.timeMicros() <= second.timeMicros() ? first : second;
+    if (!first.block().id().equals(second.block().id())) {
+      splitMicros = Math.min(splitMicros, earlier.timeMicros());
+    }
+    return earlier;
   }
 
   private static @Nullable Double toSeconds(long fromMicros, long toMicros) {

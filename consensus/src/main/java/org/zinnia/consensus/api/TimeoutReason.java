@@ -1,0 +1,21 @@
+package org.zinnia.consensus.api;
+
+/** Why a replica timed out a view. None of these is evidence against the leader. */
+public enum TimeoutReason {
+  /** A batch, a replay block or a decision has waited beyond the deadline. */
+  DEADLINE,
+  PROVEN_FAULTY,
+  /** The leader is silent, disconnected or ignored. */
+  SILENT,
+  DECLINED,
+  /** The leader has not ended its view. */
+  VIEW_LIMIT,
+  LATE_BLOCK_TIME,
+  /** The backoff has stayed raised under this leader. */
+  RAISED_BACKOFF,
+  /** More seats than the fault bound have timed out this leader. */
+  OTHER_SEATS,
+  INVALID_PROPOSAL,
+  /** This replica leads, and had signed another block of the view before a restart. */
+  SIGNER_REFUSED
+}
