@@ -66,8 +66,8 @@ Seven real processes on one machine, with the reference delays and two liars in 
 
 ## What remains
 
-- A faulty leader that stays inside the deadline keeps the lead, and keeps a raised backoff raised.
-- The junk modes send entries that are skipped without a signature check. Junk that needs checks can offer each replica more than it can verify, and is not tested.
+- A faulty leader that stays inside the deadline keeps the lead.
+- [Measurements of each mode](leader-measurements.md) changed several of these rules.
 - [The review](consensus-review.md) found and closed further ways to remove an honest leader.
 
 ## Withheld batches on real links
