@@ -36,4 +36,12 @@ One machine sends a few hundred Mbit/s through the test network, which is 90 min
 Only the headers are sequential. A part signs once to get them and again to write, which is cheaper than keeping 4 GB. The ledger at the end is computed, since transfers cancel in pairs.
 
 On a virtual machine with up to 25% steal time, one part of 4.2 GB took 367 s on one core, a third of it for the first pass. About 1.8 GB crossed the network each way between two such machines, despite the preference for the local volume server.
-The full 200 GB has not been run.
+
+Four replicas then ran on 2.5 GB on one machine, at a load average near 40 on 32 cores, and passed every check. One run:
+
+| | From local disk | From the store |
+|---|---|---|
+| Receipt, p50 / p99 | 8.6 / 22 ms | 27 / 101 ms, for a mix with a quarter of local blocks |
+| Backfill from three peers | 100 MB/s, their budget | 55 MB/s |
+
+The p99 of transfers rose from 189 to 418 ms while one of the four replicas was away or backfilling. The full 200 GB has not been run.

@@ -37,7 +37,7 @@ They were not measured again on a dedicated machine.
 
 | Event | Result | Target |
 |---|---|---|
-| All killed, and started 1 s later | Writes stopped for 11.5 s; three sampled processes listened 7.3 to 8.8 s after their start | 6 s beyond the restart |
+| All killed, and started 1 s later | Writes stopped for 11.5 s; the processes listened 5.0 to 10.8 s after their start, with a median of 7.0 s | 6 s beyond the restart |
 | One restarted | It listened after 11 s and voted after 16 s. It executed about 4 million entries, and its first use of memory took half of the machine for a second. | 5 s |
 | One without data and signer state | It listened after 5 s, had a snapshot after 13 s, and signed after 20 s, two views later. | 20 s |
 

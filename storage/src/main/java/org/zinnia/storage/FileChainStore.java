@@ -465,6 +465,18 @@ public final class FileChainStore implements ChainStore, Closeable {
     return movedCount;
   }
 
+  /** Throws unless the object store, if there is one, holds or accepts a copy of a small file. */
+  public void checkObjectStore() throws IOException {
+    if (segments.archive().isObjectStore()) {
+      try {
+        var _ = segments.archive().prepareMove(directory.getFormatFile());
+      } catch (IOException exception) {
+        getMetrics().archiveFailureCount.increment();
+        throw exception;
+      }
+    }
+  }
+
   public long getDiskFreeBytes() {
     try {
       return disk.getFreeBytes(directory.root());

@@ -151,7 +151,9 @@ class ObjectArchiveTest {
   void keepsASegmentUntilItsCopyHasBeenReadBack() throws IOException {
     objects.falsifier = bytes -> bytes[bytes.length - 1] ^= 1;
     try (var store = openStore(bucket)) {
+      assertThatThrownBy(store::checkObjectStore).hasMessageContaining("wrong content");
       assertThatThrownBy(() -> store.archiveSegments(1)).hasMessageContaining("wrong content");
+      assertThat(store.getMetrics().archiveFailureCount.sum()).isEqualTo(2);
       assertThat(getSegmentPath(data, 0)).exists();
 
       objects.falsifier = _ -> {};

@@ -24,6 +24,8 @@ public final class ArchiveMover implements AutoCloseable {
           new DefaultThreadFactory("zinnia-archive", true, Thread.MIN_PRIORITY),
           new ThreadPoolExecutor.DiscardPolicy());
 
+  private boolean isChecked;
+
   public ArchiveMover(ReplicaRunner runner) {
     this.runner = runner;
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -38,6 +40,11 @@ public final class ArchiveMover implements AutoCloseable {
   private void moveFiles() {
     long delaySeconds = INTERVAL_SECONDS;
     try {
+      // The first segment can be due only hours after a wrong setting.
+      if (!isChecked) {
+        runner.getStore().checkObjectStore();
+        isChecked = true;
+      }
       runner.getStore().archiveSegments(runner.getConfig().retainedSegmentCount());
     } catch (IOException | RuntimeException exception) {
       LOG.atWarn().addKeyValue("reason", exception).log("cannot move segments to the archive");

@@ -10,7 +10,7 @@ public interface ObjectStore {
   /** The version of a store without versions, and the request for an object's newest version. */
   String NEWEST_VERSION = "";
 
-  /** The store answered that it does not have the object, its version or the range. */
+  /** The store has answered, but not with that range of that object. */
   final class MissingObjectException extends IOException {
     private static final long serialVersionUID = 1;
 

@@ -36,8 +36,11 @@ public final class S3ObjectStore implements ObjectStore {
 
   private static final int MINIMUM_BYTES_PER_MILLI = 1000;
 
-  /** No such key or version, a deletion as the requested version, and a range beyond the end. */
-  private static final Set<Integer> MISSING_STATUSES = Set.of(404, 405, 416);
+  /**
+   * S3 answers a missing key with 403 unless the caller may list the bucket. 405 is a deletion as
+   * the requested version, and 416 a range beyond the end.
+   */
+  private static final Set<Integer> MISSING_STATUSES = Set.of(403, 404, 405, 416);
 
   private final S3Bucket bucket;
 
@@ -113,7 +116,7 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   /** Reads the file for each call, so that credentials can be replaced without a restart. */
-  public AwsCredentials readCredentials() throws IOException {
+  private AwsCredentials readCredentials() throws IOException {
     Properties values = new Properties();
     try (Reader reader =
         Files.newBufferedReader(bucket.credentialsFile(), StandardCharsets.ISO_8859_1)) {

@@ -13,7 +13,7 @@ public record DataDirectory(Path root) {
   public static final int FORMAT_VERSION = 1;
   private static final String FORMAT_NAME = "zinnia-data";
 
-  Path getFormatFile() {
+  public Path getFormatFile() {
     return root.resolve("FORMAT");
   }
 

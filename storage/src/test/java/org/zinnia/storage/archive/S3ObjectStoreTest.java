@@ -91,7 +91,8 @@ class S3ObjectStoreTest {
 
   @ParameterizedTest
   @CsvSource({
-    "403, InvalidAccessKeyId, false",
+    "400, ExpiredToken, false",
+    "403, AccessDenied, true",
     "404, NoSuchKey, true",
     "307, " + KEY_ID + ", false"
   })
