@@ -183,6 +183,9 @@ public final class BlockFetcher implements BlockSource {
   public void runTimers() {
     ancestors.runTimers();
     headerRequests.expireRequests(_ -> {});
+    if (isRecovering()) {
+      headerRequests.repeatSlowRequests(id -> getHeader(id) == null);
+    }
     transfers.runTimers();
     if (ranges != null) {
       ranges.sendRequests();

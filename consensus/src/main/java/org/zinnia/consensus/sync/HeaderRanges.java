@@ -100,6 +100,7 @@ final class HeaderRanges {
   /** Call this periodically, and after a response. */
   void sendRequests() {
     requests.expireRequests(this::retryRequest);
+    requests.repeatSlowRequests(request -> request.height() > sharedHeight);
     unsentRequests.removeIf(request -> request.height() <= sharedHeight);
     while (!unsentRequests.isEmpty() || nextHeight > sharedHeight) {
       if (unsentRequests.isEmpty()) {

@@ -237,19 +237,27 @@ class ContentTransferTest {
   }
 
   @Test
-  void indexesTheFirstDisplacedBlockBeforeTheLastOneArrives() {
-    Receipt last =
-        Entries.saveEntry(
-            script, TwinFork.DISPLACED, Entries.createTransfer(Ids.createGatewayId(0, 1), 1, 1, 5));
-    long lastHeight = last.blockProof().header().height();
+  void indexesTheFirstDisplacedBlocksBeforeTheLastOneArrives() {
+    List<BlockId> ids = new ArrayList<>();
+    for (int sequence = 1; sequence <= 5; sequence++) {
+      var content = Entries.createTransfer(Ids.createGatewayId(0, 1), sequence, 1, 5);
+      ids.add(
+          Entries.saveEntry(script, TwinFork.DISPLACED, content).blockProof().header().computeId());
+    }
+    BlockId lastId = ids.removeLast();
     fork.healFork();
     script.rewriteMessages(
-        fork.secondSide(), message -> removeBlocksAbove(lastHeight - 1, message));
+        fork.secondSide(), message -> removeBlocksAbove(lastId.height() - 1, message));
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == TwinFork.WINNER
+                && message instanceof SyncMessage.ContentRequest request
+                && request.ids().stream().anyMatch(ids::contains));
 
-    // No peer asks for a block that the winning side has, and no replay can begin.
-    script.runUntil(() -> getDisk(TwinFork.WINNER).wasRead(displacedId));
+    // This replica serves none of these blocks, and its replay cannot begin.
+    script.runUntil(() -> ids.stream().allMatch(getDisk(TwinFork.WINNER)::wasRead));
 
-    assertThat(getDisk(TwinFork.WINNER).hasBlock(last.blockProof().header().computeId())).isFalse();
+    assertThat(getDisk(TwinFork.WINNER).hasBlock(lastId)).isFalse();
     script.removeFilters();
     script.runUntilWritable(HONEST, 1);
     assertBothTransfersAreApplied();

@@ -8,9 +8,12 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.world.ClusterOptions;
 
 /** The headers of the other branch come in ranges, which a history root authenticates. */
 class HeaderRangeTest {
@@ -45,6 +48,34 @@ class HeaderRangeTest {
 
     assertThat(earlyHeights).hasSizeGreaterThan(2);
     assertThat(script.getRejections()).isEmpty();
+  }
+
+  /** Without ranges, the walk must find the other holder by itself. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "0, false", "1, false"})
+  void linksTheBranchBeforeTheTimeoutOfASilentHolder(int silentHolder, boolean hasRanges) {
+    List<Long> requestMillis = new ArrayList<>();
+    List<Long> contentMillis = new ArrayList<>();
+    fork.healFork();
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          boolean isRange = message instanceof SyncMessage.RangeRequest;
+          boolean isForHeaders = isRange || message instanceof SyncMessage.HeaderRequest;
+          if (sender.getBank() != TwinFork.DISPLACED) {
+            return false;
+          }
+          if (isForHeaders && receiver.getBank() == silentHolder) {
+            requestMillis.add(script.simulation.getTimeMillis());
+          } else if (message instanceof SyncMessage.ContentRequest) {
+            contentMillis.add(script.simulation.getTimeMillis());
+          }
+          return isForHeaders && (receiver.getBank() == silentHolder || (isRange && !hasRanges));
+        });
+
+    script.runUntil(() -> !contentMillis.isEmpty());
+
+    assertThat(contentMillis.getFirst() - requestMillis.getFirst())
+        .isLessThan(Timeouts.of(ClusterOptions.DEFAULT_CONFIG, 0).getRequestMillis());
   }
 
   @ParameterizedTest
