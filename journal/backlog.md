@@ -63,7 +63,7 @@ On 31 machines, with the fork of 60 s and 14 flooding:
 
 The earlier resumption is the replicas' gain, not this one's. The cluster drains about 100,000 to 150,000 entries a second, at 70 to 90% of its CPU.
 In the last run the two best-served regions were clear 14 s after the heal. The region with one replica for six banks drained 12,000 to 33,000 a second, and stalled for 2 s
-about 11 s after writes resumed. The cause of that stall is not known; the client's limit of 9 s on repeated refusals fits its time. The busiest bank's feed spends most of its time on results trees, index lookups and decoding.
+about 11 s after writes resumed, at the client's limit of 9 s on repeated refusals. [A later entry](gateway-placement.md) removes that cause. The busiest bank's feed spends most of its time on results trees, index lookups and decoding.
 
 ## Wrong guesses
 
