@@ -67,3 +67,6 @@ Each of these planted faults then failed an invariant, with 4 malicious replicas
 | The period's sum | 4 of 36 |
 | The seat's consent | 4 of 18 |
 | A commit-certified segment's own authority | 1 of 48 |
+| The attested limits in a replay | 1 of 300 |
+
+Without them, seeds 20,000 to 24,999 passed at `74612dc3`, of which 1,601 forked.
