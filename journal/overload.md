@@ -42,6 +42,11 @@ Blocks and batches are paced by the same time. The time to a prepare certificate
 | The compiler at a high priority | 60,000, 60 s | 51,007 | 3% | 2 |
 | Receive rounds of 4 MB, and signature tasks of up to 4,096 entries | 60,000, 60 s | 43,332 | 1% | 87 |
 | | 110,000, 60 s | 40,704 | 1% | 172 |
+| Tasks of 1,024 entries again, with other changes to the ledger and the client | 60,000, 60 s | 39,623 and 33,228 | 1% | 147 and 705 |
+| | 30,000, 60 s | 31,041 | under 1% | 281 |
+
+Among the runs of 60 s at 60,000, the rate falls as the waiting rises. So the gain of the compiler's priority is not established.
+At 110,000 the collectors rose to 3 cores. The load generator held 5 million pending transfers by then, but its share was not separated from the replicas'.
 
 On four machines of 8 cores, whose network takes a fifth of their CPU, the first step alone raised about 3,000 a second to 16,000.
 In the standard network test on `heavy-loss` it gave 60,056 a second at a p50 of 424 ms and a p99 of 561 ms, after a warm-up of only 25 s.
