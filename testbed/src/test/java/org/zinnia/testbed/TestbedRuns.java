@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandRunner;
@@ -42,15 +43,25 @@ public final class TestbedRuns {
   }
 
   public static JsonNode runCommand(BaseCommand root, int expectedExitCode, String... arguments) {
+    return executeCommand(root, List.of(arguments)).requireExitCode(expectedExitCode);
+  }
+
+  public record CommandResult(int exitCode, String output, String errors) {
+    /** Returns the JSON output. */
+    public JsonNode requireExitCode(int expected) {
+      assertThat(exitCode).as("%s%s", output, errors).isEqualTo(expected);
+      return Documents.parseJson(output.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  public static CommandResult executeCommand(BaseCommand root, List<String> arguments) {
     var output = new StringWriter();
     var errors = new StringWriter();
     int exitCode =
         CommandRunner.createCommandLine(root)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errors))
-            .execute(
-                Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new));
-    assertThat(exitCode).as("%s%s", output, errors).isEqualTo(expectedExitCode);
-    return Documents.parseJson(output.toString().getBytes(StandardCharsets.UTF_8));
+            .execute(Stream.concat(arguments.stream(), Stream.of("--json")).toArray(String[]::new));
+    return new CommandResult(exitCode, output.toString(), errors.toString());
   }
 }

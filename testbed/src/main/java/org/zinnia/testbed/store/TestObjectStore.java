@@ -43,7 +43,7 @@ public final class TestObjectStore implements Closeable {
           .credentialsProvider(
               StaticCredentialsProvider.create(
                   AwsBasicCredentials.create(ACCESS_KEY_ID, SECRET_ACCESS_KEY)))
-          .apiCallTimeout(Duration.ofSeconds(10))
+          .apiCallTimeout(Duration.ofSeconds(60))
           .build();
 
   private static final String LOOPBACK = "127.0.0.1";

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,11 +20,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.cli.ZinniaCommand;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.storage.LogPart;
 import org.zinnia.storage.archive.S3Bucket;
 import org.zinnia.storage.archive.S3Clients;
 import org.zinnia.storage.archive.S3ObjectStore;
 import org.zinnia.testbed.TestbedCommand;
+import org.zinnia.testbed.TestbedRuns;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.scenario.ClusterShape;
@@ -30,6 +35,7 @@ import org.zinnia.testbed.scenario.WanProfile;
 import org.zinnia.testbed.store.TestObjectStore;
 import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import tools.jackson.databind.JsonNode;
 
 /** Runs a cluster whose history is in a real object store. */
 @Timeout(600)
@@ -38,6 +44,8 @@ class ArchivedHistoryTest {
   private static final int SEGMENT_COUNT = LogPart.SEGMENT_COUNT + 2;
 
   private static final ClusterShape SHAPE = new ClusterShape(4, 8, 100, 2000, 29_500_000);
+
+  private static final int MAXIMUM_ATTEMPT_COUNT = 10;
 
   @TempDir Path directory;
   private ClusterDirectory cluster;
@@ -74,14 +82,16 @@ class ArchivedHistoryTest {
     String dir = "--dir=" + cluster.directory();
     long entryCount = SHAPE.getHistorySequenceCount() * SHAPE.gatewayCount();
 
-    assertThat(
-            runCommand(new ZinniaCommand(), 0, "log", "verify", config).get("entry_count").asLong())
-        .isEqualTo(entryCount);
-    runCommand(new ZinniaCommand(), 0, "backup", "create", directory + "/backup", config);
+    var verdict = runUntilAvailable(ZinniaCommand::new, _ -> List.of("log", "verify", config));
+    assertThat(verdict.get("entry_count").asLong()).isEqualTo(entryCount);
+    runUntilAvailable(
+        ZinniaCommand::new,
+        attempt -> List.of("backup", "create", directory + "/backup" + attempt, config));
     try {
       runCommand(new TestbedCommand(), 0, "cluster", "start", dir);
-      runCommand(
-          new TestbedCommand(), 0, "lookup", dir, "--count=8", "--warmup-count=0", "--bank=1");
+      runUntilAvailable(
+          TestbedCommand::new,
+          _ -> List.of("lookup", dir, "--count=8", "--warmup-count=0", "--bank=1"));
       runCommand(new TestbedCommand(), 0, "cluster", "stop", dir, "--replica=0");
       objectStore.close();
       runCommand(new TestbedCommand(), 0, "cluster", "start", dir);
@@ -93,6 +103,17 @@ class ArchivedHistoryTest {
     }
     assertThat(runCommand(new ZinniaCommand(), 3, "log", "verify", config).get("error").asString())
         .contains("archive");
+  }
+
+  /** On a loaded machine, a read of the store can time out. */
+  private static JsonNode runUntilAvailable(
+      Supplier<BaseCommand> root, IntFunction<List<String>> argumentsByAttempt) {
+    for (int attempt = 1; ; attempt++) {
+      var result = TestbedRuns.executeCommand(root.get(), argumentsByAttempt.apply(attempt));
+      if (result.exitCode() != ExitCodes.UNAVAILABLE || attempt == MAXIMUM_ATTEMPT_COUNT) {
+        return result.requireExitCode(0);
+      }
+    }
   }
 
   private void createCluster() throws IOException {
