@@ -55,7 +55,7 @@ each start would remove part of that; it was not built.
 
 ## What is left
 
-The target is missed. In the last run:
+The target was missed; [the next round](recovery-cpu.md) starts here. In the last run:
 
 | Seconds | Step | Limited by |
 |---|---|---|
