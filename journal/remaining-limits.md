@@ -54,3 +54,13 @@ It now demands more than `f` of one epoch's seats, all faulty in that epoch.
 
 A report cites at most 64 branches. Refusing to commit-vote while the list is full would let ten faulty replicas stall the log. Sending an abandoned block's entries again does not help against attackers
 who control the delays for those 63 views. So the receipt yields the proof when it is presented, and the library then sends the transfer again.
+
+## Do the tests fail without their fixes?
+
+Some 80 fixes were removed one at a time, and the test of each was run again. Two tests still passed. The status of a committee without a quorum was tested only with an empty replay, which never
+reaches that code. The restart on a displaced branch was tested only on a replica that had executed the winner on a copy. Both now have the missing case.
+
+## Lifetime runs
+
+Of 30 new seeds on machines of four cores, 26 passed. In the other four a fork was played while a restarted replica was still loading, so the attack did not happen; no promise was broken.
+The scenario now waits until every replica signs. Three of the four then passed. The fourth ran on a host that needed 28 s to start a replica, so its last fork came after the end of the load. It passed on another machine.
