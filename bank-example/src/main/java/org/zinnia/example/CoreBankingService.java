@@ -18,6 +18,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.h2.jdbcx.JdbcConnectionPool;
 import org.zinnia.client.AccountListing;
@@ -47,6 +49,7 @@ public final class CoreBankingService
   private static final String USAGE =
       "arguments: GENESIS GATEWAY KEY_FILE DIRECTORY JDBC_URL (init | serve | pay ID FROM TO AMOUNT | reconcile)";
 
+  private final int bank;
   private final DataSource database;
   private final QueryClient queries;
   private final OrderTable orders;
@@ -58,11 +61,10 @@ public final class CoreBankingService
       ClientRuntime runtime, Credentials credentials, Path directory, DataSource database)
       throws IOException {
     this.database = database;
+    bank = Ids.getGatewayBank(credentials.gatewayId());
     queries = new QueryClient(runtime, credentials);
     orders = new OrderTable(runtime.getHistory().getChainId(), credentials.gatewayId());
-    events =
-        new EventTable(
-            runtime.getHistory().getChainId(), Ids.getGatewayBank(credentials.gatewayId()));
+    events = new EventTable(runtime.getHistory().getChainId(), bank);
     Path epochsFile = Files.createDirectories(directory).resolve("epochs");
     orderRelay = new OrderRelay(runtime, credentials, epochsFile, database, this);
     feedRelay = new FeedRelay(runtime, credentials, epochsFile, database, this);
@@ -110,11 +112,7 @@ public final class CoreBankingService
       orders.addGateway(connection);
       events.addFeed(connection, opening.getHeight());
       for (AccountProof account : opening.getAccounts()) {
-        executeUpdate(
-            connection,
-            "INSERT INTO accounts VALUES (?, ?)",
-            account.accountId(),
-            account.getBalance());
+        addBalance(connection, account.accountId(), account.getBalance());
       }
       connection.commit();
     }
@@ -146,7 +144,11 @@ public final class CoreBankingService
             return true;
           });
       try {
-        relays.take().get();
+        Future<Boolean> stopped;
+        while ((stopped = relays.poll(1, TimeUnit.SECONDS)) == null) {
+          abortIdleTransactions();
+        }
+        stopped.get();
       } finally {
         close();
       }
@@ -170,13 +172,15 @@ public final class CoreBankingService
   @Override
   public void bookTransfer(Connection connection, Transfer transfer, Receipt receipt)
       throws SQLException {
-    moveBalance(connection, transfer.debitAccount(), transfer.creditAccount(), transfer.amount());
+    addBalance(connection, transfer.debitAccount(), -transfer.amount());
+    addBalance(connection, transfer.creditAccount(), transfer.amount());
   }
 
   @Override
   public void reverseTransfer(Connection connection, Transfer transfer, ReversalProof proof)
       throws SQLException {
-    moveBalance(connection, transfer.creditAccount(), transfer.debitAccount(), transfer.amount());
+    addBalance(connection, transfer.debitAccount(), transfer.amount());
+    addBalance(connection, transfer.creditAccount(), -transfer.amount());
   }
 
   @Override
@@ -197,21 +201,38 @@ public final class CoreBankingService
     feedRelay.close();
   }
 
-  /** Another bank's account has no row. */
-  private static void moveBalance(Connection connection, long from, long to, long amount)
-      throws SQLException {
-    executeUpdate(
-        connection, "UPDATE accounts SET balance = balance - ? WHERE id = ?", amount, from);
-    executeUpdate(connection, "UPDATE accounts SET balance = balance + ? WHERE id = ?", amount, to);
+  /** An account that was opened after the books has no row yet. */
+  private void addBalance(Connection connection, long accountId, long amount) throws SQLException {
+    if (Ids.getAccountBank(accountId) == bank
+        && executeUpdate(
+                connection,
+                "UPDATE accounts SET balance = balance + ? WHERE id = ?",
+                amount,
+                accountId)
+            == 0) {
+      executeUpdate(connection, "INSERT INTO accounts VALUES (?, ?)", accountId, amount);
+    }
   }
 
-  private static void executeUpdate(Connection connection, String sql, Object... parameters)
+  /** Frees the locks of a paused instance. H2 has no timeout for that; PostgreSQL needs nothing. */
+  private void abortIdleTransactions() {
+    try (Connection connection = database.getConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "SELECT ABORT_SESSION(SESSION_ID) FROM INFORMATION_SCHEMA.SESSIONS"
+              + " WHERE CONTAINS_UNCOMMITTED AND SLEEP_SINCE < CURRENT_TIMESTAMP - INTERVAL '5' SECOND");
+    } catch (SQLException exception) {
+      System.err.println("cannot abort idle transactions: " + exception.getMessage());
+    }
+  }
+
+  private static int executeUpdate(Connection connection, String sql, Object... parameters)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setObject(index + 1, parameters[index]);
       }
-      statement.executeUpdate();
+      return statement.executeUpdate();
     }
   }
 }

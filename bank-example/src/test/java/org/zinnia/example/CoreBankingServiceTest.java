@@ -5,6 +5,7 @@ import static org.zinnia.example.TestBank.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,11 +74,17 @@ class CoreBankingServiceTest {
     startNodes(0, 1, 2, 3);
     TestBank first = createInstance();
     first.createBooks();
+    // An account that is opened later has no row. Its opening balance is added below.
+    first.queryColumn("DELETE FROM accounts WHERE id = " + Ids.createAccountId(0, 1));
+    Connection paused = first.lockGateway();
     Future<?> firstRun = startRelays(first);
     TestBank second = createInstance();
     Future<?> secondRun = startRelays(second);
     addPayments(first, 1, 5);
     addPayments(second, 3, 8);
+    assertThat(paused.isClosed()).isTrue();
+    waitUntil(() -> first.queryColumn("SELECT id FROM accounts").size() == 2);
+    first.queryColumn("UPDATE accounts SET balance = balance + 1000 WHERE id <> " + ACCOUNT);
     first.assertBooksEqualLedger();
 
     // Replicas 2 and 3 commit with replica 1, and from copies of their disks with replica 0.

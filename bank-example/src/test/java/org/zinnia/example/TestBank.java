@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +67,16 @@ final class TestBank implements AutoCloseable {
           service.createBooks();
           return true;
         });
+  }
+
+  /** Returns a transaction like that of an instance that is paused in {@code addPayment}. */
+  Connection lockGateway() throws SQLException {
+    Connection connection = database.getConnection();
+    connection.setAutoCommit(false);
+    try (var statement = connection.createStatement()) {
+      statement.executeUpdate("UPDATE zinnia_gateways SET next_sequence = next_sequence + 1");
+    }
+    return connection;
   }
 
   long countOrders(String state) throws SQLException {

@@ -89,7 +89,7 @@ public final class EventTable {
   }
 
   void pruneEvents(Connection connection, long height) throws SQLException {
-    Sql.executeUpdate(
+    Sql.updateSharedRow(
         connection,
         "UPDATE zinnia_feeds SET pruned_height = ? WHERE bank = ? AND pruned_height < ?",
         height,
@@ -130,17 +130,10 @@ public final class EventTable {
     return positions.getFirst();
   }
 
-  /** No batch is booked until the caller's transaction ends. */
-  Position lockPosition(Connection connection) throws SQLException {
-    Sql.executeUpdate(
-        connection, "UPDATE zinnia_feeds SET batch_count = batch_count WHERE bank = ?", bank);
-    return readPosition(connection);
-  }
-
   /** Returns false, and changes nothing, unless the stored position is still {@code expected}. */
   boolean replacePosition(Connection connection, Position expected, Position next)
       throws SQLException {
-    return Sql.executeUpdate(
+    return Sql.updateSharedRow(
             connection,
             "UPDATE zinnia_feeds SET batch_count = ?, complete_height = ?, event_cursor = ?"
                 + " WHERE bank = ? AND batch_count = ? AND complete_height = ?",

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -34,7 +35,7 @@ public final class FeedRelay implements AutoCloseable {
    * commit, and must have no effect outside {@code connection}.
    */
   public interface Books {
-    /** One of the two accounts can be of another bank. */
+    /** One of the two accounts can be of another bank, and one of this bank can be new. */
     void bookTransfer(Connection connection, Operation.Transfer transfer, Receipt receipt)
         throws SQLException;
 
@@ -113,8 +114,7 @@ public final class FeedRelay implements AutoCloseable {
     queries.awaitCheckpoint();
     AccountListing point = queries.listProvenAccounts();
     while (true) {
-      Optional<Reconciliation> result =
-          Sql.runTransaction(database, connection -> compareBalances(connection, point));
+      Optional<Reconciliation> result = compareBalances(point);
       if (result.isPresent()) {
         return result.get();
       }
@@ -196,11 +196,23 @@ public final class FeedRelay implements AutoCloseable {
     return true;
   }
 
+  /** Returns nothing unless the feed is booked up to {@code point}. */
+  Optional<Reconciliation> compareBalances(AccountListing point) throws SQLException {
+    return Sql.readSnapshot(database, connection -> readBalancesAt(connection, point))
+        .map(
+            differences -> {
+              for (AccountProof proof : point.getAccounts()) {
+                differences.merge(proof.accountId(), -proof.getBalance(), Long::sum);
+              }
+              differences.values().removeIf(difference -> difference == 0);
+              return new Reconciliation(point, differences);
+            });
+  }
+
   /** The books are usually ahead of the checkpoint, so their later events are subtracted. */
-  private Optional<Reconciliation> compareBalances(Connection connection, AccountListing point)
-      throws SQLException {
-    EventTable.Position stored = table.lockPosition(connection);
-    if (stored.completeHeight() < point.getHeight()) {
+  private Optional<SortedMap<Long, Long>> readBalancesAt(
+      Connection connection, AccountListing point) throws SQLException {
+    if (table.readPosition(connection).completeHeight() < point.getHeight()) {
       return Optional.empty();
     }
     long prunedHeight = table.readPrunedHeight(connection);
@@ -209,14 +221,10 @@ public final class FeedRelay implements AutoCloseable {
           "the checkpoint at height %d precedes pruned_height=%d"
               .formatted(point.getHeight(), prunedHeight));
     }
-    SortedMap<Long, Long> differences = new TreeMap<>(books.readBalances(connection));
+    SortedMap<Long, Long> balances = new TreeMap<>(books.readBalances(connection));
     table
         .sumEventsAbove(connection, point.getHeight())
-        .forEach((accountId, change) -> differences.merge(accountId, -change, Long::sum));
-    point
-        .getAccounts()
-        .forEach(proof -> differences.merge(proof.accountId(), -proof.getBalance(), Long::sum));
-    differences.values().removeIf(difference -> difference == 0);
-    return Optional.of(new Reconciliation(point, differences));
+        .forEach((accountId, change) -> balances.merge(accountId, -change, Long::sum));
+    return Optional.of(balances);
   }
 }

@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
@@ -12,7 +13,7 @@ import org.zinnia.client.grpc.Wire;
  * a {@link JournalCheck}. Runs on the client's loop.
  */
 final class IdleCheck {
-  private static final long IDLE_MILLIS = 2_000;
+  static final long IDLE_MILLIS = 2_000;
   private static final long CALL_TIMEOUT_MILLIS = 2_000;
 
   private final Caller caller;
@@ -60,13 +61,15 @@ final class IdleCheck {
     return false;
   }
 
-  private void askReplica(int bank) {
+  /** Completes with whether {@code bank} claims that no number from {@code sequence} on is used. */
+  static CompletableFuture<Boolean> isUnusedFrom(
+      Caller caller, int bank, int gatewayId, long sequence) {
     Wire.GetGatewayRequest request =
         Wire.GetGatewayRequest.newBuilder()
             .setKnownEpoch(caller.getRuntime().getHistory().getEpoch())
             .setGatewayId(gatewayId)
             .build();
-    caller
+    return caller
         .callReplica(
             bank, GatewayServiceGrpc.getGetGatewayMethod(), request, true, CALL_TIMEOUT_MILLIS)
         .thenApply(
@@ -74,7 +77,11 @@ final class IdleCheck {
                 !response.getView().getStale()
                     && SequenceSurvey.findNextSequence(
                             gatewayId, SequenceSurvey.decodeUsed(response))
-                        <= unusedSequence)
+                        <= sequence);
+  }
+
+  private void askReplica(int bank) {
+    isUnusedFrom(caller, bank, gatewayId, unusedSequence)
         .whenCompleteAsync(
             (isCurrent, failure) -> {
               List<Submission> cleared = List.copyOf(deferred);

@@ -16,7 +16,7 @@ public final class JournalBehindException extends RuntimeException {
     this.nextSequence = nextSequence;
   }
 
-  /** Returns the number after the highest that the log has for the gateway. */
+  /** Returns the number after the highest that the log has for the gateway, or a relay has sent. */
   public long getNextSequence() {
     return nextSequence;
   }

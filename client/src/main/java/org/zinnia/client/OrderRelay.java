@@ -33,6 +33,9 @@ public final class OrderRelay implements AutoCloseable {
   private final RelayLoop loop = new RelayLoop();
   private @Nullable OrderSession session;
 
+  /** It outlasts a session, because a failover of the database ends that. */
+  private OrderTable.@Nullable RowId lastSentRow;
+
   /**
    * @param epochsFile this host's file for {@link ClientRuntime#persistEpochs}
    * @param database a connection pool
@@ -55,7 +58,7 @@ public final class OrderRelay implements AutoCloseable {
    * Runs until {@link #close}. It retries after an {@link SQLException} and through an outage of
    * the log. An unchecked exception of the handler ends it.
    *
-   * @throws JournalBehindException if the log has entries of the gateway that the database lacks
+   * @throws JournalBehindException if the database lacks an order that a relay has sent
    * @throws InvalidDataException if the database is of another chain, or the key is refused
    * @throws UnavailableException if an epoch has two successors
    */
@@ -72,7 +75,7 @@ public final class OrderRelay implements AutoCloseable {
   /** One step of {@link #run}. It does not wait for the log. */
   long pollDatabase() throws SQLException {
     if (session == null) {
-      session = new OrderSession(runtime, credentials, database, handler);
+      session = new OrderSession(runtime, credentials, database, handler, lastSentRow);
     }
     if (!session.pollDatabase()) {
       closeSession();
@@ -82,6 +85,7 @@ public final class OrderRelay implements AutoCloseable {
 
   void closeSession() {
     if (session != null) {
+      lastSentRow = session.getLastSentRow();
       session.close();
     }
     session = null;

@@ -1,6 +1,7 @@
 package org.zinnia.client;
 
 import com.google.common.collect.Lists;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -18,12 +20,16 @@ import org.zinnia.protocol.receipt.Receipt;
  *
  * <p>A database that was restored from a backup gives used numbers to new orders, and may accept a
  * paid order again. So a session first sends only the orders whose numbers the log has used, which
- * cannot pay anything, and the others once those have their own receipts.
+ * cannot pay anything, and the others once those have their own receipts. A lost order that is
+ * still in flight is not in the log, so the relay also checks that the database has the last one
+ * that it sent.
  */
 final class OrderSession implements AutoCloseable {
   private static final int WINDOW_SIZE = 32_768;
   private static final int TRANSACTION_ORDER_COUNT = 1_024;
   private static final long CANCEL_POLL_MILLIS = 250;
+
+  private static final long KEY_CHECK_MILLIS = 10_000;
 
   private record SentOrder(Order order, Submission submission) {}
 
@@ -34,13 +40,22 @@ final class OrderSession implements AutoCloseable {
   private final OrderRelay.Handler handler;
   private final OrderTable table;
   private final GatewayClient client;
+  private final Caller caller;
+  private final int gatewayId;
   private final CompletableFuture<SequenceSurvey.Result> survey;
   private final NavigableMap<Long, SentOrder> sentOrders = new TreeMap<>();
 
   /** Numbers commit in ascending order, because each transaction locks the counter. */
   private long cursor;
 
-  private long databaseSequence;
+  private OrderTable.@Nullable RowId lastSentRow;
+
+  /** When the log last showed that the database accounts for its entries. */
+  private long lastCurrentMillis;
+
+  private @Nullable CompletableFuture<Boolean> idleCheck;
+  private @Nullable CompletableFuture<SequenceSurvey.Result> keyCheck;
+  private long nextKeyCheckMillis;
   private long nextCancelPollMillis;
   private boolean isDatabaseVerified;
 
@@ -48,35 +63,42 @@ final class OrderSession implements AutoCloseable {
       ClientRuntime runtime,
       Credentials credentials,
       DataSource database,
-      OrderRelay.Handler handler) {
+      OrderRelay.Handler handler,
+      OrderTable.@Nullable RowId lastSentRow) {
+    this.lastSentRow = lastSentRow;
+    gatewayId = credentials.gatewayId();
     this.runtime = runtime;
     this.database = database;
     this.handler = handler;
-    table = new OrderTable(runtime.getHistory().getChainId(), credentials.gatewayId());
+    table = new OrderTable(runtime.getHistory().getChainId(), gatewayId);
     client = GatewayClient.builder(runtime, credentials).open();
-    Caller caller = new Caller(runtime, credentials);
-    survey =
-        CompletableFuture.completedFuture(credentials.gatewayId())
-            .thenComposeAsync(id -> SequenceSurvey.surveyQuorum(caller, id, 0), caller.getLoop());
+    caller = new Caller(runtime, credentials);
+    survey = startSurvey();
   }
 
-  /** Returns false if the database has lost orders meanwhile, which needs a new session. */
+  OrderTable.@Nullable RowId getLastSentRow() {
+    return lastSentRow;
+  }
+
+  /** Returns false if a new session must compare the database with the log. */
   boolean pollDatabase() throws SQLException {
     if (!survey.isDone()) {
       return true;
     }
-    SequenceSurvey.Result used = getSurveyResult();
-    // After the survey, so that every number that it counts has been committed.
-    OrderTable.Counter counter = Sql.runTransaction(database, table::readCounter);
-    if (counter.nextSequence() < databaseSequence) {
-      return false;
+    requireAcceptedKey(survey);
+    if (survey.isCompletedExceptionally()) {
+      throw new UnavailableException(Caller.describeFailure(survey.exceptionNow()));
     }
-    databaseSequence = counter.nextSequence();
-    if (databaseSequence < used.nextSequence()) {
+    SequenceSurvey.Result used = survey.resultNow();
+    // After the survey, so that every number that it counts has been committed.
+    OrderTable.Counter counter =
+        Sql.runTransaction(database, connection -> table.readCounter(connection, lastSentRow));
+    if (counter.nextSequence() < used.nextSequence() || counter.hasLostOrders()) {
+      long nextSequence = Math.max(used.nextSequence(), counter.lostSequence());
       throw new JournalBehindException(
-          "the database has next_sequence=%d, and the log has used sequence number %d"
-              .formatted(databaseSequence, used.nextSequence() - 1),
-          used.nextSequence());
+          "the database has next_sequence=%d, and has lost orders up to sequence number %d"
+              .formatted(counter.nextSequence(), nextSequence - 1),
+          nextSequence);
     }
     storeOutcomes(counter.skippedSequence());
     if (!isDatabaseVerified
@@ -85,9 +107,14 @@ final class OrderSession implements AutoCloseable {
             .allMatch(sent -> sent.submission.getCurrentResult().receipt() != null)) {
       isDatabaseVerified = true;
       cursor = 0;
+      lastCurrentMillis = runtime.getNowMillis();
     }
-    sendOpenOrders(used);
+    if (isIdle() && cursor < counter.nextSequence()) {
+      return pollIdleCheck();
+    }
+    sendOpenOrders(used, counter.nextSequence());
     sendCancels();
+    pollKeyCheck();
     return true;
   }
 
@@ -96,16 +123,60 @@ final class OrderSession implements AutoCloseable {
     client.close();
   }
 
-  private SequenceSurvey.Result getSurveyResult() {
-    if (survey.state() == Future.State.SUCCESS) {
-      return survey.resultNow();
-    }
-    throw survey.exceptionNow() instanceof InvalidDataException refusal
-        ? refusal
-        : new UnavailableException(Caller.describeFailure(survey.exceptionNow()));
+  private CompletableFuture<SequenceSurvey.Result> startSurvey() {
+    return CompletableFuture.completedFuture(gatewayId)
+        .thenComposeAsync(id -> SequenceSurvey.surveyQuorum(caller, id, 0), caller.getLoop());
   }
 
-  private void sendOpenOrders(SequenceSurvey.Result used) throws SQLException {
+  private static void requireAcceptedKey(Future<SequenceSurvey.Result> result) {
+    if (result.state() == Future.State.FAILED
+        && result.exceptionNow() instanceof InvalidDataException refusal) {
+      throw refusal;
+    }
+  }
+
+  /** The client retries after any refusal, so only a survey shows that the key is revoked. */
+  private void pollKeyCheck() {
+    long nowMillis = runtime.getNowMillis();
+    if (keyCheck != null) {
+      requireAcceptedKey(keyCheck);
+    }
+    if (!sentOrders.isEmpty()
+        && nowMillis >= Math.max(nextKeyCheckMillis, lastCurrentMillis + KEY_CHECK_MILLIS)) {
+      nextKeyCheckMillis = nowMillis + KEY_CHECK_MILLIS;
+      keyCheck = startSurvey();
+    }
+  }
+
+  private boolean isIdle() {
+    return isDatabaseVerified
+        && sentOrders.isEmpty()
+        && runtime.getNowMillis() - lastCurrentMillis > IdleCheck.IDLE_MILLIS;
+  }
+
+  /** Returns false if entries that this session has not sent may have executed since its survey. */
+  private boolean pollIdleCheck() {
+    if (idleCheck == null) {
+      int connectedBank = client.getStatus().bank();
+      int bank = connectedBank < 0 ? caller.getBank() : connectedBank;
+      idleCheck =
+          CompletableFuture.completedFuture(cursor)
+              .thenComposeAsync(
+                  sequence -> IdleCheck.isUnusedFrom(caller, bank, gatewayId, sequence),
+                  caller.getLoop())
+              .exceptionally(failure -> false);
+    }
+    if (!idleCheck.isDone()) {
+      return true;
+    }
+    boolean isCurrent = idleCheck.resultNow();
+    idleCheck = null;
+    lastCurrentMillis = runtime.getNowMillis();
+    return isCurrent;
+  }
+
+  private void sendOpenOrders(SequenceSurvey.Result used, long databaseSequence)
+      throws SQLException {
     long end = isDatabaseVerified ? databaseSequence : used.nextSequence();
     // Until the window restarts from number 0, it can be full of higher ones.
     int count = WINDOW_SIZE - sentOrders.headMap(cursor).size();
@@ -113,7 +184,7 @@ final class OrderSession implements AutoCloseable {
       return;
     }
     List<Order> orders =
-        Sql.runTransaction(database, connection -> table.listOpenOrders(connection, cursor, count));
+        Sql.runTransaction(database, connection -> readOpenOrders(connection, count));
     for (Order order : orders) {
       if (isDatabaseVerified || used.isUsed(order.sequence())) {
         sentOrders.computeIfAbsent(
@@ -122,6 +193,22 @@ final class OrderSession implements AutoCloseable {
       cursor = order.sequence() + 1;
     }
     cursor = orders.size() < count ? Math.max(cursor, end) : cursor;
+  }
+
+  /** The check of the last row and the query use one connection, and so one database server. */
+  private List<Order> readOpenOrders(Connection connection, int count) throws SQLException {
+    OrderTable.Counter counter = table.readCounter(connection, lastSentRow);
+    if (counter.hasLostOrders()) {
+      return List.of();
+    }
+    List<Order> orders = table.listOpenOrders(connection, cursor, count);
+    if (isDatabaseVerified && !orders.isEmpty()) {
+      OrderTable.RowId last = table.findRowId(connection, orders.getLast().sequence());
+      if (last != null && (lastSentRow == null || last.sequence() > lastSentRow.sequence())) {
+        lastSentRow = last;
+      }
+    }
+    return orders;
   }
 
   private void sendCancels() throws SQLException {
@@ -151,6 +238,7 @@ final class OrderSession implements AutoCloseable {
       Sql.runTransaction(
           database,
           connection -> {
+            Sql.setIdleTimeout(connection);
             for (FinalOrder next : group) {
               if (table.finishOrder(connection, next.order)) {
                 handler.onFinal(connection, next.order, next.receipt);
@@ -158,6 +246,9 @@ final class OrderSession implements AutoCloseable {
             }
             return group;
           });
+    }
+    if (!finished.isEmpty()) {
+      lastCurrentMillis = runtime.getNowMillis();
     }
     finished.forEach(next -> sentOrders.remove(next.order.sequence()));
   }

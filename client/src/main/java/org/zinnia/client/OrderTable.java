@@ -1,6 +1,7 @@
 package org.zinnia.client;
 
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -29,6 +30,7 @@ public final class OrderTable {
             format_version INTEGER NOT NULL,
             chain_id CHAR(64) NOT NULL,
             next_sequence BIGINT NOT NULL,
+            lost_sequence BIGINT NOT NULL,
             skipped_sequence BIGINT NOT NULL)\
           """,
           """
@@ -36,6 +38,7 @@ public final class OrderTable {
             idempotency_key VARCHAR(256) NOT NULL PRIMARY KEY,
             gateway_id INTEGER NOT NULL,
             sequence_number BIGINT NOT NULL,
+            nonce BIGINT NOT NULL,
             operation VARCHAR(256) NOT NULL,
             is_cancel_requested SMALLINT NOT NULL,
             state VARCHAR(16) NOT NULL,
@@ -46,8 +49,23 @@ public final class OrderTable {
   private static final String SELECT_OPEN_ORDERS =
       "SELECT * FROM zinnia_orders WHERE gateway_id = ? AND state = 'OPEN' AND %s ORDER BY sequence_number";
 
-  /** The log can have entries without an order only below {@code skippedSequence}. */
-  record Counter(long nextSequence, long skippedSequence) {}
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /**
+   * The gateway's row.
+   *
+   * @param lostSequence the number after the highest that a relay has sent and the database has
+   *     lost, or 0
+   * @param skippedSequence the log can have entries without an order only below it
+   */
+  record Counter(long nextSequence, long lostSequence, long skippedSequence) {
+    boolean hasLostOrders() {
+      return lostSequence > skippedSequence;
+    }
+  }
+
+  /** Identifies one insertion. An order that is lost and added again has another nonce. */
+  record RowId(long sequence, long nonce) {}
 
   private final Digest chainId;
   private final int gatewayId;
@@ -61,7 +79,7 @@ public final class OrderTable {
   public void addGateway(Connection connection) throws SQLException {
     Sql.executeUpdate(
         connection,
-        "INSERT INTO zinnia_gateways VALUES (?, ?, ?, 0, 0)",
+        "INSERT INTO zinnia_gateways VALUES (?, ?, ?, 0, 0, 0)",
         gatewayId,
         Sql.FORMAT_VERSION,
         chainId.toHex());
@@ -69,7 +87,8 @@ public final class OrderTable {
 
   /**
    * Adds an order in the caller's transaction, which holds a lock on the gateway's row from then
-   * on. Returns false if any gateway of the database has the order already.
+   * on. PostgreSQL ends that transaction if it is idle for 5 s. Returns false if any gateway of the
+   * database has the order already.
    *
    * @throws IllegalArgumentException if the key is not 1 to 256 bytes or names another operation,
    *     or if {@code connection} is in auto-commit mode
@@ -81,6 +100,7 @@ public final class OrderTable {
       throw new IllegalArgumentException("connection has autoCommit=true, expected a transaction");
     }
     // The lock comes first, so that the lookup sees the order of a concurrent transaction.
+    Sql.setIdleTimeout(connection);
     advanceCounter(connection, 1);
     Order previous = findOrder(connection, idempotencyKey);
     if (previous != null) {
@@ -94,10 +114,11 @@ public final class OrderTable {
     }
     Sql.executeUpdate(
         connection,
-        "INSERT INTO zinnia_orders VALUES (?, ?, ?, ?, 0, 'OPEN')",
+        "INSERT INTO zinnia_orders VALUES (?, ?, ?, ?, ?, 0, 'OPEN')",
         idempotencyKey,
         gatewayId,
         readCounter(connection).nextSequence - 1,
+        RANDOM.nextLong(),
         HexFormat.of().formatHex(operation.encode()));
     return true;
   }
@@ -119,7 +140,7 @@ public final class OrderTable {
    * its own outcome if that executed first. Returns false unless the order exists and is open.
    */
   public boolean requestCancel(Connection connection, String idempotencyKey) throws SQLException {
-    return Sql.executeUpdate(
+    return Sql.updateSharedRow(
             connection,
             "UPDATE zinnia_orders SET is_cancel_requested = 1 WHERE idempotency_key = ? AND state = 'OPEN'",
             idempotencyKey)
@@ -133,15 +154,39 @@ public final class OrderTable {
    */
   public void skipSequences(Connection connection, long nextSequence) throws SQLException {
     readCounter(connection);
-    for (String column : List.of("next_sequence", "skipped_sequence")) {
-      Sql.executeUpdate(
-          connection,
-          "UPDATE zinnia_gateways SET %s = ? WHERE gateway_id = ? AND %s < ?"
-              .formatted(column, column),
-          nextSequence,
-          gatewayId,
-          nextSequence);
+    raiseColumn(connection, "next_sequence", nextSequence);
+    raiseColumn(connection, "skipped_sequence", nextSequence);
+  }
+
+  /**
+   * Like the other overload. If the database has lost the order of {@code lastSent}, it first
+   * records that, so that the relays of all hosts stop, also after a restart. A database loses its
+   * newest commits, so one that has this row has all earlier ones.
+   */
+  Counter readCounter(Connection connection, @Nullable RowId lastSent) throws SQLException {
+    Counter counter = readCounter(connection);
+    if (lastSent == null || lastSent.sequence < counter.skippedSequence) {
+      return counter;
     }
+    // The application may have deleted the row of a final order.
+    RowId stored = findRowId(connection, lastSent.sequence);
+    if (stored == null ? lastSent.sequence < counter.nextSequence : stored.equals(lastSent)) {
+      return counter;
+    }
+    raiseColumn(connection, "lost_sequence", lastSent.sequence + 1);
+    return readCounter(connection);
+  }
+
+  @Nullable RowId findRowId(Connection connection, long sequence) throws SQLException {
+    List<RowId> ids =
+        Sql.queryRows(
+            connection,
+            1,
+            row -> new RowId(sequence, row.getLong(1)),
+            "SELECT nonce FROM zinnia_orders WHERE gateway_id = ? AND sequence_number = ?",
+            gatewayId,
+            sequence);
+    return ids.isEmpty() ? null : ids.getFirst();
   }
 
   /** Throws {@link InvalidDataException} unless the gateway's row exists and is of this chain. */
@@ -152,7 +197,10 @@ public final class OrderTable {
             1,
             row -> {
               Sql.requireChain(row, chainId);
-              return new Counter(row.getLong("next_sequence"), row.getLong("skipped_sequence"));
+              return new Counter(
+                  row.getLong("next_sequence"),
+                  row.getLong("lost_sequence"),
+                  row.getLong("skipped_sequence"));
             },
             "SELECT * FROM zinnia_gateways WHERE gateway_id = ?",
             gatewayId);
@@ -194,6 +242,16 @@ public final class OrderTable {
             order.idempotencyKey(),
             order.sequence())
         == 1;
+  }
+
+  private void raiseColumn(Connection connection, String column, long value) throws SQLException {
+    Sql.updateSharedRow(
+        connection,
+        "UPDATE zinnia_gateways SET %s = ? WHERE gateway_id = ? AND %s < ?"
+            .formatted(column, column),
+        value,
+        gatewayId,
+        value);
   }
 
   private void advanceCounter(Connection connection, int difference) throws SQLException {

@@ -24,6 +24,8 @@ import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.BlockVerdict;
@@ -48,6 +50,9 @@ import org.zinnia.protocol.receipt.ReversalProof;
 public final class QueryClient {
   private static final Duration CHECKPOINT_POLL_INTERVAL = Duration.ofMillis(200);
   private static final int CHECKPOINT_POLL_COUNT = 50;
+
+  /** A listing is repeated after an omission, and if a later checkpoint has a new page. */
+  private static final int LISTING_ATTEMPT_COUNT = 4;
 
   /** An account as of the checkpoint that {@code checkpoint} certifies. */
   public record ProvenAccount(AccountProof proof, Certificate checkpoint, boolean isStale) {}
@@ -289,23 +294,31 @@ public final class QueryClient {
   }
 
   /**
-   * Returns the accounts of the caller's bank at the last checkpoint. A faulty replica can omit the
-   * first or the last pages of 512 accounts, unless they hold an account of the genesis.
+   * Returns all accounts of the caller's bank at the last checkpoint. Other replicas confirm its
+   * first and last page: a quorum, or if fewer answer, more than may be faulty. After {@link
+   * #atBank}, only that replica does.
    */
   public AccountListing listProvenAccounts() {
     if (credentials == null) {
       throw new IllegalStateException("listProvenAccounts needs credentials");
     }
     refreshEpochs();
-    AccountListing listing = new AccountListing(Ids.getGatewayBank(credentials.gatewayId()));
-    while (listing.hasMore()) {
-      createFanOut(
-              GatewayServiceGrpc.getListAccountsMethod(),
-              listing.createRequest(getEpoch()),
-              Wire.ListAccountsResponse::getView)
-          .findAnswer(response -> listing.addResponse(response, runtime.getHistory()));
+    List<AccountListing.Ends> knownEnds = new ArrayList<>();
+    for (int attempt = 0; attempt < LISTING_ATTEMPT_COUNT; attempt++) {
+      AccountListing listing =
+          new AccountListing(caller.getBank(), runtime.getHistory().getGenesis(), knownEnds);
+      while (listing.hasMore()) {
+        createListingFanOut(listing.createRequest(getEpoch()))
+            .findAnswer(response -> listing.addResponse(response, runtime.getHistory()));
+      }
+      knownEnds.addAll(onlyBank == null ? collectEnds(listing) : List.of());
+      if (knownEnds.stream().allMatch(listing::coversEnds)) {
+        return listing;
+      }
     }
-    return listing;
+    throw new UnavailableException(
+        "other replicas have proved further accounts after each of %d listings"
+            .formatted(LISTING_ATTEMPT_COUNT));
   }
 
   /** Returns the verified header at {@code height}, or null if no replica has it as final. */
@@ -431,6 +444,39 @@ public final class QueryClient {
         this::listFeedBanks,
         tracker,
         includeSaved);
+  }
+
+  /** The replica of {@code listing} may be the first that has its checkpoint. */
+  private List<AccountListing.Ends> collectEnds(AccountListing listing) {
+    Committee committee = runtime.getHistory().getCommittee();
+    int faultBound = Thresholds.getFaultBound(committee.getSize());
+    long deadlineMillis = runtime.getNowMillis() + FanOut.CALL_TIMEOUT_MILLIS;
+    Wire.ListAccountsRequest request =
+        Wire.ListAccountsRequest.newBuilder()
+            .setKnownEpoch(getEpoch())
+            .setOnlyFirstAndLast(true)
+            .build();
+    while (true) {
+      List<AccountListing.Ends> answers =
+          createListingFanOut(request)
+              .collectAnswers(
+                  response -> listing.verifyEnds(response, runtime.getHistory()),
+                  committee.getQuorum());
+      if (answers.size() > faultBound) {
+        return answers;
+      }
+      if (runtime.getNowMillis() >= deadlineMillis) {
+        throw new UnavailableException(
+            "%d replicas have the checkpoint at height %d, and %d must confirm that the list of accounts is complete"
+                .formatted(answers.size(), listing.getHeight(), faultBound + 1));
+      }
+      Uninterruptibles.sleepUninterruptibly(CHECKPOINT_POLL_INTERVAL);
+    }
+  }
+
+  private FanOut<Wire.ListAccountsResponse> createListingFanOut(Wire.ListAccountsRequest request) {
+    return createFanOut(
+        GatewayServiceGrpc.getListAccountsMethod(), request, Wire.ListAccountsResponse::getView);
   }
 
   private FanOut<Wire.GetGatewayResponse> createRegistryFanOut(int gatewayId) {

@@ -15,6 +15,16 @@ final class Sql {
   /** The version of the tables' layout, which each gateway's and each feed's row states. */
   static final int FORMAT_VERSION = 1;
 
+  /**
+   * Far above a transaction's time between two statements. A setting of the administrator takes
+   * precedence.
+   */
+  private static final String SET_IDLE_TIMEOUT =
+      """
+      SELECT set_config('idle_in_transaction_session_timeout', '5s', true)
+        WHERE current_setting('idle_in_transaction_session_timeout') = '0'\
+      """;
+
   interface SqlFunction<T, R> {
     R apply(T argument) throws SQLException;
   }
@@ -25,19 +35,39 @@ final class Sql {
   static <T> T runTransaction(DataSource database, SqlFunction<Connection, T> body)
       throws SQLException {
     try (Connection connection = database.getConnection()) {
-      connection.setAutoCommit(false);
+      return runTransaction(connection, body);
+    }
+  }
+
+  /** All of the queries of {@code body} read one committed state, and it must not write. */
+  static <T> T readSnapshot(DataSource database, SqlFunction<Connection, T> body)
+      throws SQLException {
+    try (Connection connection = database.getConnection()) {
+      int isolationLevel = connection.getTransactionIsolation();
+      // At REPEATABLE READ, H2 takes a separate snapshot for each table.
+      connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
       try {
-        T result = body.apply(connection);
-        connection.commit();
-        return result;
-      } catch (Throwable failure) {
-        try {
-          connection.rollback();
-        } catch (SQLException rollbackFailure) {
-          failure.addSuppressed(rollbackFailure);
-        }
-        throw failure;
+        return runTransaction(connection, body);
+      } finally {
+        connection.setTransactionIsolation(isolationLevel);
       }
+    }
+  }
+
+  /**
+   * Like {@link #executeUpdate}, for a row that other hosts wait for. PostgreSQL then ends the
+   * transaction if its host pauses or disappears. Other databases need their own setting.
+   */
+  static int updateSharedRow(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    setIdleTimeout(connection);
+    return executeUpdate(connection, sql, parameters);
+  }
+
+  /** Lasts until the end of the transaction; see {@link #updateSharedRow}. */
+  static void setIdleTimeout(Connection connection) throws SQLException {
+    if (connection.getMetaData().getDatabaseProductName().equals("PostgreSQL")) {
+      queryRows(connection, 0, row -> true, SET_IDLE_TIMEOUT);
     }
   }
 
@@ -83,6 +113,23 @@ final class Sql {
         "the database is for chain %s, but the genesis is chain %s",
         row.getString("chain_id"),
         chainId.toHex());
+  }
+
+  private static <T> T runTransaction(Connection connection, SqlFunction<Connection, T> body)
+      throws SQLException {
+    connection.setAutoCommit(false);
+    try {
+      T result = body.apply(connection);
+      connection.commit();
+      return result;
+    } catch (Throwable failure) {
+      try {
+        connection.rollback();
+      } catch (SQLException rollbackFailure) {
+        failure.addSuppressed(rollbackFailure);
+      }
+      throw failure;
+    }
   }
 
   private static void setParameters(PreparedStatement statement, Object[] parameters)

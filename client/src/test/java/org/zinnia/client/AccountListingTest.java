@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockId;
@@ -30,8 +36,9 @@ class AccountListingTest {
       MerkleTree.fromLeafHashes(
           PAGES.stream().map(page -> Merkle.hashLeaf(page.encode())).toList());
 
+  @RegisterExtension final MockCluster cluster = new MockCluster();
   private MockChain chain = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
-  private final AccountListing listing = new AccountListing(0);
+  private AccountListing listing = createListing();
 
   @Test
   void continuesAtTheFirstCheckpointAfterInvalidResponses() {
@@ -74,15 +81,63 @@ class AccountListingTest {
     chain =
         new MockChain(
             new Genesis("mock", chain.getHistory().getGenesis().members(), List.of(), ranges));
+    listing = createListing();
 
-    assertRefused(createResponse(7), "omits a page");
-    assertRefused(createResponse(7, 1, 2), "genesis accounts from 0:0 on");
-    assertRefused(createResponse(7, 0, 1), "genesis accounts from 0:2048 on");
+    assertRefused(createResponse(7), "omits the page");
+    assertRefused(createResponse(7, 1, 2), "page of account 0:0");
+    assertRefused(createResponse(7, 0, 1), "page of account 0:2049");
 
     listing.addResponse(createResponse(7, 0).setHasMore(true).build(), chain.getHistory());
     listing.addResponse(createResponse(7, 1, 2).build(), chain.getHistory());
     assertThat(listing.getAccounts()).hasSize(6);
     assertThat(listing.getHeight()).isEqualTo(7);
+  }
+
+  /** Replica 0 lists the pages from {@code firstIndex} to {@code lastIndex}. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 2", "0, -1"})
+  void listsTheAccountsThatTheOwnReplicaOmits(int firstIndex, int lastIndex) throws Exception {
+    serveListing(0, _ -> createResponse(7, IntStream.rangeClosed(firstIndex, lastIndex).toArray()));
+    for (int bank = 1; bank < MockChain.SIZE; bank++) {
+      serveListing(bank, isEnds -> isEnds ? createResponse(8, 0, 2) : createResponse(8, 0, 1, 2));
+    }
+
+    AccountListing complete = createQueryClient().listProvenAccounts();
+
+    assertThat(complete.getAccounts()).hasSize(6);
+    assertThat(complete.getHeight()).isEqualTo(8);
+  }
+
+  @Test
+  void waitsForOtherReplicasToReachTheCheckpointOfAListing() throws Exception {
+    serveListing(0, _ -> createResponse(8, 0, 1));
+    for (int bank = 1; bank < MockChain.SIZE; bank++) {
+      var callCount = new AtomicInteger();
+      serveListing(
+          bank,
+          isEnds ->
+              callCount.getAndIncrement() == 0
+                  ? createResponse(7, 0, 1)
+                  : isEnds ? createResponse(8, 0, 2) : createResponse(8, 0, 1, 2));
+    }
+
+    assertThat(createQueryClient().listProvenAccounts().getAccounts()).hasSize(6);
+  }
+
+  /** {@code responder} gets whether the request is for the first and the last page. */
+  private void serveListing(
+      int bank, Function<Boolean, Wire.ListAccountsResponse.Builder> responder) {
+    chain = cluster.chain;
+    cluster.replicas.get(bank).accountLister =
+        request -> responder.apply(request.getOnlyFirstAndLast()).build();
+  }
+
+  private QueryClient createQueryClient() {
+    return new QueryClient(cluster.runtime, MockChain.createCredentials());
+  }
+
+  private AccountListing createListing() {
+    return new AccountListing(0, chain.getHistory().getGenesis(), List.of());
   }
 
   private void assertRefused(Wire.ListAccountsResponse.Builder response, String expectedMessage) {

@@ -1,6 +1,7 @@
 package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -18,8 +19,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -31,6 +36,7 @@ class FeedRelayTest implements FeedRelay.Books {
   private final ClientRuntime runtime = new ClientRuntime(replicas.getHistory());
   private final EventTable table = new EventTable(replicas.getHistory().getChainId(), 0);
   private int remainingFailureCount;
+  private Runnable beforeReadingBalances = () -> {};
 
   @BeforeEach
   void addFeed() {
@@ -131,6 +137,30 @@ class FeedRelayTest implements FeedRelay.Books {
     assertThat(database.listBookings()).containsExactly("1", "2", "-2");
   }
 
+  @Test
+  void reconcilesOneStateOfTheDatabaseWhileAnotherHostBooks() throws Exception {
+    var relay = createRelay();
+    replicas.addTransfers(2);
+    pollFeed(relay, 4);
+    replicas.addTransfers(1);
+    beforeReadingBalances = () -> assertThatNoException().isThrownBy(() -> pollFeed(relay, 2));
+    Statement checkpoint =
+        Statement.forAttestation(0, new BlockId(1, Digest.ZERO), Digest.ZERO)
+            .withKind(StatementKind.CONFIRM);
+    var point =
+        new AccountListing(0, replicas.getHistory().getGenesis(), List.of())
+            .addResponse(
+                Wire.ListAccountsResponse.newBuilder()
+                    .setCheckpoint(
+                        WireCodec.encodeValue(replicas.chain.certifyStatement(checkpoint)))
+                    .build(),
+                replicas.getHistory());
+
+    assertThat(createRelay().compareBalances(point).orElseThrow().differences())
+        .isEqualTo(Map.of(Ids.createAccountId(0, 1), -1L));
+    assertThat(database.listBookings()).containsExactly("1", "2", "3");
+  }
+
   @Override
   public void bookTransfer(Connection connection, Operation.Transfer transfer, Receipt receipt)
       throws SQLException {
@@ -147,8 +177,16 @@ class FeedRelayTest implements FeedRelay.Books {
   }
 
   @Override
-  public Map<Long, Long> readBalances(Connection connection) {
-    throw new UnsupportedOperationException("the mock replicas list no accounts");
+  public Map<Long, Long> readBalances(Connection connection) throws SQLException {
+    beforeReadingBalances.run();
+    long sum =
+        Sql.queryRows(
+                connection,
+                1,
+                row -> row.getLong(1),
+                "SELECT SUM(CAST(text AS BIGINT)) FROM bookings")
+            .getFirst();
+    return Map.of(Ids.createAccountId(0, 1), -sum);
   }
 
   private FeedRelay createRelay() throws IOException {

@@ -19,6 +19,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 
@@ -220,7 +223,8 @@ class OrderRelayTest {
     host.relay.closeSession();
     addOrders(4, 5, 2, 6);
     assertThatThrownBy(() -> finishOrders(host))
-        .hasMessageContaining("sequence number 1 of order \"4\"")
+        .hasMessageContaining(
+            keepsRunning ? "up to sequence number 2" : "sequence number 1 of order \"4\"")
         .isInstanceOfSatisfying(
             JournalBehindException.class,
             exception -> assertThat(exception.getNextSequence()).isEqualTo(3));
@@ -238,6 +242,68 @@ class OrderRelayTest {
         .endsWith("4 SUPERSEDED", "5 SUPERSEDED", "2 CANCELLED", "6 APPLIED");
   }
 
+  /** Order 2 is in flight as number 1, and is added again as number 0. */
+  @Test
+  void stopsEveryHostIfAFailoverOfTheDatabaseLosesOrdersInFlight() throws Exception {
+    var survivor = new Host();
+    runHosts(1_000, survivor);
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    addOrders(1, 2, 3);
+    runHosts(1_000, survivor);
+    assertThat(cluster.replicas.get(0).entryCount).hasPositiveValue();
+    survivor.relay.closeSession();
+    database.executeUpdate("DELETE FROM zinnia_orders");
+    database.executeUpdate("UPDATE zinnia_gateways SET next_sequence = 0");
+    addOrders(2, 1, 3);
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
+
+    for (Host host : List.of(survivor, new Host())) {
+      assertThatThrownBy(() -> runHosts(5_000, host))
+          .isInstanceOfSatisfying(
+              JournalBehindException.class,
+              exception -> assertThat(exception.getNextSequence()).isEqualTo(3));
+    }
+    cluster.chain.executeEntry(signTransfer(1, 2));
+    assertPaidOnce(2);
+  }
+
+  @Test
+  void stopsIfLostOrdersExecuteAfterItHasStarted() throws Exception {
+    var host = new Host();
+    runHosts(5_000, host);
+    cluster.chain.executeEntry(signTransfer(0, 1));
+    addOrders(2, 1);
+
+    assertThatThrownBy(() -> finishOrders(host)).isInstanceOf(JournalBehindException.class);
+    assertPaidOnce(1);
+  }
+
+  @Test
+  void continuesAfterItsLastOrderIsDeleted() throws Exception {
+    var host = new Host();
+    addOrders(1);
+    finishOrders(host);
+    database.executeUpdate("DELETE FROM zinnia_orders");
+    runHosts(5_000, host);
+    addOrders(2);
+
+    finishOrders(host);
+
+    assertPaidOnce(1, 2);
+  }
+
+  @Test
+  void throwsIfTheGatewayIsRevokedWhileItHasOpenOrders() throws Exception {
+    var host = new Host();
+    runHosts(1_000, host);
+    cluster.setBehavior(MockReplica.Behavior.CLAIM_UNKNOWN_KEY, 0, 1, 2, 3);
+    cluster.replicas.forEach(replica -> replica.refusesCredentials = true);
+    addOrders(1);
+
+    assertThatThrownBy(() -> runHosts(20_000, host)).isInstanceOf(InvalidDataException.class);
+    assertThat(cluster.replicas.get(0).entryCount).hasPositiveValue();
+  }
+
   @Test
   void refusesTheDatabaseOfAnotherChainAndAnUnknownGateway() {
     var otherChain = new OrderTable(Digest.ZERO, MockChain.GATEWAY_ID);
@@ -252,6 +318,14 @@ class OrderRelayTest {
                 database.runTransaction(
                     next -> otherGateway.addOrder(next, "1", createTransfer(1))))
         .hasMessageContaining("no row for gateway 0:2");
+  }
+
+  private Entry signTransfer(long sequence, long amount) {
+    return Entry.sign(
+        cluster.chain.getHistory().getChainId(),
+        0,
+        new EntryContent(MockChain.GATEWAY_ID, sequence, createTransfer(amount)),
+        MockChain.createCredentials().key());
   }
 
   private void addOrders(long... amounts) {

@@ -131,17 +131,21 @@ public final class LedgerSnapshot {
         accountId, page, chunkIndex, getChunkCount(), getCommitment().tree.getPath(chunkIndex));
   }
 
-  /** Returns a proof for each page that begins from {@code startId} to below {@code endId}. */
-  public Stream<AccountProof> streamPageProofs(long startId, long endId) {
+  /** Returns the first id of each page that begins from {@code startId} to below {@code endId}. */
+  public List<Long> listPageIds(long startId, long endId) {
     return content.pages().stream()
         .map(AccountPage::getFirstAccountId)
         .filter(firstId -> firstId >= startId && firstId < endId)
-        .flatMap(
-            firstId ->
-                LongStream.range(firstId, firstId + AccountPage.SIZE)
-                    .mapToObj(this::proveAccount)
-                    .filter(Objects::nonNull)
-                    .limit(1));
+        .toList();
+  }
+
+  /** Returns the proof of the first open account in a page of {@link #listPageIds}. */
+  public AccountProof provePage(long firstId) {
+    return LongStream.range(firstId, firstId + AccountPage.SIZE)
+        .mapToObj(this::proveAccount)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** {@code bank} must exist. */

@@ -11,13 +11,13 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.receipt.BlockTimes;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.receipt.AccountProof;
 
 /** The reads that a statement needs besides the feed. They run on query threads. */
 public final class StatementQueries {
@@ -53,22 +53,22 @@ public final class StatementQueries {
       }
     }
     int bank = principal.getBank();
-    List<AccountProof> pages =
-        checkpoint
-            .snapshot()
-            .streamPageProofs(
-                Ids.createAccountId(bank, request.getStartIndex()),
-                Ids.createAccountId(bank + 1, 0))
-            .limit(MAXIMUM_PAGE_COUNT + 1)
-            .toList();
-    boolean hasMore = pages.size() > MAXIMUM_PAGE_COUNT;
+    LedgerSnapshot snapshot = checkpoint.snapshot();
+    List<Long> pageIds =
+        snapshot.listPageIds(
+            Ids.createAccountId(bank, request.getStartIndex()), Ids.createAccountId(bank + 1, 0));
+    if (request.getOnlyFirstAndLast() && pageIds.size() > 2) {
+      pageIds = List.of(pageIds.getFirst(), pageIds.getLast());
+    }
+    boolean hasMore = pageIds.size() > MAXIMUM_PAGE_COUNT;
     if (hasMore) {
-      listedCheckpoints.put(checkpoint.snapshot().getHeight(), checkpoint);
+      listedCheckpoints.put(snapshot.getHeight(), checkpoint);
     }
     return Wire.ListAccountsResponse.newBuilder()
         .setView(views.createView(head, request.getKnownEpoch()))
         .addAllPageProofs(
-            WireCodec.encodeValues(hasMore ? pages.subList(0, MAXIMUM_PAGE_COUNT) : pages))
+            WireCodec.encodeValues(
+                pageIds.stream().limit(MAXIMUM_PAGE_COUNT).map(snapshot::provePage).toList()))
         .setCheckpoint(WireCodec.encodeValue(checkpoint.checkpoint()))
         .setHasMore(hasMore)
         .build();
