@@ -172,7 +172,7 @@ final class EntrySender implements ReplicaSelector.Handler {
   private void spreadLoad(long nowMillis) {
     SubmitStream current = stream;
     if (current != null && current.isOverCapacity) {
-      selector.searchSpareCapacity(current, nowMillis);
+      selector.searchFreeCapacity(current, nowMillis);
     }
   }
 

@@ -47,7 +47,7 @@ final class EpochFollower {
     replaceState(state.mergeStored(file.getState().encode()));
     files.put(path, file);
     state.getHistory().getRecords().forEach(this::storeRecord);
-    Optional.ofNullable(state.getRivalRecord()).ifPresent(this::storeRecord);
+    Optional.ofNullable(state.getConflictingRecord()).ifPresent(this::storeRecord);
   }
 
   synchronized void removeFile(Path path) {
@@ -111,7 +111,7 @@ final class EpochFollower {
   }
 
   private void replaceState(TrustState next) {
-    if (next.findAlarm() != null && next.getRivalRecord() != state.getRivalRecord()) {
+    if (next.findAlarm() != null && next.getConflictingRecord() != state.getConflictingRecord()) {
       LOGGER.error("{}", next.findAlarm());
     }
     state = next;

@@ -212,7 +212,7 @@ final class ReplicaSelector {
    * an epoch change, when nothing is in flight. A move restarts the timeouts, so it suspends the
    * replica as a timeout would: faulty replicas cannot pass a client back and forth.
    */
-  void searchSpareCapacity(SubmitStream current, long nowMillis) {
+  void searchFreeCapacity(SubmitStream current, long nowMillis) {
     if (isPreferred(current.bank) || nowMillis < nextSpreadMillis) {
       return;
     }
@@ -230,7 +230,7 @@ final class ReplicaSelector {
                 || (!current.isWritable
                     && isCurrent(answer)
                     && isChangingEpoch(answer.response().getView().getState()));
-    Consumer<ProbeRound> selectSpare =
+    Consumer<ProbeRound> selectUnderloaded =
         probes ->
             probes.listAnswers(isEquallyReady).stream()
                 .filter(this::hasCapacity)
@@ -243,7 +243,7 @@ final class ReplicaSelector {
     if (spreadRound != null) {
       spreadRound.stop();
     }
-    spreadRound = new ProbeRound(caller, near, selectSpare, (bank, failure) -> {});
+    spreadRound = new ProbeRound(caller, near, selectUnderloaded, (bank, failure) -> {});
     spreadRound.probeBest(COMPARISON_PROBE_COUNT);
   }
 

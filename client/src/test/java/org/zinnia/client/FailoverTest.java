@@ -127,8 +127,8 @@ class FailoverTest {
   void savesTransfersWhileTwoReplicasPassItBackAndForth() {
     delayMillis[3] = FAR_MILLIS;
     var client = openClient();
-    List<MockReplica> liars = cluster.replicas.subList(1, 3);
-    liars.forEach(replica -> replica.isOverCapacity = true);
+    List<MockReplica> faultyReplicas = cluster.replicas.subList(1, 3);
+    faultyReplicas.forEach(replica -> replica.isOverCapacity = true);
     setState(0, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
 
     var submissions = new ArrayList<Submission>();
@@ -138,7 +138,7 @@ class FailoverTest {
     }
 
     assertThat(submissions).allMatch(submission -> submission.getSaved().isDone());
-    assertThat(liars.stream().mapToInt(replica -> replica.streamCount.get()).sum())
+    assertThat(faultyReplicas.stream().mapToInt(replica -> replica.streamCount.get()).sum())
         .isBetween(3, 15);
   }
 

@@ -187,19 +187,19 @@ class SurvivingOutcomeTest {
 
   @Test
   void stopsAtTwoSuccessorsUntilAnAnchorClosesTheEpoch() {
-    MockChain rival = cluster.chain;
+    MockChain conflicting = cluster.chain;
     try (var process = new SimulatedProcess(cluster)) {
       process.awaitSaved(process.openClient(builder -> builder).submit(createTransfer(1)));
     }
     cluster.resetChain();
     cluster.chain.recoverFromFork(0);
-    rival.recoverFromFork(1);
+    conflicting.recoverFromFork(1);
 
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(directory);
       var submission = client.submit("order", createTransfer(2));
       process.awaitSaved(submission);
-      cluster.replicas.get(5 - client.getStatus().bank()).chain = rival;
+      cluster.replicas.get(5 - client.getStatus().bank()).chain = conflicting;
       process.runUntil(() -> submission.getFinal().isDone());
 
       assertThatThrownBy(submission.getFinal()::join).hasMessageContaining("two successors");

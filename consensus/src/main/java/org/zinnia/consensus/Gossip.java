@@ -60,7 +60,7 @@ final class Gossip {
   void announceFreeze() {
     if (parts.frozenSeats.isOwnFreezeDurable() && announcedEpoch < context.getEpoch()) {
       announcedEpoch = context.getEpoch();
-      statusTimer.expire();
+      statusTimer.expireInterval();
       runTimers();
     }
   }
@@ -94,8 +94,8 @@ final class Gossip {
     while (epoch < commonCount && hashes.get(epoch).equals(other.decisionHashes().get(epoch))) {
       epoch++;
     }
-    EpochRecord rival = context.getTrust().getRivalRecord();
-    EpochRecord answer = epoch < commonCount ? records.get(epoch) : rival;
+    EpochRecord conflicting = context.getTrust().getConflictingRecord();
+    EpochRecord answer = epoch < commonCount ? records.get(epoch) : conflicting;
     if (answer != null
         && answer.getClosedEpoch() > other.disputedEpoch()
         && answer.getClosedEpoch() < commonCount
@@ -180,12 +180,12 @@ final class Gossip {
   }
 
   private GossipMessage.DecisionList createDecisionList() {
-    EpochRecord rival = context.getTrust().getRivalRecord();
+    EpochRecord conflicting = context.getTrust().getConflictingRecord();
     return new GossipMessage.DecisionList(
         context.getHistory().getRecords().stream()
             .map(record -> record.blockProof().header().computeId().hash())
             .toList(),
-        rival == null ? -1 : rival.getClosedEpoch());
+        conflicting == null ? -1 : conflicting.getClosedEpoch());
   }
 
   private boolean tryRestart(Map<Peer, IntervalTimer> timers, Peer peer, int gossipIntervalCount) {

@@ -36,13 +36,15 @@ final class LocalFaults {
   }
 
   /** Returns why a stale read would not be from the last certified checkpoint, or null. */
-  @Nullable String findReadObstacle() {
+  @Nullable String findReadRefusal() {
     if (!parts.rejoin.isSynced()) {
       return "too few peers have answered since the start to know the last checkpoint";
     }
-    BankSet unheard = findUnheardSeats();
-    if (context.getCommittee().getCheckpointRule().isSufficient(unheard)) {
-      return "banks " + unheard + " can certify a checkpoint that this replica does not learn of";
+    BankSet silentSeats = findSilentSeats();
+    if (context.getCommittee().getCheckpointRule().isSufficient(silentSeats)) {
+      return "banks "
+          + silentSeats
+          + " can certify a checkpoint that this replica does not learn of";
     }
     Certificate certified = parts.checkpointer.getHighestCertificate();
     CertifiedSnapshot held = parts.checkpointer.getCheckpoint();
@@ -87,17 +89,17 @@ final class LocalFaults {
     if (lostData != null) {
       return lostData;
     }
-    String obstacle = isStale && state != ReplicaState.SYNCING ? findReadObstacle() : null;
-    return obstacle == null
+    String readRefusal = isStale && state != ReplicaState.SYNCING ? findReadRefusal() : null;
+    return readRefusal == null
         ? diagnosis
         : new Diagnosis(
             state,
-            diagnosis.reason() + " Reads are refused: " + obstacle + ".",
+            diagnosis.reason() + " Reads are refused: " + readRefusal + ".",
             diagnosis.nextAction());
   }
 
   /** The certificates in a status of a later epoch are not verifiable here. */
-  private BankSet findUnheardSeats() {
+  private BankSet findSilentSeats() {
     PeerTable peers = context.getPeers();
     return context
         .getCommittee()

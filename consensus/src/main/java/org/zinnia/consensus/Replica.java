@@ -1,9 +1,9 @@
 package org.zinnia.consensus;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.api.AccountReading;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.CommittedAccount;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
@@ -251,15 +251,15 @@ public final class Replica {
   }
 
   /** Reads the committed state, or the certified checkpoint while reads are stale. */
-  public AccountReading readAccount(long accountId) {
+  public CommittedAccount readAccount(long accountId) {
     if (statusTracker.isStale()) {
       CertifiedSnapshot checkpoint = parts.checkpointer.getCheckpoint();
       LedgerSnapshot snapshot =
           checkpoint == null ? parts.executor.getGenesisSnapshot() : checkpoint.snapshot();
-      return new AccountReading(
+      return new CommittedAccount(
           snapshot.getAccount(accountId), snapshot.getEpoch(), snapshot.getHeight(), true);
     }
-    return new AccountReading(
+    return new CommittedAccount(
         AccountReader.readCommitted(parts.executor, accountId),
         context.getEpoch(),
         parts.executor.getCommittedId().height(),

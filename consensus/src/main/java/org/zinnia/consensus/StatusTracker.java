@@ -93,7 +93,7 @@ final class StatusTracker {
     ReplicaStatus.Recovery recovery = describeRecovery(unreachable);
     Diagnosis diagnosis =
         localFaults.refineDiagnosis(
-            applyTrustState(diagnose(unreachable, recovery)),
+            applyTrustState(createDiagnosis(unreachable, recovery)),
             isStale(),
             epochs.isFrozen() || epochs.isHalted(),
             unreachable);
@@ -109,7 +109,7 @@ final class StatusTracker {
         diagnosis.nextAction(),
         isStale(),
         diagnosis.state() != ReplicaState.SYNCING
-            && (!isStale() || localFaults.findReadObstacle() == null),
+            && (!isStale() || localFaults.findReadRefusal() == null),
         !localFaults.isDiskStalled()
             && parts.signer.canSign(
                 context.getEpoch(), change == null ? Instance.MAIN : Instance.EPOCH_CHANGE),
@@ -205,7 +205,8 @@ final class StatusTracker {
             : diagnosis.nextAction());
   }
 
-  private Diagnosis diagnose(BankSet unreachable, ReplicaStatus.@Nullable Recovery recovery) {
+  private Diagnosis createDiagnosis(
+      BankSet unreachable, ReplicaStatus.@Nullable Recovery recovery) {
     if (!parts.keys.isEmpty()
         && parts.keys.stream()
             .allMatch(key -> parts.proofs.getProvenKeys().contains(key.getPublicKey()))) {

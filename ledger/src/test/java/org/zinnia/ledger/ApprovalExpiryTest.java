@@ -22,7 +22,8 @@ class ApprovalExpiryTest {
     var chain = new TestChain();
     long accountId = Ids.createAccountId(3, 9);
     var approval = new Operation.ApproveFundingAccount(accountId, EUR, Long.MAX_VALUE);
-    // A thief approves with the keys of banks 0 and 1. Both rotate them, and a new epoch starts.
+    // An attacker approves with the keys of banks 0 and 1. Both rotate them, and a new epoch
+    // starts.
     for (int bank = 0; bank < 2; bank++) {
       int adminId = Ids.createAdminId(bank);
       var rotation = new Operation.RotateAdminKey(FakeVerifier.createKey("new admin " + bank));

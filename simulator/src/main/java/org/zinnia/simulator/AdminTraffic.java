@@ -19,10 +19,10 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.simulator.world.Cluster;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.FakeSignatures;
-import org.zinnia.simulator.world.Gateway;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedConsortium;
+import org.zinnia.simulator.world.SimulatedGateway;
 
 /**
  * One bank's admin, who registers, limits, uses and revokes gateways and rotates the admin key
@@ -32,7 +32,7 @@ import org.zinnia.simulator.world.Host;
  */
 final class AdminTraffic {
   /** The first bank without simulated gateways, whose admin key nothing else uses for entries. */
-  static final int BANK = Consortium.TRADING_BANK_COUNT;
+  static final int BANK = SimulatedConsortium.TRADING_BANK_COUNT;
 
   private static final int ADMIN_ID = Ids.createAdminId(BANK);
   private static final long ACCOUNT_ID = Ids.createAccountId(BANK, 0);
@@ -94,7 +94,7 @@ final class AdminTraffic {
           signEntry(
               ADMIN_ID,
               new Operation.RegisterGateway(
-                  gatewayId, Consortium.getGatewayKey(gatewayId).getPublicKey())));
+                  gatewayId, SimulatedConsortium.getGatewayKey(gatewayId).getPublicKey())));
     }
     Integer gatewayId = RandomChoices.selectElement(random, gatewayIds);
     if (random.nextInt(3) == 0) {
@@ -156,7 +156,7 @@ final class AdminTraffic {
     long nowMillis = cluster.getScheduler().getTimeMillis();
     if (nowMillis >= nextFundingMillis) {
       nextFundingMillis = nowMillis + FUNDING_INTERVAL_MILLIS;
-      Gateway payer = RandomChoices.selectElement(random, cluster.getGateways());
+      SimulatedGateway payer = RandomChoices.selectElement(random, cluster.getGateways());
       long debitAccount = Ids.createAccountId(Ids.getGatewayBank(payer.getGatewayId()), 0);
       payer.addOperation(
           new Operation.Transfer(debitAccount, ACCOUNT_ID, 1, new UUID(ADMIN_ID, nowMillis)));
@@ -179,7 +179,7 @@ final class AdminTraffic {
         Ids.getGatewayIndex(senderId) == 0
             ? FakeSignatures.toSigningKey(
                 Objects.requireNonNull(replica.getGatewayKeys().getKey(senderId)))
-            : Consortium.getGatewayKey(senderId);
+            : SimulatedConsortium.getGatewayKey(senderId);
     EpochHistory history = replica.getHead().history();
     return Entry.sign(
         history.getChainId(),

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import org.zinnia.simulator.gateway.Bookkeeper;
+import org.zinnia.simulator.gateway.FeedConsumer;
 import org.zinnia.simulator.gateway.GatewayNetwork;
 import org.zinnia.simulator.gateway.Payer;
 import org.zinnia.simulator.invariant.ClientAudit;
@@ -12,7 +12,7 @@ import org.zinnia.simulator.invariant.FinalAudit;
 import org.zinnia.simulator.invariant.Invariant;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** The payer and the bookkeeper of one run, and their audit. */
 final class ClientScenario implements AutoCloseable {
@@ -24,17 +24,17 @@ final class ClientScenario implements AutoCloseable {
   private final Payer payer;
 
   /** One for each honest trading bank. A feed cannot detect the omissions of its own replica. */
-  private final List<Bookkeeper> bookkeepers;
+  private final List<FeedConsumer> feedConsumers;
 
   ClientScenario(Simulation simulation) {
     this.simulation = simulation;
     Cluster cluster = simulation.getCluster();
     network = new GatewayNetwork(cluster);
     payer = new Payer(network);
-    bookkeepers =
-        IntStream.range(0, Consortium.TRADING_BANK_COUNT)
+    feedConsumers =
+        IntStream.range(0, SimulatedConsortium.TRADING_BANK_COUNT)
             .filter(cluster.getHonestBanks()::contains)
-            .mapToObj(bank -> new Bookkeeper(network, bank))
+            .mapToObj(bank -> new FeedConsumer(network, bank))
             .toList();
   }
 
@@ -42,15 +42,16 @@ final class ClientScenario implements AutoCloseable {
   Set<String> listCoveredPaths() {
     Set<String> paths = new TreeSet<>();
     payer.getActions().forEach(action -> paths.add(action.name()));
-    bookkeepers.forEach(
-        bookkeeper -> bookkeeper.getIncidents().forEach(incident -> paths.add(incident.name())));
+    feedConsumers.forEach(
+        feedConsumer ->
+            feedConsumer.getIncidents().forEach(incident -> paths.add(incident.name())));
     return paths;
   }
 
   void endFaults() {
     network.endFaults();
     payer.stopOrders();
-    bookkeepers.forEach(Bookkeeper::stopCrashes);
+    feedConsumers.forEach(FeedConsumer::stopCrashes);
   }
 
   /** The honest replicas must have converged. */
@@ -72,7 +73,7 @@ final class ClientScenario implements AutoCloseable {
     audit.checkOrders(payer);
     audit.checkReads(payer);
     if (isCompletionPromised) {
-      bookkeepers.forEach(bookkeeper -> audit.checkBooks(bookkeeper, hasFinality));
+      feedConsumers.forEach(feedConsumer -> audit.checkBooks(feedConsumer, hasFinality));
     }
     if (isCompletionPromised && hasFinality) {
       audit.checkNoOrderIsOpen(payer);
@@ -87,8 +88,8 @@ final class ClientScenario implements AutoCloseable {
   private boolean isComplete(boolean hasFinality) {
     ClientAudit audit = createAudit();
     return (!hasFinality || payer.listOpenOrders().isEmpty())
-        && bookkeepers.stream()
-            .allMatch(bookkeeper -> audit.findDifference(bookkeeper, hasFinality) == null);
+        && feedConsumers.stream()
+            .allMatch(feedConsumer -> audit.findDifference(feedConsumer, hasFinality) == null);
   }
 
   private ClientAudit createAudit() {

@@ -31,7 +31,7 @@ final class GovernanceScenario {
   private final RandomScenario scenario;
   private final GovernancePlan plan;
   private final Cluster cluster;
-  private final Governor governor;
+  private final GovernanceDriver governanceDriver;
   private final RandomGenerator random;
   private final Committee committee;
   private final BankSet malicious;
@@ -41,7 +41,7 @@ final class GovernanceScenario {
     this.scenario = scenario;
     this.plan = plan;
     cluster = simulation.getCluster();
-    governor = simulation.getGovernor();
+    governanceDriver = simulation.getGovernanceDriver();
     random = cluster.getRandom();
     committee = cluster.getGenesisHistory().getCommittee();
     malicious = cluster.getOptions().malicious();
@@ -82,7 +82,7 @@ final class GovernanceScenario {
                 selectSomeBanks(
                     random.nextBoolean() ? otherBanks : otherBanks.intersect(malicious)))
             .stream()
-            .map(host -> governor.rekeyReplica(host, 0))
+            .map(host -> governanceDriver.rekeyReplica(host, 0))
             .toList();
     simulation.runFor(random.nextInt(1_000, 4_000));
     splitCluster();
@@ -93,7 +93,7 @@ final class GovernanceScenario {
       List<SeatChange> seats = new ArrayList<>(freshSeats);
       seats.addAll(random.nextBoolean() ? continuedSeats : List.of());
       seats.removeIf(_ -> random.nextInt(6) == 0);
-      governor.submitChange(0, seats);
+      governanceDriver.submitChange(0, seats);
       simulation.runFor(random.nextInt(random.nextBoolean() ? 100 : 3_000));
     }
     if (plan.hasWaiver()) {
@@ -137,7 +137,7 @@ final class GovernanceScenario {
     int limit = freshSeats.size();
     for (List<SeatChange> seats :
         List.of(freshSeats, excessSeats.subList(0, Math.min(limit, excessSeats.size())))) {
-      CommitteeChange change = governor.signChange(0, seats);
+      CommitteeChange change = governanceDriver.signChange(0, seats);
       try {
         host.callReplica(replica -> replica.submitCommitteeChange(change));
       } catch (InvalidDataException refusal) {
@@ -159,17 +159,17 @@ final class GovernanceScenario {
       int swapCount = quorum - Thresholds.getMaximumFreshSeats(committee.getSize()) - 1;
       BankSet added =
           RandomChoices.selectBanks(random, committee.getBanks().subtract(named), swapCount);
-      governor.submitWaiver(
+      governanceDriver.submitWaiver(
           0, named.subtract(RandomChoices.selectBanks(random, named, added.size())).union(added));
       simulation.runFor(random.nextInt(4_000));
     }
-    governor.submitWaiver(0, named);
+    governanceDriver.submitWaiver(0, named);
     simulation.runFor(random.nextInt(4_000));
   }
 
   private List<SeatChange> addCleanMachines(BankSet banks) {
     return Arrays.stream(banks.toArray())
-        .mapToObj(bank -> governor.addCleanMachine(bank, 0))
+        .mapToObj(bank -> governanceDriver.addCleanMachine(bank, 0))
         .toList();
   }
 

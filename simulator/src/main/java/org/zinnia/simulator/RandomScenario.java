@@ -34,7 +34,7 @@ public final class RandomScenario {
   private final Simulation simulation;
   private final Cluster cluster;
   private final RandomGenerator random;
-  private final FaultInjector faults;
+  private final RandomFaults faults;
   private final BankSet malicious;
   private String attack = "none";
   private Set<String> clientPaths = Set.of();
@@ -43,7 +43,7 @@ public final class RandomScenario {
     this.simulation = simulation;
     cluster = simulation.getCluster();
     random = cluster.getRandom();
-    faults = new FaultInjector(simulation);
+    faults = new RandomFaults(simulation);
     malicious = cluster.getOptions().malicious();
   }
 
@@ -122,7 +122,7 @@ public final class RandomScenario {
     AdminTraffic adminTraffic = new AdminTraffic(cluster);
     if (random.nextBoolean()) {
       adminTraffic.startTraffic();
-      simulation.getGovernor().enableBankChanges();
+      simulation.getGovernanceDriver().enableBankChanges();
     }
     if (!malicious.isEmpty() && random.nextBoolean()) {
       simulation.getNetwork().addPermanentFilter(new ReportInflater(cluster));
@@ -133,7 +133,7 @@ public final class RandomScenario {
       new GovernanceScenario(simulation, this, plan).runScript();
     } else if (malicious.isEmpty() && random.nextInt(8) == 0) {
       runSignerRollback();
-    } else if (countSpareSeats() >= 0) {
+    } else if (countSurplusSeats() >= 0) {
       int choice = malicious.isEmpty() ? -1 : random.nextInt(5);
       if (choice == 0) {
         runRetiredKeyAttack();
@@ -157,7 +157,7 @@ public final class RandomScenario {
 
   /** With enough unproven accomplices the next epoch forks too. Otherwise old disks come back. */
   private void runLaterEpoch() {
-    if (countSpareSeats() < 0) {
+    if (countSurplusSeats() < 0) {
       runForkAndRecovery();
     } else {
       runWithinFaultBound();
@@ -217,7 +217,7 @@ public final class RandomScenario {
     Committee committee = getCommittee();
     int absenceBound =
         committee.getSize() - committee.getSupermajority() - getMaliciousSeats().size();
-    int diskLossCount = isReconfiguring ? Math.max(0, absenceBound) : countSpareSeats();
+    int diskLossCount = isReconfiguring ? Math.max(0, absenceBound) : countSurplusSeats();
     faults.allowDiskLoss(
         RandomChoices.selectBanks(random, committee.getBanks().subtract(malicious), diskLossCount));
     if (!getMaliciousSeats().isEmpty() && random.nextInt(5) == 0) {
@@ -247,9 +247,12 @@ public final class RandomScenario {
    * Retires every honest key, and attacks with those keys once every replica knows the new epoch.
    */
   private void runRetiredKeyAttack() {
-    Governor governor = simulation.getGovernor();
-    governor.submitChange(
-        0, cluster.getHonestHosts().stream().map(host -> governor.rekeyReplica(host, 0)).toList());
+    GovernanceDriver governanceDriver = simulation.getGovernanceDriver();
+    governanceDriver.submitChange(
+        0,
+        cluster.getHonestHosts().stream()
+            .map(host -> governanceDriver.rekeyReplica(host, 0))
+            .toList());
     if (simulation.tryRunUntil(() -> getCommittee().getEpoch() > 0, STEP_TIMEOUT_MILLIS)
         && settleCluster()) {
       recordAttack("retired-keys");
@@ -280,7 +283,7 @@ public final class RandomScenario {
           && getCommittee().getEpoch() == epoch
           && Invariant.EPOCH_HAS_ONE_SUCCESSOR.isPromised(cluster.getOptions())) {
         // Each side starts an epoch change before it knows of the fork.
-        simulation.getGovernor().submitChange(getCommittee().getEpoch(), List.of());
+        simulation.getGovernanceDriver().submitChange(getCommittee().getEpoch(), List.of());
         simulation.runFor(random.nextInt(8_000));
       }
       for (int faultCount = random.nextInt(-6, 3); faultCount > 0; faultCount--) {
@@ -349,24 +352,25 @@ public final class RandomScenario {
   private void submitCommitteeChange(boolean needsWaiver) {
     Committee committee = getCommittee();
     int epoch = committee.getEpoch();
-    Governor governor = simulation.getGovernor();
+    GovernanceDriver governanceDriver = simulation.getGovernanceDriver();
     BankSet honestSeats = committee.getBanks().subtract(malicious);
     List<SeatChange> seats = new ArrayList<>();
     for (Host host :
         cluster.getHosts(RandomChoices.selectBanks(random, honestSeats, random.nextInt(3)))) {
-      seats.add(governor.rekeyReplica(host, epoch));
+      seats.add(governanceDriver.rekeyReplica(host, epoch));
     }
     for (int bank :
         RandomChoices.selectBanks(
                 random, malicious.subtract(committee.getBanks()), random.nextInt(3))
             .toArray()) {
-      seats.add(governor.addCleanMachine(bank, epoch));
+      seats.add(governanceDriver.addCleanMachine(bank, epoch));
     }
-    governor.submitChange(epoch, seats);
+    governanceDriver.submitChange(epoch, seats);
     if (needsWaiver) {
       cluster
           .getScheduler()
-          .scheduleAfter(random.nextInt(3_000), () -> governor.submitWaiver(epoch, honestSeats));
+          .scheduleAfter(
+              random.nextInt(3_000), () -> governanceDriver.submitWaiver(epoch, honestSeats));
     }
   }
 
@@ -384,12 +388,12 @@ public final class RandomScenario {
     BankSet attackers = getMaliciousSeats();
     BankSet honest = committee.getBanks().subtract(attackers);
     boolean isTwins = allowsTwins && committee.getEpoch() == 0 && random.nextInt(4) == 0;
-    int spareCount = Math.max(0, attackers.size() - (2 * quorum - committee.getSize()));
+    int surplusCount = Math.max(0, attackers.size() - (2 * quorum - committee.getSize()));
     int oneSideCount =
         isTwins
             ? 0
             : RandomChoices.selectElement(
-                random, List.of(0, spareCount, random.nextInt(spareCount + 1)));
+                random, List.of(0, surplusCount, random.nextInt(surplusCount + 1)));
     BankSet oneSideOnly = RandomChoices.selectBanks(random, attackers, oneSideCount);
     int largestSize = Math.max(1, honest.size() - Math.max(1, quorum - attackers.size()));
     int smallestSize = Math.clamp(quorum - attackers.size() + oneSideOnly.size(), 1, largestSize);
@@ -397,7 +401,7 @@ public final class RandomScenario {
         RandomChoices.selectBanks(random, honest, random.nextInt(smallestSize, largestSize + 1));
     if (isTwins) {
       recordAttack("twins");
-      return countSpareSeats() < 0 && secondSide.size() < honest.size() && random.nextInt(3) > 0
+      return countSurplusSeats() < 0 && secondSide.size() < honest.size() && random.nextInt(3) > 0
           ? new TwinAttacks(simulation, honest.subtract(secondSide), secondSide).runRandomAttack()
           : simulation.startTwins(honest.subtract(secondSide), secondSide);
     }
@@ -432,7 +436,7 @@ public final class RandomScenario {
   }
 
   /** Returns the fault bound of the current committee minus its malicious seats. */
-  private int countSpareSeats() {
+  private int countSurplusSeats() {
     return Thresholds.getFaultBound(getCommittee().getSize()) - getMaliciousSeats().size();
   }
 }

@@ -35,10 +35,10 @@ import org.zinnia.simulator.invariant.InvariantViolation;
 import org.zinnia.simulator.invariant.SafetyMonitor;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Consortium;
-import org.zinnia.simulator.world.Gateway;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.Network;
+import org.zinnia.simulator.world.SimulatedConsortium;
+import org.zinnia.simulator.world.SimulatedGateway;
 import org.zinnia.simulator.world.Trace;
 
 /**
@@ -54,7 +54,7 @@ public final class Simulation {
 
   private final SafetyMonitor monitor;
   private final Cluster cluster;
-  private final Governor governor;
+  private final GovernanceDriver governanceDriver;
   private long statusCheckMillis;
   private int waivedEpoch = -1;
   private int replacementEpoch = -1;
@@ -67,7 +67,7 @@ public final class Simulation {
   public Simulation(ClusterOptions options, Trace.Level traceLevel, Consumer<String> traceOutput) {
     monitor = new SafetyMonitor(options);
     cluster = new Cluster(options, monitor, traceLevel, traceOutput);
-    governor = new Governor(cluster);
+    governanceDriver = new GovernanceDriver(cluster);
     cluster.getTrace().recordEvent("run", options.toString());
     cluster.getHosts().forEach(Host::startReplica);
   }
@@ -80,8 +80,8 @@ public final class Simulation {
     return monitor;
   }
 
-  public Governor getGovernor() {
-    return governor;
+  public GovernanceDriver getGovernanceDriver() {
+    return governanceDriver;
   }
 
   /** Returns whether {@link #finishRun} had to submit a waiver. */
@@ -215,7 +215,7 @@ public final class Simulation {
             .mapToObj(
                 bank ->
                     new Proof.Culprit(
-                        Consortium.getReplicaKey(bank).getPublicKey(),
+                        SimulatedConsortium.getReplicaKey(bank).getPublicKey(),
                         signVote(bank, first).signature(),
                         signVote(bank, second).signature()))
             .toList());
@@ -305,7 +305,7 @@ public final class Simulation {
     healNetwork();
     cluster.getHonestHosts().forEach(Host::startReplica);
     cluster.setTransferRate(0);
-    cluster.getGateways().forEach(Gateway::createTransfer);
+    cluster.getGateways().forEach(SimulatedGateway::createTransfer);
     recordHiddenCommits();
     FinalAudit audit = new FinalAudit(cluster, monitor);
     long startMillis = getTimeMillis();
@@ -316,8 +316,8 @@ public final class Simulation {
       runFor(AUDIT_INTERVAL_MILLIS);
       long elapsedMillis = getTimeMillis() - startMillis;
       boolean isExpired = elapsedMillis >= REQUIRED_CONVERGENCE_MILLIS;
-      String obstacle = audit.findObstacle();
-      if (obstacle == null && tryCheckConvergence(audit, isExpired, earlierEntryCount)) {
+      String unmetCondition = audit.findUnmetCondition();
+      if (unmetCondition == null && tryCheckConvergence(audit, isExpired, earlierEntryCount)) {
         checkFinality(audit);
         return audit.countDispositions();
       }
@@ -327,13 +327,13 @@ public final class Simulation {
           if (!trySubmitWaiver(audit) && !tryReplaceRekeyedCulprits(audit)) {
             throw new InvariantViolation(
                 Invariant.WRITES_RESUME,
-                "%d ms after the last fault, %s".formatted(elapsedMillis, obstacle),
+                "%d ms after the last fault, %s".formatted(elapsedMillis, unmetCondition),
                 null);
           }
           startMillis = getTimeMillis();
         }
       }
-      if (obstacle != null
+      if (unmetCondition != null
           && elapsedMillis >= OPTIONAL_CONVERGENCE_MILLIS
           && !audit.isConvergenceRequired()
           && !audit.isProofOutstanding()) {
@@ -391,15 +391,15 @@ public final class Simulation {
   private boolean trySubmitWaiver(FinalAudit audit) {
     int epoch = cluster.getNewestHistory().getEpoch();
     BankSet seats = audit.findWaiverSeats();
-    if (seats == null && governor.getLastWaiverEpoch() < epoch) {
+    if (seats == null && governanceDriver.getLastWaiverEpoch() < epoch) {
       seats = audit.findSeatsOfStalledChange();
     }
     if (seats == null || epoch == waivedEpoch) {
       return false;
     }
     waivedEpoch = epoch;
-    governor.submitChange(epoch, List.of());
-    governor.submitWaiver(epoch, seats);
+    governanceDriver.submitChange(epoch, List.of());
+    governanceDriver.submitWaiver(epoch, seats);
     return true;
   }
 
@@ -412,11 +412,11 @@ public final class Simulation {
       return false;
     }
     replacementEpoch = epoch;
-    governor.submitChange(
+    governanceDriver.submitChange(
         epoch,
         Arrays.stream(culprits.toArray())
             .limit(Thresholds.getMaximumFreshSeats(committee.getSize()))
-            .mapToObj(bank -> governor.addCleanMachine(bank, epoch))
+            .mapToObj(bank -> governanceDriver.addCleanMachine(bank, epoch))
             .toList());
     return true;
   }
@@ -445,7 +445,7 @@ public final class Simulation {
 
   /** Each bank has a gateway on each side, so that both sides spend from the same accounts. */
   private void splitGateways(List<Host> firstSide, List<Host> secondSide) {
-    for (Gateway gateway : cluster.getGateways()) {
+    for (SimulatedGateway gateway : cluster.getGateways()) {
       gateway.setReachableHosts(
           Ids.getGatewayIndex(gateway.getGatewayId()) % 2 == 0 ? firstSide : secondSide);
     }

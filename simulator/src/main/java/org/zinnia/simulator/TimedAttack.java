@@ -85,13 +85,13 @@ public final class TimedAttack {
   void attackEpochChange(AdversaryCommand.Misbehave command) {
     BankSet malicious = cluster.getOptions().malicious();
     simulation.setMisbehavior(malicious, command);
-    Governor governor = simulation.getGovernor();
+    GovernanceDriver governanceDriver = simulation.getGovernanceDriver();
     List<SeatChange> seats =
         Arrays.stream(malicious.toArray())
-            .mapToObj(bank -> governor.addCleanMachine(bank, 0))
+            .mapToObj(bank -> governanceDriver.addCleanMachine(bank, 0))
             .toList();
     simulation.runFor(timeouts.getRequestMillis());
-    governor.submitChange(0, seats);
+    governanceDriver.submitChange(0, seats);
     // The freeze and the reports take at most as long as one more leader.
     long boundMillis = timeouts.computeCommitBoundMillis(malicious.size() + 1);
     require(

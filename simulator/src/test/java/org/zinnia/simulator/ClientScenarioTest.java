@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.zinnia.simulator.gateway.Bookkeeper;
+import org.zinnia.simulator.gateway.FeedConsumer;
 import org.zinnia.simulator.gateway.Payer;
 import org.zinnia.simulator.world.Trace;
 
@@ -18,10 +18,10 @@ class ClientScenarioTest {
     Set<String> remaining = new TreeSet<>();
     Stream.of(Payer.Action.values()).map(Payer.Action::name).forEach(remaining::add);
     Stream.of(
-            Bookkeeper.Incident.FAILOVER,
-            Bookkeeper.Incident.REVERSAL,
-            Bookkeeper.Incident.OMISSION)
-        .map(Bookkeeper.Incident::name)
+            FeedConsumer.Incident.FAILOVER,
+            FeedConsumer.Incident.REVERSAL,
+            FeedConsumer.Incident.OMISSION)
+        .map(FeedConsumer.Incident::name)
         .forEach(remaining::add);
 
     for (long seed = 1_000; seed < MAXIMUM_SEED && !remaining.isEmpty(); seed++) {

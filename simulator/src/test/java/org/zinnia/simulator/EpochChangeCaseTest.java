@@ -26,7 +26,7 @@ class EpochChangeCaseTest {
   private static final BankSet TEN = BankSet.of(1, 3, 4, 6, 9, 11, 14, 16, 18, 21);
 
   @Test
-  void excludesFourProvenLiarsWithoutAReversal() {
+  void excludesFourProvenFaultyReplicasWithoutAReversal() {
     var simulation = Clusters.startCluster(1, 31, TEN);
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
     simulation.setMisbehavior(
@@ -54,14 +54,14 @@ class EpochChangeCaseTest {
   void rekeysFifteenSeatsUnderLoad() {
     var simulation = Clusters.startCluster(1, 31, TEN);
     Clusters.setMode(simulation, MisbehaviorMode.CENSOR);
-    var governor = simulation.getGovernor();
+    var governanceDriver = simulation.getGovernanceDriver();
     var seats =
         simulation.getCluster().getHonestHosts().stream()
             .limit(15)
-            .map(host -> governor.rekeyReplica(host, 0))
+            .map(host -> governanceDriver.rekeyReplica(host, 0))
             .toList();
     simulation.runUntilCommitted(2);
-    governor.submitChange(0, seats);
+    governanceDriver.submitChange(0, seats);
     simulation.runUntil(() -> simulation.getMonitor().getEpochChangeCount() == 1, 60_000);
 
     assertThat(simulation.finishRun()).isEmpty();
@@ -73,10 +73,10 @@ class EpochChangeCaseTest {
   void waiverNeedsAllOfItsSeats() {
     var simulation = Clusters.startCluster(1, 7, BankSet.of(5, 6));
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
-    simulation.getGovernor().submitChange(0, List.of());
+    simulation.getGovernanceDriver().submitChange(0, List.of());
     simulation.runFor(2_000);
     simulation.getHost(4).pauseReplica(20_000);
-    simulation.getGovernor().submitWaiver(0, BankSet.of(0, 1, 2, 3, 4));
+    simulation.getGovernanceDriver().submitWaiver(0, BankSet.of(0, 1, 2, 3, 4));
     simulation.runFor(19_000);
     assertThat(simulation.getMonitor().getEpochChangeCount()).isZero();
 
@@ -88,9 +88,10 @@ class EpochChangeCaseTest {
   void readmitsExcludedBanksWithoutFreezingAgain() {
     var simulation = Clusters.startForkedCluster(1);
     simulation.finishRun();
-    var governor = simulation.getGovernor();
-    governor.submitChange(
-        1, IntStream.of(4, 5, 6).mapToObj(bank -> governor.addCleanMachine(bank, 1)).toList());
+    var governanceDriver = simulation.getGovernanceDriver();
+    governanceDriver.submitChange(
+        1,
+        IntStream.of(4, 5, 6).mapToObj(bank -> governanceDriver.addCleanMachine(bank, 1)).toList());
     simulation.runUntil(() -> simulation.getMonitor().getEpochChangeCount() == 2, 30_000);
     simulation.runUntilCommitted(20);
 
@@ -103,12 +104,13 @@ class EpochChangeCaseTest {
   void freshSeatsReplaceKeysThatOnlyStaySilent() {
     var simulation = Clusters.startCluster(1, 7, BankSet.of(4, 5, 6));
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
-    var governor = simulation.getGovernor();
-    var seats = IntStream.of(4, 5, 6).mapToObj(bank -> governor.addCleanMachine(bank, 0)).toList();
+    var governanceDriver = simulation.getGovernanceDriver();
+    var seats =
+        IntStream.of(4, 5, 6).mapToObj(bank -> governanceDriver.addCleanMachine(bank, 0)).toList();
     simulation.runFor(10_000);
     assertThat(simulation.getStatus(0).state()).isEqualTo(ReplicaState.NO_QUORUM);
 
-    governor.submitChange(0, seats);
+    governanceDriver.submitChange(0, seats);
     simulation.runUntil(() -> simulation.getMonitor().getEpochChangeCount() == 1, 60_000);
     assertThat(simulation.finishRun()).isEmpty();
   }
@@ -151,7 +153,7 @@ class EpochChangeCaseTest {
             BankSet.EMPTY));
     simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
     simulation.healNetwork();
-    simulation.getGovernor().submitChange(0, List.of());
+    simulation.getGovernanceDriver().submitChange(0, List.of());
     simulation.runUntil(() -> simulation.getMonitor().getEpochChangeCount() == 1, 30_000);
     simulation.runUntilCommitted(3);
     assertThat(simulation.getMonitor().getProvenBanks()).isEqualTo(BankSet.EMPTY);
@@ -171,7 +173,7 @@ class EpochChangeCaseTest {
                 !sender.isMalicious() && message instanceof GossipMessage.ReportMessage
                     ? MessageFilter.Verdict.HOLD
                     : MessageFilter.Verdict.DELIVER);
-    simulation.getGovernor().submitChange(0, List.of());
+    simulation.getGovernanceDriver().submitChange(0, List.of());
     simulation.runFor(500);
     var unknown =
         new Statement(
@@ -227,7 +229,7 @@ class EpochChangeCaseTest {
   void needsAWaiverWhenAMaliciousSeatStopsSigningInACommitteeChange() {
     var simulation = Clusters.startCluster(1, 4, BankSet.of(3));
     simulation.getHost(3).crashReplica();
-    simulation.getGovernor().submitChange(0, List.of());
+    simulation.getGovernanceDriver().submitChange(0, List.of());
     simulation.runFor(30_000);
     assertThat(simulation.getStatus(0).recovery().waitingFor()).isEqualTo(BankSet.of(3));
 

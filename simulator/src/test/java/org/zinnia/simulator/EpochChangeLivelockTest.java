@@ -43,10 +43,10 @@ class EpochChangeLivelockTest {
     BankSet waiverSeats = banks.filter(bank -> bank < 21);
     var absentHosts = simulation.getCluster().getHosts(banks.subtract(waiverSeats));
     absentHosts.forEach(host -> host.crashReplica());
-    simulation.getGovernor().submitChange(0, List.of());
+    simulation.getGovernanceDriver().submitChange(0, List.of());
     simulation.runFor(5_000);
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
-    simulation.getGovernor().submitWaiver(0, waiverSeats);
+    simulation.getGovernanceDriver().submitWaiver(0, waiverSeats);
     simulation.runFor(5_000);
     absentHosts.forEach(host -> host.startReplica());
 
@@ -56,13 +56,13 @@ class EpochChangeLivelockTest {
   private static Simulation startChangeWithFourteenFreshSeats() {
     Simulation simulation = Clusters.startCluster(SEED, 31, Clusters.FOURTEEN);
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
-    var governor = simulation.getGovernor();
+    var governanceDriver = simulation.getGovernanceDriver();
     var seats =
         Arrays.stream(Clusters.FOURTEEN.toArray())
-            .mapToObj(bank -> governor.addCleanMachine(bank, 0))
+            .mapToObj(bank -> governanceDriver.addCleanMachine(bank, 0))
             .toList();
     simulation.runFor(10_000);
-    governor.submitChange(0, seats);
+    governanceDriver.submitChange(0, seats);
     return simulation;
   }
 

@@ -18,26 +18,26 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.MessageFilter;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** One scripted malicious replica, bank 3 of 4, sends what no replica would. */
 class HostileMessageCaseTest {
-  private static final int LIAR = 3;
+  private static final int FAULTY_BANK = 3;
   private static final BankSet HONEST = BankSet.of(0, 1, 2);
 
-  private final Simulation simulation = Clusters.startCluster(1, 4, BankSet.of(LIAR));
+  private final Simulation simulation = Clusters.startCluster(1, 4, BankSet.of(FAULTY_BANK));
 
   @Test
   void votesForAValidScriptedProposal() {
-    Block block = createBlockOfLiar();
+    Block block = createBlockOfFaultyBank();
 
     assertThat(collectVotesFor(block)).isNotEmpty();
   }
 
   @Test
   void doesNotVoteForAWrongHistoryRoot() {
-    Block block = createBlockOfLiar();
+    Block block = createBlockOfFaultyBank();
     BlockHeader valid = block.header();
     var header =
         new BlockHeader(
@@ -78,7 +78,7 @@ class HostileMessageCaseTest {
             Digest.ZERO);
     var certificate = new Certificate(changed, valid.signers(), valid.signatures());
     simulation.injectMessage(
-        LIAR,
+        FAULTY_BANK,
         HONEST,
         new GossipMessage.Status(
             0, 0, BankSet.EMPTY, 0, BankSet.EMPTY, 0, List.of(certificate), List.of()));
@@ -92,9 +92,9 @@ class HostileMessageCaseTest {
     long view = simulation.getStatus(0).view() + 50;
     var timeout =
         new OrderingMessage.Timeout(
-            simulation.signVote(LIAR, Statement.forTimeout(0, Instance.MAIN, view)), null);
+            simulation.signVote(FAULTY_BANK, Statement.forTimeout(0, Instance.MAIN, view)), null);
     for (int count = 0; count < 5; count++) {
-      simulation.injectMessage(LIAR, HONEST, timeout);
+      simulation.injectMessage(FAULTY_BANK, HONEST, timeout);
     }
 
     assertThat(simulation.finishRun()).isEmpty();
@@ -107,8 +107,8 @@ class HostileMessageCaseTest {
     for (long view = 1_000; view < 21_000; view++) {
       var timeout =
           new OrderingMessage.Timeout(
-              simulation.signVote(LIAR, Statement.forTimeout(0, Instance.MAIN, view)), null);
-      simulation.injectMessage(LIAR, HONEST, timeout);
+              simulation.signVote(FAULTY_BANK, Statement.forTimeout(0, Instance.MAIN, view)), null);
+      simulation.injectMessage(FAULTY_BANK, HONEST, timeout);
     }
     simulation.runUntilCommitted(20);
 
@@ -140,11 +140,11 @@ class HostileMessageCaseTest {
               Digest.ZERO);
       var culprit =
           new Proof.Culprit(
-              Consortium.getReplicaKey(1).getPublicKey(),
+              SimulatedConsortium.getReplicaKey(1).getPublicKey(),
               simulation.signVote(1, first).signature(),
               simulation.signVote(1, second).signature());
       simulation.injectMessage(
-          LIAR,
+          FAULTY_BANK,
           HONEST,
           new GossipMessage.ProofMessage(new Proof(first, second, null, List.of(culprit))));
     }
@@ -154,9 +154,10 @@ class HostileMessageCaseTest {
   }
 
   /**
-   * Withholds the liar's real first proposal of its next view, and returns a block in its place.
+   * Withholds the faulty bank's real first proposal of its next view, and returns a block in its
+   * place.
    */
-  private Block createBlockOfLiar() {
+  private Block createBlockOfFaultyBank() {
     simulation.moveLeadTo(0);
     List<Block> withheld = new ArrayList<>();
     simulation
@@ -169,18 +170,18 @@ class HostileMessageCaseTest {
               }
               return MessageFilter.Verdict.DELIVER;
             });
-    simulation.moveLeadTo(LIAR);
+    simulation.moveLeadTo(FAULTY_BANK);
     simulation.runUntil(() -> !withheld.isEmpty(), 10_000);
     simulation.getNetwork().removeFilters();
-    simulation.getHost(LIAR).pauseReplica(1_000);
+    simulation.getHost(FAULTY_BANK).pauseReplica(1_000);
     Block real = withheld.getFirst();
     return BlockForger.createEmptyBlock(
-        simulation.getHost(LIAR).getDisk(), real.justify(), real.header().view(), false, 0);
+        simulation.getHost(FAULTY_BANK).getDisk(), real.justify(), real.header().view(), false, 0);
   }
 
   private List<Statement> collectVotesFor(Block block) {
     var votes = Clusters.recordBlockVotes(simulation, 0);
-    simulation.injectMessage(LIAR, HONEST, simulation.signProposal(LIAR, block));
+    simulation.injectMessage(FAULTY_BANK, HONEST, simulation.signProposal(FAULTY_BANK, block));
     simulation.runFor(500);
     return votes.stream()
         .filter(vote -> vote.getBlockId().equals(block.header().computeId()))

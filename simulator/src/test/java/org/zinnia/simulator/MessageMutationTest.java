@@ -89,8 +89,10 @@ class MessageMutationTest {
     host.replaceDisk(new MemoryDisk(host.getDisk().getSignerState()));
     host.startReplica();
     int epoch = simulation.getStatus(0).epoch();
-    simulation.getGovernor().submitChange(epoch, List.of());
-    simulation.getGovernor().submitWaiver(epoch, simulation.getStatus(0).committee().getBanks());
+    simulation.getGovernanceDriver().submitChange(epoch, List.of());
+    simulation
+        .getGovernanceDriver()
+        .submitWaiver(epoch, simulation.getStatus(0).committee().getBanks());
     simulation.runFor(8_000);
     return simulation.getMonitor().getEpochChangeCount() > 0;
   }

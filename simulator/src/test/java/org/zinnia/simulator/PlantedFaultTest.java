@@ -19,10 +19,10 @@ import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.invariant.FinalAudit;
 import org.zinnia.simulator.invariant.Invariant;
 import org.zinnia.simulator.invariant.InvariantViolation;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.MessageFilter;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** Shows that the checks fail when their assumptions are broken on purpose. */
 class PlantedFaultTest {
@@ -53,7 +53,7 @@ class PlantedFaultTest {
     var second = createStatement(StatementKind.PREPARE, 2);
     var culprit =
         new Proof.Culprit(
-            Consortium.getReplicaKey(1).getPublicKey(),
+            SimulatedConsortium.getReplicaKey(1).getPublicKey(),
             simulation.signVote(1, first).signature(),
             simulation.signVote(1, second).signature());
     simulation.injectMessage(

@@ -25,9 +25,9 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.MessageFilter.Verdict;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /**
  * Replays that lack a block. Replicas 0 and 1 certify checkpoints during the fork, so their branch
@@ -157,7 +157,7 @@ class ReplayCaseTest {
             simulation.getCluster().getGenesisHistory().getChainId(),
             0,
             new EntryContent(gatewayId, REJECTED_SEQUENCE, transfer),
-            Consortium.getGatewayKey(gatewayId));
+            SimulatedConsortium.getGatewayKey(gatewayId));
     var host = simulation.getHost(bank);
     host.callReplica(
         replica -> assertThat(replica.submitBatch(Batch.of(0, bank, List.of(entry)))).isTrue());

@@ -106,7 +106,7 @@ class RestartCaseTest {
       var host = simulation.getHost(bank);
       var backup = host.getDisk().copyWithSignerState(null);
       simulation.finishRun();
-      simulation.getGovernor().submitChange(1, List.of());
+      simulation.getGovernanceDriver().submitChange(1, List.of());
       simulation.runUntil(() -> simulation.getMonitor().getEpochChangeCount() == 2, 30_000);
       simulation.runUntilCommitted(3);
       host.replaceDisk(backup);
@@ -145,7 +145,7 @@ class RestartCaseTest {
   @Test
   void fetchesACorruptBlockThatAReportCites() {
     var simulation = Clusters.startCluster(1, 4, BankSet.EMPTY);
-    simulation.getGovernor().submitChange(0, List.of());
+    simulation.getGovernanceDriver().submitChange(0, List.of());
     simulation.runUntil(() -> simulation.getStatus(0).isStale(), 5_000);
     simulation.getHost(0).getDisk().corruptBlock(simulation.getStatus(0).committedTip());
 

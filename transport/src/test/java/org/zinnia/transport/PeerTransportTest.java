@@ -39,8 +39,9 @@ import org.zinnia.transport.api.Lane;
 /** Transports on real loopback sockets. UDP needs Linux. */
 @EnabledOnOs(OS.LINUX)
 class PeerTransportTest {
-  private final List<TestBank> banks = Stream.generate(TestBank::generate).limit(3).toList();
-  private final Genesis genesis = TestBank.createGenesis("test", banks);
+  private final List<TestIdentity> banks =
+      Stream.generate(TestIdentity::generate).limit(3).toList();
+  private final Genesis genesis = TestIdentity.createGenesis("test", banks);
   private final List<TestEndpoint> endpoints = new ArrayList<>();
 
   @AfterEach
@@ -208,9 +209,10 @@ class PeerTransportTest {
   /** The observer is behind the seat's address translation, and listens on the same port number. */
   @Test
   void keepsTheUdpPathOfASeatWhoseAddressAnObserverShares() throws IOException {
-    var keys = TestBank.generate();
+    var keys = TestIdentity.generate();
     String address = banks.get(1).peerAddress().replace("127.0.0.1", "127.0.0.2");
-    var standby = new TestBank(keys.adminKey(), keys.replicaKey(), keys.transportKey(), address);
+    var standby =
+        new TestIdentity(keys.adminKey(), keys.replicaKey(), keys.transportKey(), address);
     var observer =
         startEndpoint(
             genesis, standby, banks.get(1).signObserver(standby, genesis.computeChainId()), 0);
@@ -325,27 +327,27 @@ class PeerTransportTest {
   void refusesAnUnauthorizedPeer(String defect) throws IOException {
     var member = startMember(0, 0);
     boolean isOtherChain = defect.equals("other chain");
-    var stranger = isOtherChain ? banks.get(1) : TestBank.generate();
+    var nonMember = isOtherChain ? banks.get(1) : TestIdentity.generate();
     Digest chainId = genesis.computeChainId();
     var statement =
         switch (defect) {
-          case "foreign admin key" -> stranger.signObserver(stranger, chainId);
+          case "foreign admin key" -> nonMember.signObserver(nonMember, chainId);
           case "forged signature" ->
               MemberDocument.sign(
-                  banks.get(1).signObserver(stranger, chainId).member(),
+                  banks.get(1).signObserver(nonMember, chainId).member(),
                   chainId,
-                  stranger.adminKey());
+                  nonMember.adminKey());
           case "statement of another key" ->
-              banks.get(1).signObserver(TestBank.generate(), chainId);
-          case "statement for a genesis ceremony" -> banks.get(1).signObserver(stranger, null);
-          case "statement for a rehearsal" -> banks.get(1).signObserver(stranger, Digest.ZERO);
+              banks.get(1).signObserver(TestIdentity.generate(), chainId);
+          case "statement for a genesis ceremony" -> banks.get(1).signObserver(nonMember, null);
+          case "statement for a rehearsal" -> banks.get(1).signObserver(nonMember, Digest.ZERO);
           default -> null;
         };
 
     var endpoint =
         startEndpoint(
-            isOtherChain ? TestBank.createGenesis("other", banks) : genesis,
-            stranger,
+            isOtherChain ? TestIdentity.createGenesis("other", banks) : genesis,
+            nonMember,
             statement,
             0);
     waitUntil(
@@ -362,13 +364,14 @@ class PeerTransportTest {
   }
 
   private TestEndpoint startObserver(int bank) throws IOException {
-    var observer = TestBank.generate();
+    var observer = TestIdentity.generate();
     return startEndpoint(
         genesis, observer, banks.get(bank).signObserver(observer, genesis.computeChainId()), 0);
   }
 
   private TestEndpoint startEndpoint(
-      Genesis chain, TestBank bank, MemberDocument statement, int workerCount) throws IOException {
+      Genesis chain, TestIdentity bank, MemberDocument statement, int workerCount)
+      throws IOException {
     endpoints.add(new TestEndpoint(chain, bank, statement, workerCount));
     return endpoints.getLast();
   }

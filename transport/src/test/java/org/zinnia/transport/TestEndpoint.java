@@ -64,7 +64,7 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
   private final EventLoopGroup coreGroup = NettyTransport.createEventLoops("test-core", 1);
   private final EventLoopGroup ioGroup;
 
-  TestEndpoint(Genesis genesis, TestBank bank, MemberDocument statement, int workerCount)
+  TestEndpoint(Genesis genesis, TestIdentity bank, MemberDocument statement, int workerCount)
       throws IOException {
     key = bank.transportKey().getPublicKey();
     ioGroup =

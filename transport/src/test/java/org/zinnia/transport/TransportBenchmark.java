@@ -22,10 +22,10 @@ final class TransportBenchmark {
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     boolean isBulk = arguments[0].equals("bulk");
-    var banks = Stream.generate(TestBank::generate).limit(isBulk ? 2 : 12).toList();
-    var genesis = TestBank.createGenesis("benchmark", banks);
+    var banks = Stream.generate(TestIdentity::generate).limit(isBulk ? 2 : 12).toList();
+    var genesis = TestIdentity.createGenesis("benchmark", banks);
     List<TestEndpoint> endpoints = new ArrayList<>();
-    for (TestBank bank : banks) {
+    for (TestIdentity bank : banks) {
       endpoints.add(new TestEndpoint(genesis, bank, null, 0));
     }
     TestEndpoint.waitUntil(

@@ -62,13 +62,13 @@ final class MemberReadyCommand extends BaseCommand {
     MemberDocument statement = Documents.read(memberFile, MemberDocument.class);
     try (ClientRuntime runtime = genesis.connectRuntime()) {
       statement.verifyBank(runtime.getHistory());
-      SeatSurvey survey = new SeatSurvey(runtime);
-      int epoch = survey.getEpoch();
+      SeatStatuses statuses = new SeatStatuses(runtime);
+      int epoch = statuses.getEpoch();
       waitUntilCaughtUp(
           new Target(
               epoch,
               runtime.getHistory().getStartHeader(epoch).height(),
-              survey.getCheckpointHeight()));
+              statuses.getCheckpointHeight()));
       byte[] request =
           Documents.formatJson(RecordMapper.toJson(new ReadinessRoute.Request(statement, isFresh)))
               .getBytes(StandardCharsets.UTF_8);

@@ -103,10 +103,10 @@ final class ProposalSubmitCommand extends BaseCommand {
 
   private String submitChange(ClientRuntime runtime, CommitteeChange change)
       throws InterruptedException {
-    SeatSurvey survey = new SeatSurvey(runtime);
-    if (survey.getEpoch() == change.epoch()) {
+    SeatStatuses statuses = new SeatStatuses(runtime);
+    if (statuses.getEpoch() == change.epoch()) {
       // Writes have stopped already if the epoch is frozen, so the change cannot make that worse.
-      checkObstacle(survey.findObstacle(change), survey.isFrozen());
+      checkPrecondition(statuses.findUnmetPrecondition(change), statuses.isFrozen());
       sendDocument(runtime, change.epoch(), client -> client.submitCommitteeChange(change));
     }
     CommitteeChange decided = waitForRecord(runtime, change.epoch()).decision().change();
@@ -121,9 +121,9 @@ final class ProposalSubmitCommand extends BaseCommand {
   }
 
   private String submitWaiver(ClientRuntime runtime, Waiver waiver) throws InterruptedException {
-    SeatSurvey survey = new SeatSurvey(runtime);
-    if (survey.getEpoch() == waiver.epoch()) {
-      checkObstacle(survey.findObstacle(waiver), false);
+    SeatStatuses statuses = new SeatStatuses(runtime);
+    if (statuses.getEpoch() == waiver.epoch()) {
+      checkPrecondition(statuses.findUnmetPrecondition(waiver), false);
       sendDocument(runtime, waiver.epoch(), client -> client.submitWaiver(waiver));
     }
     waitForRecord(runtime, waiver.epoch());
@@ -143,13 +143,14 @@ final class ProposalSubmitCommand extends BaseCommand {
         .submitApprovals(proposal, signatures);
   }
 
-  private void checkObstacle(@Nullable String obstacle, boolean isHarmless) {
-    if (obstacle != null && !isForced && !isHarmless) {
+  private void checkPrecondition(@Nullable String unmetPrecondition, boolean isHarmless) {
+    if (unmetPrecondition != null && !isForced && !isHarmless) {
       throw new CommandException(
-          ExitCodes.UNAVAILABLE, "nothing was sent: " + obstacle + " (--force sends it anyway)");
+          ExitCodes.UNAVAILABLE,
+          "nothing was sent: " + unmetPrecondition + " (--force sends it anyway)");
     }
-    if (obstacle != null) {
-      printProgress("Warning: " + obstacle + ".");
+    if (unmetPrecondition != null) {
+      printProgress("Warning: " + unmetPrecondition + ".");
     }
   }
 

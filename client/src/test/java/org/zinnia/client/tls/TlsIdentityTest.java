@@ -50,7 +50,7 @@ class TlsIdentityTest {
   @Test
   void rejectsASignatureCopiedFromAnotherCertificate() throws Exception {
     Signature copied = serverKey.sign(new byte[] {1});
-    SigningKey impostor =
+    SigningKey foreignKey =
         new SigningKey() {
           @Override
           public PublicKey getPublicKey() {
@@ -64,7 +64,7 @@ class TlsIdentityTest {
         };
     var certificate =
         IdentityCertificates.createCertificate(
-            KeyPairGenerator.getInstance("EC").generateKeyPair(), impostor, new byte[0]);
+            KeyPairGenerator.getInstance("EC").generateKeyPair(), foreignKey, new byte[0]);
 
     assertThatThrownBy(() -> IdentityCertificates.verifyCertificate(certificate))
         .hasMessageContaining("did not sign");

@@ -63,7 +63,7 @@ public final class BatchSelector {
         && weight + BatchWeight.of(next.batch) <= BatchWeight.BLOCK_LIMIT) {
       OriginQueue queue = pool.getQueue(next);
       // Other origins may have used up the allowance since this batch became a candidate.
-      if (!next.isDue() && !selection.allowance.hasRoom(next)) {
+      if (!next.isDue() && !selection.allowance.hasCapacity(next)) {
         queue.finishTag = 0;
         continue;
       }
@@ -88,7 +88,7 @@ public final class BatchSelector {
         new PriorityQueue<>(
             Comparator.<PooledBatch>comparingLong(pooled -> pool.getQueue(pooled).finishTag)
                 .thenComparingLong(pooled -> pooled.sequence));
-    final UndueAllowance allowance = new UndueAllowance(context, pool);
+    final NotDueBatchQuota allowance = new NotDueBatchQuota(context, pool);
     private final Map<Integer, Integer> unpreparedWeights = new HashMap<>();
     private final long height;
     private final boolean knowsAncestors;
@@ -111,7 +111,7 @@ public final class BatchSelector {
           OriginOrder.findNextBatch(
               pool,
               queue,
-              undue -> isTrusted && allowance.hasRoom(undue),
+              notDue -> isTrusted && allowance.hasCapacity(notDue),
               nowMillis - timeouts.unitMillis());
       if (next == null
           || unpreparedWeights.getOrDefault(queue.origin, 0) >= BatchWeight.ORIGIN_SHARE

@@ -121,10 +121,10 @@ public final class HolderFetcher<K> {
         && !item.equals(items.firstEntry().getValue())) {
       item.lastRequestMillis = nowMillis;
     } else {
-      BankSet unasked = holders.subtract(item.askedSeats);
+      BankSet unrequestedSeats = holders.subtract(item.askedSeats);
       for (Peer holder :
           nearestPeers.stream()
-              .filter(peer -> unasked.contains(peer.getBank()))
+              .filter(peer -> unrequestedSeats.contains(peer.getBank()))
               .limit(HOLDERS_PER_STEP)
               .toList()) {
         item.askedSeats = item.askedSeats.add(holder.getBank());

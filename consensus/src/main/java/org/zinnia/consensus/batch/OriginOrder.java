@@ -18,11 +18,11 @@ final class OriginOrder {
   /**
    * Returns the batch of {@code queue} that a leader takes next, or null.
    *
-   * @param acceptsUndue whether the leader may take a batch that is not due
+   * @param acceptsNotDue whether the leader may take a batch that is not due
    * @param staleMillis a batch that was known before this time waits for no predecessor
    */
   static @Nullable PooledBatch findNextBatch(
-      BatchPool pool, OriginQueue queue, Predicate<PooledBatch> acceptsUndue, long staleMillis) {
+      BatchPool pool, OriginQueue queue, Predicate<PooledBatch> acceptsNotDue, long staleMillis) {
     PooledBatch current = queue.findNextBatch();
     if (current == null) {
       return null;
@@ -45,6 +45,6 @@ final class OriginOrder {
       }
       current = predecessor;
     }
-    return current.isDue() || acceptsUndue.test(current) ? current : null;
+    return current.isDue() || acceptsNotDue.test(current) ? current : null;
   }
 }

@@ -25,8 +25,8 @@ final class OriginQueue {
   /** Until then, a leader takes only due batches. */
   private long dueOnlyEndMillis = Long.MIN_VALUE;
 
-  private final Set<PooledBatch> orderedUndue = new HashSet<>();
-  private int orderedUndueWeight;
+  private final Set<PooledBatch> orderedNotDue = new HashSet<>();
+  private int orderedNotDueWeight;
 
   private final NavigableSet<PooledBatch> unordered = new TreeSet<>(BY_ARRIVAL);
   private final NavigableSet<PooledBatch> unorderedDue = new TreeSet<>(BY_ARRIVAL);
@@ -47,8 +47,8 @@ final class OriginQueue {
     if (pooled.isOwed()) {
       owed.add(pooled);
     }
-    if (pooled.isOrdered && !pooled.isDue() && orderedUndue.add(pooled)) {
-      orderedUndueWeight += BatchWeight.of(pooled.batch);
+    if (pooled.isOrdered && !pooled.isDue() && orderedNotDue.add(pooled)) {
+      orderedNotDueWeight += BatchWeight.of(pooled.batch);
     }
     // Few replicas may hold a relayed batch, and its origin cannot be penalized for that.
     if (!pooled.isOrdered && (pooled.isFromOrigin || pooled.isDue())) {
@@ -60,16 +60,16 @@ final class OriginQueue {
   }
 
   void removeBatch(PooledBatch pooled) {
-    if (orderedUndue.remove(pooled)) {
-      orderedUndueWeight -= BatchWeight.of(pooled.batch);
+    if (orderedNotDue.remove(pooled)) {
+      orderedNotDueWeight -= BatchWeight.of(pooled.batch);
     }
     owed.remove(pooled);
     unordered.remove(pooled);
     unorderedDue.remove(pooled);
   }
 
-  int getOrderedUndueWeight() {
-    return orderedUndueWeight;
+  int getOrderedNotDueWeight() {
+    return orderedNotDueWeight;
   }
 
   /** Until {@code endMillis}, the leader takes this origin's batches only when they are due. */

@@ -230,7 +230,7 @@ public final class Committer {
   public boolean runTasks(boolean isFrozen) {
     remainingWork = STEP_ENTRY_COUNT;
     if (!isReconciled()) {
-      reconcile();
+      reconcileChain();
     }
     if (executor.prepareReplay(STEP_ENTRY_COUNT)) {
       remainingWork = 0;
@@ -343,7 +343,7 @@ public final class Committer {
     }
   }
 
-  private void reconcile() {
+  private void reconcileChain() {
     if (winnerDownload == null) {
       Decision decision = context.getHistory().getRecords().getLast().decision();
       BlockId winnerId = decision.winner().computeId();

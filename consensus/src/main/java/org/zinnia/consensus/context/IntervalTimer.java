@@ -19,7 +19,7 @@ public final class IntervalTimer {
   }
 
   /** Makes the next {@link #tryRestart} succeed. */
-  public void expire() {
+  public void expireInterval() {
     nextMillis = Long.MIN_VALUE;
   }
 }

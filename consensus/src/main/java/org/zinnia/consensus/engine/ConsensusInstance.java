@@ -40,7 +40,7 @@ public final class ConsensusInstance {
   private final Consumer<Certificate> onForeignCertificate;
   private final VotePool votes;
   private final Pacemaker pacemaker;
-  private final OwnTime ownTime;
+  private final LocalDelay localDelay;
   private final Voter voter;
   private final Map<Statement, VerifiedCertificate> certificates =
       new BoundedMap<>(CERTIFICATE_CACHE_SIZE);
@@ -67,17 +67,17 @@ public final class ConsensusInstance {
     this.onForeignCertificate = onForeignCertificate;
     epoch = context.getEpoch();
     votes = new VotePool(context.getVerifier());
-    ownTime = new OwnTime(context, signer);
+    localDelay = new LocalDelay(context, signer);
     pacemaker =
         new Pacemaker(
-            context, chain, rules, new Candidacy(context, instance, chain, signer), ownTime);
+            context, chain, rules, new Candidacy(context, instance, chain, signer), localDelay);
     voter =
         new Voter(
             context,
             chain,
             signer,
             pacemaker,
-            ownTime,
+            localDelay,
             votes,
             vote -> publishVote(vote, new OrderingMessage.VoteMessage(vote)));
     proposer = new Proposer(context, chain, pacemaker);
@@ -347,7 +347,7 @@ public final class ConsensusInstance {
     if (block == null) {
       return false;
     }
-    ownTime.recordExecution(block, startMillis);
+    localDelay.recordExecution(block, startMillis);
     if (signer
         .signPrepare(
             block.header(),

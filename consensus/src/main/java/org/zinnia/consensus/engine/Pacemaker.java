@@ -23,7 +23,7 @@ final class Pacemaker {
   private final ReplicaContext context;
   private final InstanceChain chain;
   private final Candidacy candidacy;
-  private final OwnTime ownTime;
+  private final LocalDelay localDelay;
   private final LeaderSchedule schedule;
   private final Backoff backoff;
   private InstanceRules rules;
@@ -60,12 +60,12 @@ final class Pacemaker {
       InstanceChain chain,
       InstanceRules rules,
       Candidacy candidacy,
-      OwnTime ownTime) {
+      LocalDelay localDelay) {
     this.context = context;
     this.chain = chain;
     this.rules = rules;
     this.candidacy = candidacy;
-    this.ownTime = ownTime;
+    this.localDelay = localDelay;
     schedule =
         new LeaderSchedule(
             context.getHistory().getChainId(),
@@ -286,7 +286,7 @@ final class Pacemaker {
     // Those blocks may end the wait. More than f correct replicas hold them, and are not behind.
     return !chain.isBehindCommit()
         && waitMillis > timeouts.getDeadlineMillis(0)
-        && waitMillis > timeouts.getDeadlineMillis(ownTime.computeMillis(startMillis));
+        && waitMillis > timeouts.getDeadlineMillis(localDelay.computeMillis(startMillis));
   }
 
   private boolean hasLeaderDeclined() {

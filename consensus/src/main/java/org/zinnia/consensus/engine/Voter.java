@@ -31,7 +31,7 @@ final class Voter {
   private final InstanceChain chain;
   private final Signer signer;
   private final Pacemaker pacemaker;
-  private final OwnTime ownTime;
+  private final LocalDelay localDelay;
   private final ProposalFetcher fetcher;
   private final Consumer<Vote> publishVote;
   private final ProposalQueue proposals = new ProposalQueue();
@@ -49,10 +49,10 @@ final class Voter {
       InstanceChain chain,
       Signer signer,
       Pacemaker pacemaker,
-      OwnTime ownTime,
+      LocalDelay localDelay,
       VotePool votes,
       Consumer<Vote> publishVote) {
-    this.ownTime = ownTime;
+    this.localDelay = localDelay;
     fetcher = new ProposalFetcher(context, votes, this::isMissing);
     this.context = context;
     this.chain = chain;
@@ -69,7 +69,7 @@ final class Voter {
   void addLeaderProposal(BlockId id, Block block, Peer leader) {
     BlockHeader header = block.header();
     CommitteeClock clock = context.getClock();
-    if (isTimeJudged(header) && clock.isBehind(header.timestampMillis())) {
+    if (isTimeChecked(header) && clock.isBehind(header.timestampMillis())) {
       if (header.view() == pacemaker.getView()) {
         pacemaker.recordBlockTime(true);
       }
@@ -162,7 +162,7 @@ final class Voter {
       return false;
     }
     if (validity == InstanceChain.Validity.VALID) {
-      ownTime.recordExecution(block, startMillis);
+      localDelay.recordExecution(block, startMillis);
       // No descendant can be earlier, so only a valid block ends a lag.
       if (header.view() == pacemaker.getView()
           && !context.getClock().isBehind(header.timestampMillis())) {
@@ -180,7 +180,7 @@ final class Voter {
 
   /** A block may keep its parent's time, however far ahead that is, because time cannot fall. */
   private boolean isPremature(BlockHeader header) {
-    if (!isTimeJudged(header) || !context.getClock().isAhead(header.timestampMillis())) {
+    if (!isTimeChecked(header) || !context.getClock().isAhead(header.timestampMillis())) {
       return false;
     }
     BlockHeader parent = context.getStore().getHeader(header.getParentId());
@@ -189,7 +189,7 @@ final class Voter {
   }
 
   /** An epoch change must end although more clocks than the fault bound lie. It dates no entry. */
-  private static boolean isTimeJudged(BlockHeader header) {
+  private static boolean isTimeChecked(BlockHeader header) {
     return header.instance() == Instance.MAIN;
   }
 

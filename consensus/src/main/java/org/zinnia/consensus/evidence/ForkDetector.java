@@ -22,16 +22,16 @@ import org.zinnia.protocol.evidence.Offense;
 
 /** Compares certificates that are not known to be on the committed chain with that chain. */
 public final class ForkDetector {
-  private static final int OPEN_CASE_COUNT = 128;
-  private static final int CLOSED_CASE_COUNT = 8_192;
+  private static final int PENDING_CHECK_COUNT = 128;
+  private static final int COMPLETED_CHECK_COUNT = 8_192;
 
   /**
-   * A case whose blocks nobody serves is dropped after this many progress timeouts; gossip can
+   * A check whose blocks nobody serves is dropped after this many progress timeouts; gossip can
    * reopen it.
    */
-  private static final int CASE_TIMEOUT_COUNT = 15;
+  private static final int CHECK_TIMEOUT_COUNT = 15;
 
-  private record Case(Certificate certificate, long deadlineMillis) {}
+  private record PendingCheck(Certificate certificate, long deadlineMillis) {}
 
   private final ReplicaContext context;
   private final Committer committer;
@@ -39,12 +39,12 @@ public final class ForkDetector {
   private final ProofPool proofs;
   private final ProofExtractor extractor;
   private final Consumer<Certificate> onConflictingCommit;
-  private final Map<Statement, Case> openCases = new BoundedMap<>(OPEN_CASE_COUNT);
+  private final Map<Statement, PendingCheck> pendingChecks = new BoundedMap<>(PENDING_CHECK_COUNT);
 
   /** Closed epochs' keys can sign any number of certificates, so those evict only each other. */
-  private final Map<Statement, Case> lateCases = new BoundedMap<>(OPEN_CASE_COUNT);
+  private final Map<Statement, PendingCheck> lateChecks = new BoundedMap<>(PENDING_CHECK_COUNT);
 
-  private final Set<Statement> closedCases = BoundedMap.createSet(CLOSED_CASE_COUNT);
+  private final Set<Statement> completedChecks = BoundedMap.createSet(COMPLETED_CHECK_COUNT);
   private int rotation;
 
   /**
@@ -71,19 +71,19 @@ public final class ForkDetector {
    */
   public boolean isKnown(Certificate certificate) {
     return Branch.isCommitted(fetcher, certificate.getBlockId())
-        || openCases.containsKey(certificate.statement())
-        || lateCases.containsKey(certificate.statement())
-        || closedCases.contains(certificate.statement());
+        || pendingChecks.containsKey(certificate.statement())
+        || lateChecks.containsKey(certificate.statement())
+        || completedChecks.contains(certificate.statement());
   }
 
   /** Takes a verified main-chain PREPARE or COMMIT certificate of any known epoch. */
   public void examineCertificate(Certificate certificate) {
     if (!isKnown(certificate)) {
       long deadlineMillis =
-          context.getTimeMillis() + CASE_TIMEOUT_COUNT * context.getTimeouts().getRequestMillis();
-      (certificate.statement().epoch() < context.getEpoch() ? lateCases : openCases)
-          .put(certificate.statement(), new Case(certificate, deadlineMillis));
-      advanceCase(certificate);
+          context.getTimeMillis() + CHECK_TIMEOUT_COUNT * context.getTimeouts().getRequestMillis();
+      (certificate.statement().epoch() < context.getEpoch() ? lateChecks : pendingChecks)
+          .put(certificate.statement(), new PendingCheck(certificate, deadlineMillis));
+      advanceCheck(certificate);
     }
   }
 
@@ -98,20 +98,20 @@ public final class ForkDetector {
 
   /** Call this periodically. */
   public void runTimers() {
-    for (Map<Statement, Case> cases : List.of(openCases, lateCases)) {
-      cases.values().removeIf(open -> open.deadlineMillis < context.getTimeMillis());
-      List.copyOf(cases.values()).forEach(open -> advanceCase(open.certificate));
+    for (Map<Statement, PendingCheck> checks : List.of(pendingChecks, lateChecks)) {
+      checks.values().removeIf(open -> open.deadlineMillis < context.getTimeMillis());
+      List.copyOf(checks.values()).forEach(open -> advanceCheck(open.certificate));
     }
   }
 
-  private void advanceCase(Certificate certificate) {
+  private void advanceCheck(Certificate certificate) {
     if (!committer.isReconciled()) {
       return;
     }
     if (compareWithChain(certificate)) {
-      openCases.remove(certificate.statement());
-      lateCases.remove(certificate.statement());
-      closedCases.add(certificate.statement());
+      pendingChecks.remove(certificate.statement());
+      lateChecks.remove(certificate.statement());
+      completedChecks.add(certificate.statement());
     } else if (certificate.statement().epoch() == context.getEpoch()) {
       compareWithOpenCommits(certificate);
     }
@@ -135,8 +135,8 @@ public final class ForkDetector {
   }
 
   private List<Certificate> listOpenCommits() {
-    return openCases.values().stream()
-        .map(Case::certificate)
+    return pendingChecks.values().stream()
+        .map(PendingCheck::certificate)
         .filter(this::isCurrentCommit)
         .toList();
   }

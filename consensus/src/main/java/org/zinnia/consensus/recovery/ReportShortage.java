@@ -36,7 +36,7 @@ public record ReportShortage(
           "Recovery is automatic once %d seats have reported or are proven. Still awaited: banks %s. Call them."
               .formatted(rule.committee().getSupermajority(), awaited));
     }
-    sentences.add(describeRemedy(awaited));
+    sentences.add(describeNextAction(awaited));
     return String.join(" ", sentences);
   }
 
@@ -44,13 +44,13 @@ public record ReportShortage(
    * Names the fewest banks that need fresh seats, and a waiver if the limit on fresh seats requires
    * one.
    */
-  private String describeRemedy(BankSet awaited) {
+  private String describeNextAction(BankSet awaited) {
     Committee committee = rule.committee();
     BankSet counted = getCountedSeats();
     BankSet signedSeats =
         BankSet.of(rule.rekeyedSeats().stream().mapToInt(SeatChange::bank).toArray())
             .intersect(committee.getBanks());
-    int spareCount =
+    int surplusCount =
         Math.max(0, Thresholds.getMaximumFreshSeats(committee.getSize()) - signedSeats.size());
     // A seat that a change already makes fresh can get another machine within the limit.
     int[] candidates =
@@ -61,7 +61,7 @@ public record ReportShortage(
                         awaited.intersect(unreachableSeats),
                         awaited.subtract(unreachableSeats))
                     .flatMapToInt(seats -> Arrays.stream(seats.subtract(signedSeats).toArray()))
-                    .limit(spareCount))
+                    .limit(surplusCount))
             .toArray();
     boolean needsWaiver = counted.size() + candidates.length < committee.getSupermajority();
     int freshCount =

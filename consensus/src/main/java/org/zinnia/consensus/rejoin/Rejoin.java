@@ -79,7 +79,7 @@ public final class Rejoin {
       nonce = createNonce();
       answeredSeats = BankSet.EMPTY;
       provenView = -1;
-      helloTimer.expire();
+      helloTimer.expireInterval();
     }
   }
 

@@ -54,7 +54,8 @@ final class AncestorFetcher {
 
   /** A peer that is backfilling itself can send a wrong root, so that is not a rejection. */
   void onResponse(Peer peer, SyncMessage.AncestorResponse response) {
-    SyncMessage.AncestorRequest request = requests.complete(response.request().height(), peer);
+    SyncMessage.AncestorRequest request =
+        requests.completeRequest(response.request().height(), peer);
     if (request == null) {
       return;
     }

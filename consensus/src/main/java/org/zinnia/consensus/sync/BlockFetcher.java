@@ -214,7 +214,7 @@ public final class BlockFetcher implements BlockSource {
   }
 
   public void onHeaderResponse(Peer peer, SyncMessage.HeaderResponse response) {
-    boolean wasRequested = headerRequests.complete(response.tip(), peer) != null;
+    boolean wasRequested = headerRequests.completeRequest(response.tip(), peer) != null;
     changeCount++;
     if (wasRequested && response.headers().isEmpty()) {
       selector.recordMiss(peer);

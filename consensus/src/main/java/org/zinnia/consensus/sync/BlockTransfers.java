@@ -186,7 +186,7 @@ final class BlockTransfers {
   /** An answer after the timeout is still used: on a slow link every answer may be late. */
   private void onDeliveries(Peer peer, BlockId firstId, List<Delivery> deliveries) {
     List<BlockId> askedIds =
-        Objects.requireNonNullElse(requests.complete(firstId, peer), List.of());
+        Objects.requireNonNullElse(requests.completeRequest(firstId, peer), List.of());
     Map<BlockId, Delivery> accepted = new LinkedHashMap<>();
 
     int entryCount = 0;

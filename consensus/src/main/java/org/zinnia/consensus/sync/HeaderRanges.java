@@ -70,7 +70,7 @@ final class HeaderRanges {
 
   /** Returns the authenticated id of the first header, or null if the response has no use. */
   @Nullable BlockId verifyResponse(Peer peer, RangeResponse response) {
-    RangeRequest request = requests.complete(response.height(), peer);
+    RangeRequest request = requests.completeRequest(response.height(), peer);
     BlockHeader tipHeader = response.tip();
     if (request == null) {
       return null;

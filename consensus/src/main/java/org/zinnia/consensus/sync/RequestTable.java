@@ -232,7 +232,7 @@ final class RequestTable<K, V> {
   }
 
   /** Removes the request for {@code key} if it went to {@code peer}, and returns its value. */
-  @Nullable V complete(K key, Peer peer) {
+  @Nullable V completeRequest(K key, Peer peer) {
     Map<K, Request<V>> table = peer.equals(findPeer(key)) ? requests : repeats;
     Request<V> request = table.get(key);
     if (request == null || !request.peer.equals(peer)) {

@@ -106,7 +106,7 @@ final class SnapshotDownload {
       return 0;
     }
     boolean wasRequested =
-        requests.complete(response.firstIndex() / CHUNKS_PER_REQUEST, peer) != null;
+        requests.completeRequest(response.firstIndex() / CHUNKS_PER_REQUEST, peer) != null;
     int previousCount = chunks.size();
     long byteCount = 0;
     int index = response.firstIndex();

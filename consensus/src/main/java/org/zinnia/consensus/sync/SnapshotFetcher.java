@@ -109,7 +109,7 @@ public final class SnapshotFetcher {
 
   public void onManifestResponse(Peer peer, SyncMessage.ManifestResponse response) {
     followEpoch();
-    manifestRequests.complete(true, peer);
+    manifestRequests.completeRequest(true, peer);
     Statement statement = response.checkpoint().statement();
     // Otherwise one peer could answer first at every restart, with a state that no other peer
     // holds.

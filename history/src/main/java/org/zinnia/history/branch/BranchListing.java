@@ -10,13 +10,13 @@ import org.zinnia.protocol.chain.BlockId;
  * @param missingTips the tips of the saved branches that exist but are not readable here, and so
  *     are not among {@code views}
  */
-public record BranchListing(List<BranchView> views, List<BlockId> missingTips) {
+public record BranchListing(List<BranchReader> views, List<BlockId> missingTips) {
   static final BranchListing EMPTY = new BranchListing(List.of(), List.of());
 
   /** Returns a branch whose certificate commits {@code id}, or null. */
   public @Nullable DisplacedBranch findBranch(BlockId id) {
     return views.stream()
-        .map(BranchView::getBranch)
+        .map(BranchReader::getBranch)
         .filter(branch -> branch.containsBlock(id))
         .findFirst()
         .orElse(null);

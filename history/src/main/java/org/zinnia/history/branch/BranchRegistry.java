@@ -143,12 +143,12 @@ public final class BranchRegistry {
       }
     }
     current.lateCertificates.forEach(late -> collectGap(late.getBlockId(), store, foundGaps));
-    Map<DisplacedBranch, BranchView> known = new HashMap<>();
+    Map<DisplacedBranch, BranchReader> known = new HashMap<>();
     listing.views().forEach(view -> known.put(view.getBranch(), view));
     listing =
         new BranchListing(
             DisplacedBranch.listBranches(history, current.lateCertificates, store).stream()
-                .map(branch -> known.getOrDefault(branch, new BranchView(branch, chain)))
+                .map(branch -> known.getOrDefault(branch, new BranchReader(branch, chain)))
                 .toList(),
             missingTips);
     gaps = foundGaps;
@@ -175,7 +175,7 @@ public final class BranchRegistry {
       return List.of();
     }
     List<DisplacedBranch> branches =
-        listBranches(head).views().stream().map(BranchView::getBranch).toList();
+        listBranches(head).views().stream().map(BranchReader::getBranch).toList();
     List<Certificate> stored = loadLateCertificates(store);
     boolean isFull = stored.size() >= SHARED_COUNT;
     List<Certificate> obsolete = new ArrayList<>();

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.branch.BranchListing;
-import org.zinnia.history.branch.BranchView;
+import org.zinnia.history.branch.BranchReader;
 import org.zinnia.history.branch.ChainSource;
 import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.history.branch.DisplacedEntry;
@@ -76,7 +76,7 @@ final class ReversalReader {
       }
     }
     FeedBatch.State state = FeedBatch.State.CURRENT;
-    for (BranchView view : listing.views()) {
+    for (BranchReader view : listing.views()) {
       DisplacedBranch branch = view.getBranch();
       BlockId id = findNextBlock(branch, listing);
       if (id == null) {
@@ -104,7 +104,7 @@ final class ReversalReader {
       return null;
     }
     // A replica that learned the certificates in another order divides the blocks differently.
-    for (BranchView other : listing.views()) {
+    for (BranchReader other : listing.views()) {
       if (other.getBranch().containsBlock(tip)) {
         height = Math.max(height, getPosition(other.getBranch().getTip()).height());
       }
@@ -115,7 +115,7 @@ final class ReversalReader {
   }
 
   private FeedBatch readBlock(
-      ChainHead head, BranchView view, BlockId id, List<Proof> causes, boolean wasDelivered) {
+      ChainHead head, BranchReader view, BlockId id, List<Proof> causes, boolean wasDelivered) {
     DisplacedBranch branch = view.getBranch();
     FeedCursor.BranchPosition position = getPosition(branch.getTip());
     List<DisplacedEntry> entries = new ArrayList<>();
@@ -143,7 +143,7 @@ final class ReversalReader {
   }
 
   private List<ReversalProof> createProofs(
-      ChainHead head, BranchView view, List<DisplacedEntry> entries, List<Proof> causes) {
+      ChainHead head, BranchReader view, List<DisplacedEntry> entries, List<Proof> causes) {
     ChainReader reader = chain.createReader(head);
     BlockHeader header = entries.getFirst().previous().getHeader();
     BlockProof blockProof = view.createBlockProof(header);

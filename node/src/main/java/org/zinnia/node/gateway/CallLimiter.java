@@ -8,7 +8,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
-import org.zinnia.node.gateway.common.Caller;
+import org.zinnia.node.gateway.common.CallerIdentity;
 
 /**
  * Limits the open calls of each party. A call counts from its headers until its response is
@@ -37,7 +37,7 @@ final class CallLimiter implements ServerInterceptor {
     if (!call.getMethodDescriptor().getType().clientSendsOneMessage()) {
       return next.startCall(call, headers);
     }
-    Caller caller = Caller.getCurrent();
+    CallerIdentity caller = CallerIdentity.getCurrent();
     Key key =
         new Key(
             caller.getParty(),

@@ -11,7 +11,7 @@ import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.branch.LateCertificateRecorder;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.CallFailures;
-import org.zinnia.node.gateway.common.Caller;
+import org.zinnia.node.gateway.common.CallerIdentity;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.FairQueue;
 import org.zinnia.node.gateway.common.GatewayThreads;
@@ -68,7 +68,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   public StreamObserver<Wire.SubmitRequest> submitTransfers(
       StreamObserver<Wire.SubmitResponse> responses) {
     try {
-      Principal principal = Caller.getCurrent().requirePrincipal();
+      Principal principal = CallerIdentity.getCurrent().requirePrincipal();
       ServerCallStreamObserver<Wire.SubmitResponse> observer =
           (ServerCallStreamObserver<Wire.SubmitResponse>) responses;
       SubmitSession session =
@@ -90,7 +90,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     try {
       events.openStream(
           request,
-          Caller.getCurrent().requirePrincipal(),
+          CallerIdentity.getCurrent().requirePrincipal(),
           (ServerCallStreamObserver<Wire.EventBatch>) responses);
     } catch (RuntimeException exception) {
       responses.onError(CallFailures.convertFailure(exception));
@@ -178,8 +178,8 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     GatewayThreads.stopScheduler(queryThreads);
   }
 
-  private <T> void queueQuery(StreamObserver<T> responses, Function<Caller, T> query) {
-    Caller caller = Caller.getCurrent();
+  private <T> void queueQuery(StreamObserver<T> responses, Function<CallerIdentity, T> query) {
+    CallerIdentity caller = CallerIdentity.getCurrent();
     FairQueue queue = caller.principal() == null ? anonymousQueries : authenticatedQueries;
     Runnable task = () -> answerQuery(responses, () -> query.apply(caller));
     // With a handler, a write to a cancelled call is also dropped instead of throwing.

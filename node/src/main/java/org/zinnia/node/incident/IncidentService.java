@@ -70,9 +70,9 @@ public final class IncidentService implements AutoCloseable {
             && epoch == TimelineRecorder.findRecoveringEpoch(host.getStatus()));
   }
 
-  private IncidentView createView(ChainHead head, int epoch) {
+  private IncidentJson createView(ChainHead head, int epoch) {
     ChainStore store = host.getStore();
-    return new IncidentView(epoch, head, host.getStatus(), store, Timeline.load(store, epoch));
+    return new IncidentJson(epoch, head, host.getStatus(), store, Timeline.load(store, epoch));
   }
 
   /** Tasks that arrive after the shutdown are dropped. */

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.consensus.chain.RecoveryRehearsal;
+import org.zinnia.consensus.chain.RecoveryDryRun;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -21,7 +21,7 @@ public final class RecoveryWarmUp implements Runnable {
   private static final long BUSY_ENTRY_COUNT = 30_000;
 
   /** Enough for the optimizing compiler. */
-  private static final long REHEARSED_ENTRY_COUNT = 300_000;
+  private static final long DRY_RUN_ENTRY_COUNT = 300_000;
 
   /** The JVM discards compiled code that is not used. */
   private static final long REPEAT_MILLIS = Duration.ofHours(1).toMillis();
@@ -31,7 +31,7 @@ public final class RecoveryWarmUp implements Runnable {
   private final ReplicaHost host;
   private final BooleanSupplier hasVectorSupport;
   private long lastEntryCount = Long.MAX_VALUE;
-  private long rehearsedCount;
+  private long dryRunEntryCount;
   private long nextMillis = Long.MIN_VALUE;
   private long populatedHeapBytes;
 
@@ -46,7 +46,7 @@ public final class RecoveryWarmUp implements Runnable {
     boolean isBusy = entryCount - lastEntryCount >= BUSY_ENTRY_COUNT;
     if (isBusy && host.getStatus().isWritable()) {
       if (MonotonicClock.getMillis() >= nextMillis) {
-        rehearseRecovery();
+        runRecoverySteps();
       }
       populateHeap();
     }
@@ -61,21 +61,20 @@ public final class RecoveryWarmUp implements Runnable {
     }
   }
 
-  private void rehearseRecovery() {
+  private void runRecoverySteps() {
     boolean isVectorized = hasVectorSupport.getAsBoolean() && MerkleTree.warmUpVectorKernel();
     try {
-      rehearsedCount +=
-          RecoveryRehearsal.rehearseRecovery(
-              host.getHead(), host.getStore(), host.getGatewayKeys());
+      dryRunEntryCount +=
+          RecoveryDryRun.runRecoverySteps(host.getHead(), host.getStore(), host.getGatewayKeys());
     } catch (RuntimeException exception) {
       LOG.atInfo().addKeyValue("reason", exception).log("recovery warm-up interrupted");
     }
-    if (rehearsedCount >= REHEARSED_ENTRY_COUNT) {
+    if (dryRunEntryCount >= DRY_RUN_ENTRY_COUNT) {
       LOG.atInfo()
-          .addKeyValue("entry_count", rehearsedCount)
+          .addKeyValue("entry_count", dryRunEntryCount)
           .addKeyValue("vectorized", isVectorized)
           .log("recovery warm-up complete");
-      rehearsedCount = 0;
+      dryRunEntryCount = 0;
       nextMillis = MonotonicClock.getMillis() + REPEAT_MILLIS;
     }
   }

@@ -84,11 +84,11 @@ final class EditableBundle {
             .findFirst()
             .orElseThrow()
             .getKey();
-    List<JsonNode> namesakes = manifest.findValues(name);
+    List<JsonNode> sameNameValues = manifest.findValues(name);
     JsonNode replacement =
         switch (random.nextInt(3)) {
           case 0 -> selected.isArray() ? manifest.arrayNode() : manifest.nullNode();
-          case 1 -> namesakes.get(random.nextInt(namesakes.size())).deepCopy();
+          case 1 -> sameNameValues.get(random.nextInt(sameNameValues.size())).deepCopy();
           default -> selected;
         };
     ((ObjectNode) parent).set(name, replacement);

@@ -5,8 +5,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import org.zinnia.protocol.crypto.fixedkey.Batch;
 import org.zinnia.protocol.crypto.fixedkey.Comb;
+import org.zinnia.protocol.crypto.fixedkey.SignatureBatch;
 import org.zinnia.protocol.crypto.fixedkey.TableStore;
 
 /**
@@ -44,11 +44,11 @@ public final class FixedKeyVerifier implements SignatureVerifier {
 
   private final int instanceId = INSTANCE_COUNT.incrementAndGet();
   private final TableStore tables;
-  private final Supplier<Batch> batchSource;
+  private final Supplier<SignatureBatch> batchSource;
   private final ConcurrentMap<PublicKey, Integer> tableAddresses = new ConcurrentHashMap<>();
 
   /** {@code batchSource} must return a batch that no other thread is using. */
-  FixedKeyVerifier(TableSize tableSize, int keyCapacity, Supplier<Batch> batchSource) {
+  FixedKeyVerifier(TableSize tableSize, int keyCapacity, Supplier<SignatureBatch> batchSource) {
     this.tables = new TableStore(tableSize.createComb(), keyCapacity);
     this.batchSource = batchSource;
   }
@@ -128,7 +128,7 @@ public final class FixedKeyVerifier implements SignatureVerifier {
       byte[] signatures,
       boolean[] results) {
     BatchArguments.checkLengths(count, keys, messages, messageLength, signatures, results);
-    Batch batch = batchSource.get();
+    SignatureBatch batch = batchSource.get();
     int slotCount = 0;
     for (int i = 0; i < count; i++) {
       int tableAddress = findTableAddress(keys[i]);
@@ -139,7 +139,7 @@ public final class FixedKeyVerifier implements SignatureVerifier {
       } else {
         batch.setSlot(slotCount++, i, keys[i].bytes, tableAddress);
       }
-      if (slotCount == Batch.CAPACITY || (i == count - 1 && slotCount > 0)) {
+      if (slotCount == SignatureBatch.CAPACITY || (i == count - 1 && slotCount > 0)) {
         batch.verify(tables, slotCount, messages, messageLength, signatures, results);
         slotCount = 0;
       }

@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.zinnia.protocol.crypto.FixedKeyVerifier.TableSize;
-import org.zinnia.protocol.crypto.fixedkey.Batch;
 import org.zinnia.protocol.crypto.fixedkey.ScalarKernel;
+import org.zinnia.protocol.crypto.fixedkey.SignatureBatch;
 import org.zinnia.protocol.crypto.fixedkey.VectorKernel;
 
 /**
@@ -27,10 +27,10 @@ final class KernelSelector {
   private static final Duration ROUND_TIME = Duration.ofMillis(5);
   private static final int REQUIRED_WINNING_ROUNDS = 5;
 
-  private static final ThreadLocal<Batch> SCALAR_BATCH =
-      ThreadLocal.withInitial(() -> new Batch(new ScalarKernel()));
-  private static final ThreadLocal<Batch> VECTOR_BATCH =
-      ThreadLocal.withInitial(() -> new Batch(new VectorKernel()));
+  private static final ThreadLocal<SignatureBatch> SCALAR_BATCH =
+      ThreadLocal.withInitial(() -> new SignatureBatch(new ScalarKernel()));
+  private static final ThreadLocal<SignatureBatch> VECTOR_BATCH =
+      ThreadLocal.withInitial(() -> new SignatureBatch(new VectorKernel()));
   private static final AtomicInteger SCALAR_CALL_COUNT = new AtomicInteger();
   private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
   private static final CountDownLatch FINISHED = new CountDownLatch(1);
@@ -40,7 +40,7 @@ final class KernelSelector {
   private KernelSelector() {}
 
   /** Returns the calling thread's batch for the fastest kernel that is ready. */
-  static Batch selectBatch() {
+  static SignatureBatch selectBatch() {
     if (isVectorKernelActive) {
       return VECTOR_BATCH.get();
     }
@@ -50,7 +50,7 @@ final class KernelSelector {
     return getScalarBatch();
   }
 
-  static Batch getScalarBatch() {
+  static SignatureBatch getScalarBatch() {
     return SCALAR_BATCH.get();
   }
 

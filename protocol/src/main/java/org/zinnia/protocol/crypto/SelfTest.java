@@ -3,7 +3,7 @@ package org.zinnia.protocol.crypto;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.zinnia.protocol.crypto.FixedKeyVerifier.TableSize;
-import org.zinnia.protocol.crypto.fixedkey.Batch;
+import org.zinnia.protocol.crypto.fixedkey.SignatureBatch;
 
 /** Compares one kernel with the library on valid and corrupted signatures. Not thread-safe. */
 final class SelfTest {
@@ -18,7 +18,7 @@ final class SelfTest {
   private final byte[] signatures = new byte[SIGNATURE_COUNT * Signature.LENGTH];
   private final boolean[] expectedResults = new boolean[SIGNATURE_COUNT];
 
-  SelfTest(TableSize tableSize, Supplier<Batch> batchSource) {
+  SelfTest(TableSize tableSize, Supplier<SignatureBatch> batchSource) {
     verifier = new FixedKeyVerifier(tableSize, 1, batchSource);
     SigningKey signingKey = SoftwareSigningKey.fromSeed(new byte[SoftwareSigningKey.SEED_LENGTH]);
     verifier.registerKey(signingKey.getPublicKey());

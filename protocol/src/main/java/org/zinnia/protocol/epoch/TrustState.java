@@ -17,12 +17,13 @@ public final class TrustState implements Encodable {
 
   private final int anchorEpoch;
   private final EpochHistory history;
-  private final @Nullable EpochRecord rivalRecord;
+  private final @Nullable EpochRecord conflictingRecord;
 
-  private TrustState(int anchorEpoch, EpochHistory history, @Nullable EpochRecord rivalRecord) {
+  private TrustState(
+      int anchorEpoch, EpochHistory history, @Nullable EpochRecord conflictingRecord) {
     this.anchorEpoch = anchorEpoch;
     this.history = history;
-    this.rivalRecord = rivalRecord;
+    this.conflictingRecord = conflictingRecord;
   }
 
   public static TrustState of(EpochHistory anchor) {
@@ -45,7 +46,7 @@ public final class TrustState implements Encodable {
         .writeByte(FORMAT_VERSION)
         .write(history.getChainId())
         .writeList(history.getRecords())
-        .writeOptional(rivalRecord);
+        .writeOptional(conflictingRecord);
   }
 
   /**
@@ -55,10 +56,11 @@ public final class TrustState implements Encodable {
   public TrustState acceptRecord(EpochRecord record) {
     int epoch = record.getClosedEpoch();
     if (epoch >= history.getEpoch()) {
-      return new TrustState(anchorEpoch, history.appendRecord(record), rivalRecord);
+      return new TrustState(anchorEpoch, history.appendRecord(record), conflictingRecord);
     }
     // An anchor that closes the latest disputed epoch closes the earlier ones too.
-    if (isInHistory(record) || (rivalRecord != null && epoch <= rivalRecord.getClosedEpoch())) {
+    if (isInHistory(record)
+        || (conflictingRecord != null && epoch <= conflictingRecord.getClosedEpoch())) {
       return this;
     }
     history.getPrefix(epoch).appendRecord(record);
@@ -75,23 +77,23 @@ public final class TrustState implements Encodable {
   }
 
   /** Returns a valid record whose decision differs from that of the history, or null. */
-  public @Nullable EpochRecord getRivalRecord() {
-    return rivalRecord;
+  public @Nullable EpochRecord getConflictingRecord() {
+    return conflictingRecord;
   }
 
   /** Returns why the owner must stop: an epoch that the anchor leaves open has two successors. */
   public @Nullable String findStopReason() {
-    return rivalRecord == null || rivalRecord.getClosedEpoch() < anchorEpoch
+    return conflictingRecord == null || conflictingRecord.getClosedEpoch() < anchorEpoch
         ? null
-        : describeRival(rivalRecord)
+        : describeConflictingRecord(conflictingRecord)
             + " Supply a trust anchor from the consortium that closes this epoch.";
   }
 
   /** Returns an alarm if an epoch that the anchor closes has a second successor. */
   public @Nullable String findAlarm() {
-    return rivalRecord == null || rivalRecord.getClosedEpoch() >= anchorEpoch
+    return conflictingRecord == null || conflictingRecord.getClosedEpoch() >= anchorEpoch
         ? null
-        : describeRival(rivalRecord)
+        : describeConflictingRecord(conflictingRecord)
             + " The trust anchor selects the first. Treat the replica keys of this epoch as stolen.";
   }
 
@@ -104,7 +106,7 @@ public final class TrustState implements Encodable {
         chainId.toHex(),
         history.getChainId().toHex());
     List<EpochRecord> records = reader.readList("records", Integer.MAX_VALUE, EpochRecord::read);
-    EpochRecord storedRival = reader.readOptional(EpochRecord::read);
+    EpochRecord storedConflictingRecord = reader.readOptional(EpochRecord::read);
     TrustState state = this;
     int lastCommonEpoch = 0;
     for (EpochRecord record : records) {
@@ -114,8 +116,9 @@ public final class TrustState implements Encodable {
       }
       lastCommonEpoch++;
     }
-    return storedRival != null && storedRival.getClosedEpoch() < lastCommonEpoch
-        ? state.acceptRecord(storedRival)
+    return storedConflictingRecord != null
+            && storedConflictingRecord.getClosedEpoch() < lastCommonEpoch
+        ? state.acceptRecord(storedConflictingRecord)
         : state;
   }
 
@@ -123,12 +126,12 @@ public final class TrustState implements Encodable {
     return record.hasSameDecision(history.getRecords().get(record.getClosedEpoch()));
   }
 
-  private String describeRival(EpochRecord rival) {
-    int epoch = rival.getClosedEpoch();
+  private String describeConflictingRecord(EpochRecord conflicting) {
+    int epoch = conflicting.getClosedEpoch();
     return "Epoch %d has two successors, with the decision blocks %s and %s."
         .formatted(
             epoch,
             history.getRecords().get(epoch).blockProof().header().computeId().hash().toHex(),
-            rival.blockProof().header().computeId().hash().toHex());
+            conflicting.blockProof().header().computeId().hash().toHex());
   }
 }

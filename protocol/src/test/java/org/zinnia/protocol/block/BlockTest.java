@@ -2,16 +2,16 @@ package org.zinnia.protocol.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.zinnia.protocol.fixture.FourEpochs.CHECKPOINT;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.FIRST;
+import static org.zinnia.protocol.fixture.FourEpochs.QUORUM;
+import static org.zinnia.protocol.fixture.FourEpochs.RECORDS;
+import static org.zinnia.protocol.fixture.FourEpochs.REPLAY;
+import static org.zinnia.protocol.fixture.FourEpochs.ROOT;
+import static org.zinnia.protocol.fixture.FourEpochs.SUPERMAJORITY;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVING;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
-import static org.zinnia.protocol.fixture.Scenario.CHECKPOINT;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.FIRST;
-import static org.zinnia.protocol.fixture.Scenario.QUORUM;
-import static org.zinnia.protocol.fixture.Scenario.RECORDS;
-import static org.zinnia.protocol.fixture.Scenario.REPLAY;
-import static org.zinnia.protocol.fixture.Scenario.ROOT;
-import static org.zinnia.protocol.fixture.Scenario.SUPERMAJORITY;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVING;
 
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,9 +2,9 @@ package org.zinnia.protocol.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.protocol.fixture.FourEpochs.FIRST;
+import static org.zinnia.protocol.fixture.FourEpochs.ROOT;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
-import static org.zinnia.protocol.fixture.Scenario.FIRST;
-import static org.zinnia.protocol.fixture.Scenario.ROOT;
 
 import java.util.ArrayList;
 import java.util.Arrays;

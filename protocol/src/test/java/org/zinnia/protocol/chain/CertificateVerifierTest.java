@@ -3,9 +3,9 @@ package org.zinnia.protocol.chain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.zinnia.protocol.fixture.Consortium.createBankRange;
+import static org.zinnia.protocol.fixture.FourEpochs.CHECKPOINT;
+import static org.zinnia.protocol.fixture.FourEpochs.FIRST;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
-import static org.zinnia.protocol.fixture.Scenario.CHECKPOINT;
-import static org.zinnia.protocol.fixture.Scenario.FIRST;
 
 import java.util.HexFormat;
 import java.util.List;
@@ -22,8 +22,8 @@ import org.zinnia.protocol.committee.SignerRule;
 import org.zinnia.protocol.crypto.FixedKeyVerifier;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.fixture.Consortium;
+import org.zinnia.protocol.fixture.FourEpochs;
 import org.zinnia.protocol.fixture.Keys;
-import org.zinnia.protocol.fixture.Scenario;
 
 class CertificateVerifierTest {
   private static final Consortium CONSORTIUM = new Consortium("Full size", 31);
@@ -80,7 +80,7 @@ class CertificateVerifierTest {
         .isFalse();
     assertThat(VERIFIER.isValidVote(new Vote(vote.statement(), 31, vote.signature()), COMMITTEE))
         .isFalse();
-    assertThat(Scenario.CONSORTIUM.getVerifier().isValidVote(vote, COMMITTEE)).isFalse();
+    assertThat(FourEpochs.CONSORTIUM.getVerifier().isValidVote(vote, COMMITTEE)).isFalse();
   }
 
   @Test

@@ -1,8 +1,8 @@
 package org.zinnia.protocol.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.RECORDS;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.RECORDS;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.io.IOException;

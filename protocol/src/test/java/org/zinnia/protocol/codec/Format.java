@@ -1,18 +1,18 @@
 package org.zinnia.protocol.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.zinnia.protocol.fixture.Scenario.CHECKPOINT;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.CULPRITS;
-import static org.zinnia.protocol.fixture.Scenario.DISPLACED_TIP;
-import static org.zinnia.protocol.fixture.Scenario.QUORUM;
-import static org.zinnia.protocol.fixture.Scenario.READMISSION;
-import static org.zinnia.protocol.fixture.Scenario.RECORDS;
-import static org.zinnia.protocol.fixture.Scenario.REPORT;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVING;
-import static org.zinnia.protocol.fixture.Scenario.WAIVER;
-import static org.zinnia.protocol.fixture.Scenario.createReversal;
-import static org.zinnia.protocol.fixture.Scenario.createSurvivingReceipt;
+import static org.zinnia.protocol.fixture.FourEpochs.CHECKPOINT;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.CULPRITS;
+import static org.zinnia.protocol.fixture.FourEpochs.DISPLACED_TIP;
+import static org.zinnia.protocol.fixture.FourEpochs.QUORUM;
+import static org.zinnia.protocol.fixture.FourEpochs.READMISSION;
+import static org.zinnia.protocol.fixture.FourEpochs.RECORDS;
+import static org.zinnia.protocol.fixture.FourEpochs.REPORT;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVING;
+import static org.zinnia.protocol.fixture.FourEpochs.WAIVER;
+import static org.zinnia.protocol.fixture.FourEpochs.createReversal;
+import static org.zinnia.protocol.fixture.FourEpochs.createSurvivingReceipt;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -3,8 +3,8 @@ package org.zinnia.protocol.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.protocol.fixture.FourEpochs.createHistory;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
-import static org.zinnia.protocol.fixture.Scenario.createHistory;
 
 import java.util.Arrays;
 import java.util.Random;

@@ -1,8 +1,8 @@
 package org.zinnia.protocol.committee;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVORS;
-import static org.zinnia.protocol.fixture.Scenario.createHistory;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVORS;
+import static org.zinnia.protocol.fixture.FourEpochs.createHistory;
 
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;

@@ -22,8 +22,8 @@ import org.zinnia.protocol.crypto.curve.Field;
 import org.zinnia.protocol.crypto.curve.Point;
 import org.zinnia.protocol.crypto.curve.ReferenceCurve.AffinePoint;
 import org.zinnia.protocol.crypto.curve.Scalars;
-import org.zinnia.protocol.crypto.fixedkey.Batch;
 import org.zinnia.protocol.crypto.fixedkey.Kernel;
+import org.zinnia.protocol.crypto.fixedkey.SignatureBatch;
 import org.zinnia.protocol.crypto.fixedkey.TableStore;
 
 class FixedKeyVerifierTest {
@@ -179,7 +179,7 @@ class FixedKeyVerifierTest {
           public void sumEntries(
               TableStore tables, int[] references, int count, Point[] sums, int firstSum) {}
         };
-    var selfTest = new SelfTest(TableSize.LARGE, () -> new Batch(faultyKernel));
+    var selfTest = new SelfTest(TableSize.LARGE, () -> new SignatureBatch(faultyKernel));
 
     assertThatIllegalStateException().isThrownBy(selfTest::run).withMessageContaining("self-test");
   }

@@ -3,9 +3,9 @@ package org.zinnia.protocol.crypto;
 import java.util.List;
 import java.util.function.Supplier;
 import org.zinnia.protocol.crypto.FixedKeyVerifier.TableSize;
-import org.zinnia.protocol.crypto.fixedkey.Batch;
 import org.zinnia.protocol.crypto.fixedkey.Kernel;
 import org.zinnia.protocol.crypto.fixedkey.ScalarKernel;
+import org.zinnia.protocol.crypto.fixedkey.SignatureBatch;
 import org.zinnia.protocol.crypto.fixedkey.VectorKernel;
 
 /** Creates verifiers that are bound to one kernel, whatever the state of the warm-up. */
@@ -24,7 +24,7 @@ final class Verifiers {
   }
 
   private static FixedKeyVerifier create(TableSize size, int keyCapacity, Supplier<Kernel> kernel) {
-    var batch = new Batch(kernel.get());
+    var batch = new SignatureBatch(kernel.get());
     return new FixedKeyVerifier(size, keyCapacity, () -> batch);
   }
 }

@@ -2,21 +2,21 @@ package org.zinnia.protocol.epoch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.protocol.fixture.Consortium.createBankRange;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.DISPLACED;
+import static org.zinnia.protocol.fixture.FourEpochs.EQUIVOCATION;
+import static org.zinnia.protocol.fixture.FourEpochs.QUORUM;
+import static org.zinnia.protocol.fixture.FourEpochs.READMISSION;
+import static org.zinnia.protocol.fixture.FourEpochs.RECORDS;
+import static org.zinnia.protocol.fixture.FourEpochs.ROOT;
+import static org.zinnia.protocol.fixture.FourEpochs.SUPERMAJORITY;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVING;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVORS;
+import static org.zinnia.protocol.fixture.FourEpochs.WAIVER;
+import static org.zinnia.protocol.fixture.FourEpochs.WINNER;
+import static org.zinnia.protocol.fixture.FourEpochs.createHistory;
+import static org.zinnia.protocol.fixture.FourEpochs.getLatestKey;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.DISPLACED;
-import static org.zinnia.protocol.fixture.Scenario.EQUIVOCATION;
-import static org.zinnia.protocol.fixture.Scenario.QUORUM;
-import static org.zinnia.protocol.fixture.Scenario.READMISSION;
-import static org.zinnia.protocol.fixture.Scenario.RECORDS;
-import static org.zinnia.protocol.fixture.Scenario.ROOT;
-import static org.zinnia.protocol.fixture.Scenario.SUPERMAJORITY;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVING;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVORS;
-import static org.zinnia.protocol.fixture.Scenario.WAIVER;
-import static org.zinnia.protocol.fixture.Scenario.WINNER;
-import static org.zinnia.protocol.fixture.Scenario.createHistory;
-import static org.zinnia.protocol.fixture.Scenario.getLatestKey;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +34,8 @@ import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.fixture.ChainBlock;
 import org.zinnia.protocol.fixture.Consortium;
+import org.zinnia.protocol.fixture.FourEpochs;
 import org.zinnia.protocol.fixture.Keys;
-import org.zinnia.protocol.fixture.Scenario;
 
 /** The test vectors hold further valid and forged epoch records. */
 class EpochHistoryTest {
@@ -146,7 +146,7 @@ class EpochHistoryTest {
     EpochRecord withOldKey =
         CONSORTIUM.createRecord(1, decision, SURVIVORS, Keys::getReplicaKey, null);
     EpochRecord withReadmitted =
-        CONSORTIUM.createRecord(1, decision, SURVIVORS.add(0), Scenario::getLatestKey, null);
+        CONSORTIUM.createRecord(1, decision, SURVIVORS.add(0), FourEpochs::getLatestKey, null);
     EpochRecord withKeyOfOtherSeat =
         CONSORTIUM.createRecord(
             1, decision, SURVIVORS, bank -> getLatestKey(bank == 4 ? 3 : bank), null);
@@ -160,7 +160,7 @@ class EpochHistoryTest {
   void aRetiringSeatStillSignsTheEpochChange() {
     EpochRecord record =
         CONSORTIUM.createRecord(
-            2, RECORDS.get(2).decision(), createBankRange(1, 7), Scenario::getLatestKey, null);
+            2, RECORDS.get(2).decision(), createBankRange(1, 7), FourEpochs::getLatestKey, null);
 
     assertThat(createHistory(2).appendRecord(record).getCommittee().getBanks())
         .isEqualTo(SUPERMAJORITY);

@@ -2,13 +2,13 @@ package org.zinnia.protocol.epoch;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.zinnia.protocol.fixture.Consortium.createBankRange;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.QUORUM;
+import static org.zinnia.protocol.fixture.FourEpochs.ROOT;
+import static org.zinnia.protocol.fixture.FourEpochs.SUPERMAJORITY;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVORS;
+import static org.zinnia.protocol.fixture.FourEpochs.createHistory;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.QUORUM;
-import static org.zinnia.protocol.fixture.Scenario.ROOT;
-import static org.zinnia.protocol.fixture.Scenario.SUPERMAJORITY;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVORS;
-import static org.zinnia.protocol.fixture.Scenario.createHistory;
 
 import java.util.ArrayList;
 import java.util.List;

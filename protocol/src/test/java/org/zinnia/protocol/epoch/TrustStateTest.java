@@ -2,15 +2,15 @@ package org.zinnia.protocol.epoch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.RECORDS;
+import static org.zinnia.protocol.fixture.FourEpochs.REPLAY;
+import static org.zinnia.protocol.fixture.FourEpochs.SUPERMAJORITY;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVORS;
+import static org.zinnia.protocol.fixture.FourEpochs.WINNER;
+import static org.zinnia.protocol.fixture.FourEpochs.createHistory;
+import static org.zinnia.protocol.fixture.FourEpochs.createSavedReceipt;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.RECORDS;
-import static org.zinnia.protocol.fixture.Scenario.REPLAY;
-import static org.zinnia.protocol.fixture.Scenario.SUPERMAJORITY;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVORS;
-import static org.zinnia.protocol.fixture.Scenario.WINNER;
-import static org.zinnia.protocol.fixture.Scenario.createHistory;
-import static org.zinnia.protocol.fixture.Scenario.createSavedReceipt;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,14 +23,14 @@ import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.document.TrustFile;
 import org.zinnia.protocol.fixture.Consortium;
+import org.zinnia.protocol.fixture.FourEpochs;
 import org.zinnia.protocol.fixture.Keys;
-import org.zinnia.protocol.fixture.Scenario;
 
 class TrustStateTest {
   private static final EpochHistory GENESIS = createHistory(0);
 
   /** The four seats of epoch 1 sign a second decision after the readmission. */
-  private static final EpochRecord RIVAL =
+  private static final EpochRecord CONFLICTING_RECORD =
       CONSORTIUM.createRecord(
           1,
           CONSORTIUM.createDecision(List.of(), null, WINNER),
@@ -64,7 +64,7 @@ class TrustStateTest {
 
   @Test
   void stopsAtASecondSuccessorUntilAnAnchorClosesItsEpoch() {
-    byte[] stored = acceptRecords(GENESIS, RECORDS).acceptRecord(RIVAL).encode();
+    byte[] stored = acceptRecords(GENESIS, RECORDS).acceptRecord(CONFLICTING_RECORD).encode();
 
     assertThat(TrustState.restore(createHistory(1), stored).findStopReason())
         .contains("Epoch 1 has two successors");
@@ -77,25 +77,30 @@ class TrustStateTest {
 
   @Test
   void goesBackIfTheAnchorContradictsTheStoredRecords() {
-    EpochRecord successorOfRival =
+    EpochRecord successorOfConflictingRecord =
         CONSORTIUM.createRecord(
             2,
             CONSORTIUM.createDecision(List.of(), null, WINNER),
             SURVIVORS,
             Keys::getReplicaKey,
             null);
-    EpochRecord rivalOfSuccessor =
+    EpochRecord conflictingOfSuccessor =
         CONSORTIUM.createRecord(
             2,
             CONSORTIUM.createDecision(List.of(), null, REPLAY),
             SURVIVORS,
             Keys::getReplicaKey,
             null);
-    TrustState deceived =
+    TrustState forgedState =
         acceptRecords(
-            GENESIS, List.of(RECORDS.getFirst(), RIVAL, successorOfRival, rivalOfSuccessor));
+            GENESIS,
+            List.of(
+                RECORDS.getFirst(),
+                CONFLICTING_RECORD,
+                successorOfConflictingRecord,
+                conflictingOfSuccessor));
 
-    TrustState restored = TrustState.restore(createHistory(2), deceived.encode());
+    TrustState restored = TrustState.restore(createHistory(2), forgedState.encode());
 
     assertThat(restored.getHistory().getRecords()).isEqualTo(RECORDS.subList(0, 2));
     assertThat(restored.findStopReason()).isNull();
@@ -104,29 +109,32 @@ class TrustStateTest {
 
   @Test
   void anAlarmDoesNotHideALaterSecondSuccessor() {
-    EpochRecord laterRival =
+    EpochRecord laterConflictingRecord =
         CONSORTIUM.createRecord(
             2,
             CONSORTIUM.createDecision(List.of(), null, REPLAY),
             SUPERMAJORITY,
-            Scenario::getLatestKey,
+            FourEpochs::getLatestKey,
             null);
 
     TrustState state =
-        acceptRecords(createHistory(2), List.of(RECORDS.get(2), RIVAL, laterRival, RIVAL));
+        acceptRecords(
+            createHistory(2),
+            List.of(
+                RECORDS.get(2), CONFLICTING_RECORD, laterConflictingRecord, CONFLICTING_RECORD));
 
     assertThat(state.findStopReason()).contains("Epoch 2 has two successors");
-    assertThat(state.acceptRecord(laterRival)).isSameAs(state);
+    assertThat(state.acceptRecord(laterConflictingRecord)).isSameAs(state);
   }
 
   @Test
   void anInvalidRecordStopsNothing() {
     EpochRecord forged =
         CONSORTIUM.createRecord(
-            1, RIVAL.decision(), BankSet.of(3, 4, 5), Keys::getReplicaKey, null);
+            1, CONFLICTING_RECORD.decision(), BankSet.of(3, 4, 5), Keys::getReplicaKey, null);
 
     assertRejected(() -> acceptRecords(GENESIS, RECORDS).acceptRecord(forged), "only 3 signers");
-    assertRejected(() -> TrustState.of(GENESIS).acceptRecord(RIVAL), "expected 0");
+    assertRejected(() -> TrustState.of(GENESIS).acceptRecord(CONFLICTING_RECORD), "expected 0");
   }
 
   @Test
@@ -137,7 +145,7 @@ class TrustStateTest {
 
     first.acceptRecord(RECORDS.get(1));
 
-    assertThat(second.acceptRecord(RIVAL).findStopReason()).isNotNull();
+    assertThat(second.acceptRecord(CONFLICTING_RECORD).findStopReason()).isNotNull();
     assertThat(TrustFile.open(GENESIS, file).getState().findStopReason()).isNotNull();
   }
 
@@ -159,7 +167,7 @@ class TrustStateTest {
         new ReceiptDocument(
             CONSORTIUM.getChainId(),
             createSavedReceipt(REPLAY, 0, SURVIVORS),
-            List.of(RECORDS.getFirst(), RIVAL));
+            List.of(RECORDS.getFirst(), CONFLICTING_RECORD));
 
     assertThat(Documents.verify(document, GENESIS)).isNotEmpty();
     assertThat(

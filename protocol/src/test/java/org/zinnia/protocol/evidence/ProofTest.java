@@ -1,18 +1,18 @@
 package org.zinnia.protocol.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.protocol.fixture.FourEpochs.CHECKPOINT;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.DISPLACED;
+import static org.zinnia.protocol.fixture.FourEpochs.DISPLACED_TIP;
+import static org.zinnia.protocol.fixture.FourEpochs.EQUIVOCATION;
+import static org.zinnia.protocol.fixture.FourEpochs.FIRST;
+import static org.zinnia.protocol.fixture.FourEpochs.LATER_VIEW;
+import static org.zinnia.protocol.fixture.FourEpochs.RECORDS;
+import static org.zinnia.protocol.fixture.FourEpochs.REPLAY;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVING;
+import static org.zinnia.protocol.fixture.FourEpochs.WINNER;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
-import static org.zinnia.protocol.fixture.Scenario.CHECKPOINT;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.DISPLACED;
-import static org.zinnia.protocol.fixture.Scenario.DISPLACED_TIP;
-import static org.zinnia.protocol.fixture.Scenario.EQUIVOCATION;
-import static org.zinnia.protocol.fixture.Scenario.FIRST;
-import static org.zinnia.protocol.fixture.Scenario.LATER_VIEW;
-import static org.zinnia.protocol.fixture.Scenario.RECORDS;
-import static org.zinnia.protocol.fixture.Scenario.REPLAY;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVING;
-import static org.zinnia.protocol.fixture.Scenario.WINNER;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,20 +1,20 @@
 package org.zinnia.protocol.receipt;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.CULPRITS;
+import static org.zinnia.protocol.fixture.FourEpochs.EQUIVOCATION;
+import static org.zinnia.protocol.fixture.FourEpochs.QUORUM;
+import static org.zinnia.protocol.fixture.FourEpochs.REPLAY;
+import static org.zinnia.protocol.fixture.FourEpochs.SUPERMAJORITY;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVING;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVORS;
+import static org.zinnia.protocol.fixture.FourEpochs.WINNER;
+import static org.zinnia.protocol.fixture.FourEpochs.createHistory;
+import static org.zinnia.protocol.fixture.FourEpochs.createReversal;
+import static org.zinnia.protocol.fixture.FourEpochs.createSavedReceipt;
+import static org.zinnia.protocol.fixture.FourEpochs.createSurvivingReceipt;
 import static org.zinnia.protocol.fixture.Rejections.assertRejected;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.CULPRITS;
-import static org.zinnia.protocol.fixture.Scenario.EQUIVOCATION;
-import static org.zinnia.protocol.fixture.Scenario.QUORUM;
-import static org.zinnia.protocol.fixture.Scenario.REPLAY;
-import static org.zinnia.protocol.fixture.Scenario.SUPERMAJORITY;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVING;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVORS;
-import static org.zinnia.protocol.fixture.Scenario.WINNER;
-import static org.zinnia.protocol.fixture.Scenario.createHistory;
-import static org.zinnia.protocol.fixture.Scenario.createReversal;
-import static org.zinnia.protocol.fixture.Scenario.createSavedReceipt;
-import static org.zinnia.protocol.fixture.Scenario.createSurvivingReceipt;
 
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,7 +1,7 @@
 package org.zinnia.protocol.vectors;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -1,17 +1,17 @@
 package org.zinnia.protocol.vectors;
 
-import static org.zinnia.protocol.fixture.Scenario.CHECKPOINT;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.EQUIVOCATION;
-import static org.zinnia.protocol.fixture.Scenario.FIRST;
-import static org.zinnia.protocol.fixture.Scenario.READMISSION;
-import static org.zinnia.protocol.fixture.Scenario.RECORDS;
-import static org.zinnia.protocol.fixture.Scenario.REPORT;
-import static org.zinnia.protocol.fixture.Scenario.RETIREMENT;
-import static org.zinnia.protocol.fixture.Scenario.ROOT;
-import static org.zinnia.protocol.fixture.Scenario.WAIVER;
-import static org.zinnia.protocol.fixture.Scenario.WINNER;
-import static org.zinnia.protocol.fixture.Scenario.createSurvivingReceipt;
+import static org.zinnia.protocol.fixture.FourEpochs.CHECKPOINT;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.EQUIVOCATION;
+import static org.zinnia.protocol.fixture.FourEpochs.FIRST;
+import static org.zinnia.protocol.fixture.FourEpochs.READMISSION;
+import static org.zinnia.protocol.fixture.FourEpochs.RECORDS;
+import static org.zinnia.protocol.fixture.FourEpochs.REPORT;
+import static org.zinnia.protocol.fixture.FourEpochs.RETIREMENT;
+import static org.zinnia.protocol.fixture.FourEpochs.ROOT;
+import static org.zinnia.protocol.fixture.FourEpochs.WAIVER;
+import static org.zinnia.protocol.fixture.FourEpochs.WINNER;
+import static org.zinnia.protocol.fixture.FourEpochs.createSurvivingReceipt;
 
 import java.util.HexFormat;
 import java.util.List;

@@ -1,14 +1,14 @@
 package org.zinnia.protocol.vectors;
 
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.EPOCH_2_BLOCK;
-import static org.zinnia.protocol.fixture.Scenario.EPOCH_3_BLOCK;
-import static org.zinnia.protocol.fixture.Scenario.OTHER_QUORUM;
-import static org.zinnia.protocol.fixture.Scenario.QUORUM;
-import static org.zinnia.protocol.fixture.Scenario.RECORDS;
-import static org.zinnia.protocol.fixture.Scenario.REPLAY;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVORS;
-import static org.zinnia.protocol.fixture.Scenario.createSavedReceipt;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.EPOCH_2_BLOCK;
+import static org.zinnia.protocol.fixture.FourEpochs.EPOCH_3_BLOCK;
+import static org.zinnia.protocol.fixture.FourEpochs.OTHER_QUORUM;
+import static org.zinnia.protocol.fixture.FourEpochs.QUORUM;
+import static org.zinnia.protocol.fixture.FourEpochs.RECORDS;
+import static org.zinnia.protocol.fixture.FourEpochs.REPLAY;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVORS;
+import static org.zinnia.protocol.fixture.FourEpochs.createSavedReceipt;
 import static org.zinnia.protocol.vectors.DocumentVector.createInvalid;
 import static org.zinnia.protocol.vectors.DocumentVector.createValid;
 

@@ -1,19 +1,19 @@
 package org.zinnia.protocol.vectors;
 
-import static org.zinnia.protocol.fixture.Scenario.CHECKPOINT;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.CULPRITS;
-import static org.zinnia.protocol.fixture.Scenario.DISPLACED;
-import static org.zinnia.protocol.fixture.Scenario.DISPLACED_TIP;
-import static org.zinnia.protocol.fixture.Scenario.EPOCH_2_BLOCK;
-import static org.zinnia.protocol.fixture.Scenario.EQUIVOCATION;
-import static org.zinnia.protocol.fixture.Scenario.LATER_VIEW;
-import static org.zinnia.protocol.fixture.Scenario.RECORDS;
-import static org.zinnia.protocol.fixture.Scenario.REPLAY;
-import static org.zinnia.protocol.fixture.Scenario.ROOT;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVING;
-import static org.zinnia.protocol.fixture.Scenario.WINNER;
-import static org.zinnia.protocol.fixture.Scenario.createHistory;
+import static org.zinnia.protocol.fixture.FourEpochs.CHECKPOINT;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.CULPRITS;
+import static org.zinnia.protocol.fixture.FourEpochs.DISPLACED;
+import static org.zinnia.protocol.fixture.FourEpochs.DISPLACED_TIP;
+import static org.zinnia.protocol.fixture.FourEpochs.EPOCH_2_BLOCK;
+import static org.zinnia.protocol.fixture.FourEpochs.EQUIVOCATION;
+import static org.zinnia.protocol.fixture.FourEpochs.LATER_VIEW;
+import static org.zinnia.protocol.fixture.FourEpochs.RECORDS;
+import static org.zinnia.protocol.fixture.FourEpochs.REPLAY;
+import static org.zinnia.protocol.fixture.FourEpochs.ROOT;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVING;
+import static org.zinnia.protocol.fixture.FourEpochs.WINNER;
+import static org.zinnia.protocol.fixture.FourEpochs.createHistory;
 import static org.zinnia.protocol.vectors.DocumentVector.createInvalid;
 import static org.zinnia.protocol.vectors.DocumentVector.createValid;
 
@@ -45,7 +45,7 @@ final class EvidenceVectors {
   private EvidenceVectors() {}
 
   static Stream<DocumentVector> createVectors() {
-    return Stream.of(createValidVectors(), createLawfulVectors(), createForgedVectors())
+    return Stream.of(createValidVectors(), createRuleConformingVectors(), createForgedVectors())
         .flatMap(List::stream);
   }
 
@@ -69,7 +69,7 @@ final class EvidenceVectors {
   }
 
   /** Correctly signed pairs that the signing rules permit. */
-  private static List<DocumentVector> createLawfulVectors() {
+  private static List<DocumentVector> createRuleConformingVectors() {
     Statement decisionVote =
         CONSORTIUM.createDecisionBlock(0, RECORDS.getFirst().decision()).getCommit();
     return List.of(

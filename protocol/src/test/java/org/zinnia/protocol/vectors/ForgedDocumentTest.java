@@ -1,9 +1,9 @@
 package org.zinnia.protocol.vectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.zinnia.protocol.fixture.Scenario.EPOCH_3_BLOCK;
-import static org.zinnia.protocol.fixture.Scenario.createHistory;
-import static org.zinnia.protocol.fixture.Scenario.getLatestKey;
+import static org.zinnia.protocol.fixture.FourEpochs.EPOCH_3_BLOCK;
+import static org.zinnia.protocol.fixture.FourEpochs.createHistory;
+import static org.zinnia.protocol.fixture.FourEpochs.getLatestKey;
 
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,25 +1,25 @@
 package org.zinnia.protocol.vectors;
 
 import static org.zinnia.protocol.fixture.ChainBlock.createTransfer;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.DISPLACED;
-import static org.zinnia.protocol.fixture.Scenario.EPOCH_2_BLOCK;
-import static org.zinnia.protocol.fixture.Scenario.EPOCH_3_BLOCK;
-import static org.zinnia.protocol.fixture.Scenario.EQUIVOCATION;
-import static org.zinnia.protocol.fixture.Scenario.FIRST;
-import static org.zinnia.protocol.fixture.Scenario.OTHER_QUORUM;
-import static org.zinnia.protocol.fixture.Scenario.QUORUM;
-import static org.zinnia.protocol.fixture.Scenario.REPLAY;
-import static org.zinnia.protocol.fixture.Scenario.ROOT;
-import static org.zinnia.protocol.fixture.Scenario.SUPERMAJORITY;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVING;
-import static org.zinnia.protocol.fixture.Scenario.SURVIVORS;
-import static org.zinnia.protocol.fixture.Scenario.WINNER;
-import static org.zinnia.protocol.fixture.Scenario.createHistory;
-import static org.zinnia.protocol.fixture.Scenario.createReversal;
-import static org.zinnia.protocol.fixture.Scenario.createSavedReceipt;
-import static org.zinnia.protocol.fixture.Scenario.createSurvivingReceipt;
-import static org.zinnia.protocol.fixture.Scenario.getLatestKey;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.DISPLACED;
+import static org.zinnia.protocol.fixture.FourEpochs.EPOCH_2_BLOCK;
+import static org.zinnia.protocol.fixture.FourEpochs.EPOCH_3_BLOCK;
+import static org.zinnia.protocol.fixture.FourEpochs.EQUIVOCATION;
+import static org.zinnia.protocol.fixture.FourEpochs.FIRST;
+import static org.zinnia.protocol.fixture.FourEpochs.OTHER_QUORUM;
+import static org.zinnia.protocol.fixture.FourEpochs.QUORUM;
+import static org.zinnia.protocol.fixture.FourEpochs.REPLAY;
+import static org.zinnia.protocol.fixture.FourEpochs.ROOT;
+import static org.zinnia.protocol.fixture.FourEpochs.SUPERMAJORITY;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVING;
+import static org.zinnia.protocol.fixture.FourEpochs.SURVIVORS;
+import static org.zinnia.protocol.fixture.FourEpochs.WINNER;
+import static org.zinnia.protocol.fixture.FourEpochs.createHistory;
+import static org.zinnia.protocol.fixture.FourEpochs.createReversal;
+import static org.zinnia.protocol.fixture.FourEpochs.createSavedReceipt;
+import static org.zinnia.protocol.fixture.FourEpochs.createSurvivingReceipt;
+import static org.zinnia.protocol.fixture.FourEpochs.getLatestKey;
 import static org.zinnia.protocol.fixture.UnusedSequences.ACTIVE_GATEWAY;
 import static org.zinnia.protocol.fixture.UnusedSequences.REVOKED_GATEWAY;
 
@@ -60,7 +60,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Forges documents of the {@link Scenario}, whose newest epoch is 3. The second verifier's tests
+ * Forges documents of the {@link FourEpochs}, whose newest epoch is 3. The second verifier's tests
  * run {@link #main} from this source file, so it uses no test library.
  */
 final class Forgeries {

@@ -1,9 +1,9 @@
 package org.zinnia.protocol.vectors;
 
-import static org.zinnia.protocol.fixture.Scenario.CHECKPOINT;
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.QUORUM;
-import static org.zinnia.protocol.fixture.Scenario.SUPERMAJORITY;
+import static org.zinnia.protocol.fixture.FourEpochs.CHECKPOINT;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.QUORUM;
+import static org.zinnia.protocol.fixture.FourEpochs.SUPERMAJORITY;
 import static org.zinnia.protocol.fixture.UnusedSequences.ACTIVE_GATEWAY;
 import static org.zinnia.protocol.fixture.UnusedSequences.REVOKED_GATEWAY;
 import static org.zinnia.protocol.fixture.UnusedSequences.createDocument;

@@ -1,7 +1,7 @@
 package org.zinnia.protocol.vectors;
 
-import static org.zinnia.protocol.fixture.Scenario.CONSORTIUM;
-import static org.zinnia.protocol.fixture.Scenario.createHistory;
+import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
+import static org.zinnia.protocol.fixture.FourEpochs.createHistory;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;

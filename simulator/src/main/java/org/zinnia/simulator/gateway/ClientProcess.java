@@ -23,8 +23,8 @@ import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.ReplicaIdentity;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Scheduler;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** One run of a program with the client library, from its start to its crash. */
 final class ClientProcess implements ClientLoop, ClientTransport {
@@ -59,7 +59,7 @@ final class ClientProcess implements ClientLoop, ClientTransport {
   }
 
   static Credentials createCredentials(int gatewayId) {
-    return new Credentials(gatewayId, Consortium.getGatewayKey(gatewayId));
+    return new Credentials(gatewayId, SimulatedConsortium.getGatewayKey(gatewayId));
   }
 
   ClientRuntime getRuntime() {

@@ -14,7 +14,7 @@ import org.zinnia.simulator.world.Host;
 public final class GatewayNetwork {
   private final Cluster cluster;
   private final RandomGenerator random;
-  private final GatewayLiar liar;
+  private final ResponseForger responseForger;
   private final Map<Host, ReplicaApi> apis = new HashMap<>();
   private double resetProbability;
 
@@ -22,7 +22,7 @@ public final class GatewayNetwork {
   public GatewayNetwork(Cluster cluster) {
     this.cluster = cluster;
     random = new SplittableRandom(~cluster.getOptions().seed());
-    liar = new GatewayLiar(cluster, random);
+    responseForger = new ResponseForger(cluster, random);
     resetProbability = random.nextBoolean() ? 0 : 0.1;
   }
 
@@ -39,8 +39,8 @@ public final class GatewayNetwork {
     return cluster;
   }
 
-  GatewayLiar getLiar() {
-    return liar;
+  ResponseForger getResponseForger() {
+    return responseForger;
   }
 
   /** Returns whether the connection breaks before the next response arrives. */

@@ -31,7 +31,7 @@ import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 import org.zinnia.simulator.world.Cluster;
-import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.SimulatedConsortium;
 import org.zinnia.simulator.world.Trace;
 
 /**
@@ -61,7 +61,7 @@ public final class Payer implements AutoCloseable {
   private final RandomGenerator random;
   private final int bank;
   private final boolean losesJournals;
-  private final List<Order> orders = new ArrayList<>();
+  private final List<PaymentOrder> orders = new ArrayList<>();
   private final Set<Action> actions = EnumSet.noneOf(Action.class);
   private final List<String> wrongAnswers = new ArrayList<>();
   private JournalDirectory journal = new JournalDirectory();
@@ -76,9 +76,9 @@ public final class Payer implements AutoCloseable {
     this.network = network;
     cluster = network.getCluster();
     random = network.getRandom();
-    bank = random.nextInt(Consortium.TRADING_BANK_COUNT);
+    bank = random.nextInt(SimulatedConsortium.TRADING_BANK_COUNT);
     losesJournals = random.nextBoolean();
-    gatewayId = Consortium.getLibraryGatewayId(bank, 0);
+    gatewayId = SimulatedConsortium.getLibraryGatewayId(bank, 0);
     process = new ClientProcess(network, () -> sideIndex);
     client = openClient();
     scheduleTick();
@@ -89,12 +89,12 @@ public final class Payer implements AutoCloseable {
     isActive = false;
   }
 
-  public List<Order> getOrders() {
+  public List<PaymentOrder> getOrders() {
     return Collections.unmodifiableList(orders);
   }
 
-  public List<Order> listOpenOrders() {
-    return orders.stream().filter(order -> order.state == Order.State.OPEN).toList();
+  public List<PaymentOrder> listOpenOrders() {
+    return orders.stream().filter(order -> order.state == PaymentOrder.State.OPEN).toList();
   }
 
   public Set<Action> getActions() {
@@ -154,7 +154,7 @@ public final class Payer implements AutoCloseable {
   }
 
   private void runRandomAction() {
-    List<Order> open = listOpenOrders();
+    List<PaymentOrder> open = listOpenOrders();
     int draw = random.nextInt(100);
     if (draw < 45 && open.size() < MAXIMUM_OPEN_COUNT) {
       createOrder();
@@ -179,13 +179,13 @@ public final class Payer implements AutoCloseable {
   }
 
   private void createOrder() {
-    Order order =
-        new Order(
+    PaymentOrder order =
+        new PaymentOrder(
             new Operation.Transfer(
-                Ids.createAccountId(bank, random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
+                Ids.createAccountId(bank, random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
                 Ids.createAccountId(
-                    random.nextInt(Consortium.TRADING_BANK_COUNT),
-                    random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
+                    random.nextInt(SimulatedConsortium.TRADING_BANK_COUNT),
+                    random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
                 1 + random.nextInt(MAXIMUM_AMOUNT),
                 new UUID(-1, orders.size()),
                 random.nextInt(4) == 0
@@ -196,8 +196,8 @@ public final class Payer implements AutoCloseable {
     submitOrder(order);
   }
 
-  private void submitOrder(Order order) {
-    order.state = Order.State.OPEN;
+  private void submitOrder(PaymentOrder order) {
+    order.state = PaymentOrder.State.OPEN;
     order.gatewayId = gatewayId;
     order.submission = client.submit(order.toString(), order.transfer);
     order.sequence = order.submission.getSequence();
@@ -206,7 +206,7 @@ public final class Payer implements AutoCloseable {
         .record(Trace.Level.COMMITS, this, () -> "submitted " + order + " as #" + order.sequence);
   }
 
-  private void cancelOrder(Order order) {
+  private void cancelOrder(PaymentOrder order) {
     if (order.gatewayId == gatewayId) {
       recordAction(Action.CANCEL, order);
       try {
@@ -218,14 +218,14 @@ public final class Payer implements AutoCloseable {
   }
 
   /** Idempotency keys do not carry over to another gateway. */
-  private void repeatKey(Order order) {
-    if (order.gatewayId == gatewayId && order.state != Order.State.ABANDONED) {
+  private void repeatKey(PaymentOrder order) {
+    if (order.gatewayId == gatewayId && order.state != PaymentOrder.State.ABANDONED) {
       recordAction(Action.REPEAT_KEY, order);
       submitOrder(order);
     }
   }
 
-  private void followOrder(Order order) {
+  private void followOrder(PaymentOrder order) {
     Submission submission = order.submission;
     if (order.gatewayId != gatewayId || submission == null) {
       followRevokedOrder(order);
@@ -251,7 +251,7 @@ public final class Payer implements AutoCloseable {
     }
   }
 
-  private void followRevokedOrder(Order order) {
+  private void followRevokedOrder(PaymentOrder order) {
     Receipt receipt = readReceipt(process, order.gatewayId, order.sequence);
     if (receipt != null && receipt.blockProof().isFinal()) {
       acceptFinalReceipt(order, receipt);
@@ -264,7 +264,7 @@ public final class Payer implements AutoCloseable {
     }
   }
 
-  private void acceptFinalReceipt(Order order, Receipt receipt) {
+  private void acceptFinalReceipt(PaymentOrder order, Receipt receipt) {
     cluster
         .getTrace()
         .record(
@@ -275,15 +275,15 @@ public final class Payer implements AutoCloseable {
                     .formatted(order, receipt.content().sequence(), receipt.outcome()));
     order.finalReceipts.add(receipt);
     if (receipt.outcome() == Outcome.APPLIED) {
-      order.state = Order.State.PAID;
+      order.state = PaymentOrder.State.PAID;
     } else if (isActive && random.nextInt(3) > 0) {
       payAgain(order);
     } else {
-      order.state = Order.State.UNPAID;
+      order.state = PaymentOrder.State.UNPAID;
     }
   }
 
-  private void payAgain(Order order) {
+  private void payAgain(PaymentOrder order) {
     order.attemptCount++;
     recordAction(Action.PAY_AGAIN, order);
     submitOrder(order);
@@ -291,7 +291,7 @@ public final class Payer implements AutoCloseable {
 
   /** No earlier order may be repeated afterwards. */
   private void acknowledgeGap(JournalBehindException exception) {
-    orders.forEach(order -> order.state = Order.State.ABANDONED);
+    orders.forEach(order -> order.state = PaymentOrder.State.ABANDONED);
     firstSequence = exception.getNextSequence();
     restartProcess(Action.ACKNOWLEDGE_GAP, false);
   }
@@ -307,7 +307,7 @@ public final class Payer implements AutoCloseable {
     } else if (action == Action.REVOKE) {
       journal.close();
       journal = new JournalDirectory();
-      gatewayId = Consortium.getLibraryGatewayId(bank, 1);
+      gatewayId = SimulatedConsortium.getLibraryGatewayId(bank, 1);
     }
     process = new ClientProcess(network, () -> sideIndex);
     try {
@@ -321,12 +321,14 @@ public final class Payer implements AutoCloseable {
       GatewayClient.builder(
               process.getRuntime(), ClientProcess.createCredentials(Ids.createAdminId(bank)))
           .open()
-          .submit(new Operation.RevokeGateway(Consortium.getLibraryGatewayId(bank, 0)));
+          .submit(new Operation.RevokeGateway(SimulatedConsortium.getLibraryGatewayId(bank, 0)));
     }
-    List<Order> repeated = new ArrayList<>(orders);
+    List<PaymentOrder> repeated = new ArrayList<>(orders);
     Collections.shuffle(repeated, random);
     repeated.stream()
-        .filter(order -> order.state == Order.State.OPEN || (losesJournal && random.nextBoolean()))
+        .filter(
+            order ->
+                order.state == PaymentOrder.State.OPEN || (losesJournal && random.nextBoolean()))
         .forEach(this::repeatKey);
     scheduleTick();
   }
@@ -359,11 +361,11 @@ public final class Payer implements AutoCloseable {
   }
 
   private boolean hasRevoked() {
-    return gatewayId != Consortium.getLibraryGatewayId(bank, 0);
+    return gatewayId != SimulatedConsortium.getLibraryGatewayId(bank, 0);
   }
 
   /** Stands for the time that the documentation allows for entries in flight. */
-  private static boolean isSaved(Order order) {
+  private static boolean isSaved(PaymentOrder order) {
     return order.submission != null && order.submission.getCurrentResult().receipt() != null;
   }
 

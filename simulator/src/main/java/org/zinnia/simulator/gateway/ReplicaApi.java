@@ -6,7 +6,7 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.tls.AccessToken;
 import org.zinnia.consensus.Replica;
 import org.zinnia.history.branch.BranchRegistry;
-import org.zinnia.node.gateway.common.Caller;
+import org.zinnia.node.gateway.common.CallerIdentity;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
@@ -39,15 +39,15 @@ final class ReplicaApi {
   }
 
   /** Checks that the token's gateway has a key. Its signature and expiry are not simulated. */
-  Caller identifyCaller(@Nullable String authorization) {
+  CallerIdentity identifyCaller(@Nullable String authorization) {
     int gatewayId = authorization == null ? -1 : AccessToken.parseHeader(authorization).gatewayId();
     PublicKey key = authorization == null ? null : host.getGatewayKeys().getKey(gatewayId);
     return key == null
-        ? new Caller(null, Status.UNAUTHENTICATED, null)
-        : new Caller(new Principal(gatewayId, key), Status.OK, null);
+        ? new CallerIdentity(null, Status.UNAUTHENTICATED, null)
+        : new CallerIdentity(new Principal(gatewayId, key), Status.OK, null);
   }
 
-  Object answerQuery(Object query, Caller caller) {
+  Object answerQuery(Object query, CallerIdentity caller) {
     return switch (query) {
       case Wire.GetStatusRequest request -> queries.getStatus(request);
       case Wire.ListEpochsRequest request -> queries.listEpochs(request);
@@ -62,7 +62,7 @@ final class ReplicaApi {
     };
   }
 
-  FeedSession openFeed(Wire.WatchEventsRequest request, Caller caller, long nowMillis) {
+  FeedSession openFeed(Wire.WatchEventsRequest request, CallerIdentity caller, long nowMillis) {
     return new FeedSession(feeds, request, caller.requirePrincipal(), nowMillis);
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.tls.AccessToken;
 import org.zinnia.node.gateway.common.CallFailures;
-import org.zinnia.node.gateway.common.Caller;
+import org.zinnia.node.gateway.common.CallerIdentity;
 import org.zinnia.node.gateway.feed.FeedSession;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.simulator.world.Host;
@@ -28,9 +28,12 @@ final class SimulatedCall<RequestT, ResponseT> extends ClientCall<RequestT, Resp
   private @Nullable SubmitEndpoint endpoint;
   private boolean isClosed;
 
-  /** {@code lies} is null at an honest replica. */
+  /** {@code faults} is null at an honest replica. */
   private record Connection(
-      Host host, ReplicaApi api, Caller caller, GatewayLiar.@Nullable Conversation lies) {}
+      Host host,
+      ReplicaApi api,
+      CallerIdentity caller,
+      ResponseForger.@Nullable Conversation faults) {}
 
   /** {@code timeoutMillis} is 0 for a stream. */
   SimulatedCall(
@@ -57,7 +60,7 @@ final class SimulatedCall<RequestT, ResponseT> extends ClientCall<RequestT, Resp
             host,
             api,
             api.identifyCaller(headers.get(AccessToken.HEADER)),
-            host.isMalicious() ? network.getLiar().startConversation(host) : null);
+            host.isMalicious() ? network.getResponseForger().startConversation(host) : null);
   }
 
   @Override
@@ -103,7 +106,7 @@ final class SimulatedCall<RequestT, ResponseT> extends ClientCall<RequestT, Resp
   }
 
   private void handleRequest(Connection current, Object request) {
-    if (current.lies != null && !current.lies.acceptRequest(request)) {
+    if (current.faults != null && !current.faults.acceptRequest(request)) {
       return;
     }
     switch (request) {
@@ -146,8 +149,8 @@ final class SimulatedCall<RequestT, ResponseT> extends ClientCall<RequestT, Resp
 
   @SuppressWarnings("unchecked") // A response, true or false, has the type of its method.
   private void sendResponse(Connection current, Object response) {
-    network.getLiar().recordResponse(response);
-    Object sent = current.lies == null ? response : current.lies.alterResponse(response);
+    network.getResponseForger().recordResponse(response);
+    Object sent = current.faults == null ? response : current.faults.alterResponse(response);
     if (!(response instanceof Wire.EventBatch) && network.drawReset()) {
       closeCall(Status.UNAVAILABLE);
     } else {

@@ -18,9 +18,9 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.simulator.gateway.Bookkeeper;
-import org.zinnia.simulator.gateway.Order;
+import org.zinnia.simulator.gateway.FeedConsumer;
 import org.zinnia.simulator.gateway.Payer;
+import org.zinnia.simulator.gateway.PaymentOrder;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
@@ -56,7 +56,7 @@ public final class ClientAudit {
   public void checkOrders(Payer payer) {
     Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
         options, payer.getWrongAnswers().isEmpty(), () -> payer.getWrongAnswers().getFirst());
-    for (Order order : payer.getOrders()) {
+    for (PaymentOrder order : payer.getOrders()) {
       for (Receipt receipt : order.getFinalReceipts()) {
         Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
             options,
@@ -73,7 +73,7 @@ public final class ClientAudit {
 
   /** Reads the last attempt of some orders as a command would. */
   public void checkReads(Payer payer) {
-    for (Order order : payer.getOrders()) {
+    for (PaymentOrder order : payer.getOrders()) {
       if (!order.getFinalReceipts().isEmpty()) {
         Receipt receipt = payer.readTransfer(order.getFinalReceipts().getLast().content());
         Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
@@ -98,51 +98,52 @@ public final class ClientAudit {
    * Returns how the books differ from the history, or null. Without finality, a feed of final
    * events may lack some.
    */
-  public @Nullable String findDifference(Bookkeeper bookkeeper, boolean hasFinality) {
+  public @Nullable String findDifference(FeedConsumer feedConsumer, boolean hasFinality) {
     Set<EventId> expected = new LinkedHashSet<>();
     for (Execution execution : executions) {
       EntryContent content = execution.content;
       if (execution.outcome == Outcome.APPLIED
           && content.operation() instanceof Operation.Transfer transfer
-          && (Ids.getAccountBank(transfer.debitAccount()) == bookkeeper.getBank()
-              || Ids.getAccountBank(transfer.creditAccount()) == bookkeeper.getBank())) {
+          && (Ids.getAccountBank(transfer.debitAccount()) == feedConsumer.getBank()
+              || Ids.getAccountBank(transfer.creditAccount()) == feedConsumer.getBank())) {
         expected.add(new EventId(content.gatewayId(), content.sequence(), execution.block.hash()));
       }
     }
     Set<EventId> missing =
-        hasFinality || bookkeeper.includesSaved()
-            ? Sets.difference(expected, bookkeeper.getBookedEvents())
+        hasFinality || feedConsumer.includesSaved()
+            ? Sets.difference(expected, feedConsumer.getBookedEvents())
             : Set.of();
-    Set<EventId> surplus = Sets.difference(bookkeeper.getBookedEvents(), expected);
+    Set<EventId> surplus = Sets.difference(feedConsumer.getBookedEvents(), expected);
     return missing.isEmpty() && surplus.isEmpty()
         ? null
         : "the books of bank %d lack %d events and have %d that the history lacks, such as %s; %s"
             .formatted(
-                bookkeeper.getBank(),
+                feedConsumer.getBank(),
                 missing.size(),
                 surplus.size(),
                 Sets.union(missing, surplus).iterator().next(),
-                bookkeeper.getStatus());
+                feedConsumer.getStatus());
   }
 
-  public void checkBooks(Bookkeeper bookkeeper, boolean hasFinality) {
+  public void checkBooks(FeedConsumer feedConsumer, boolean hasFinality) {
     EpochHistory history = cluster.getNewestHistory();
     // A bank without a seat trusts the replica that it reads.
     if (IntStream.rangeClosed(0, history.getEpoch())
-        .allMatch(epoch -> history.getCommittee(epoch).getBanks().contains(bookkeeper.getBank()))) {
-      String difference = findDifference(bookkeeper, hasFinality);
+        .allMatch(
+            epoch -> history.getCommittee(epoch).getBanks().contains(feedConsumer.getBank()))) {
+      String difference = findDifference(feedConsumer, hasFinality);
       Invariant.BOOKS_EQUAL_THE_LEDGER.check(
           options, difference == null, () -> String.valueOf(difference));
       Invariant.BOOKS_EQUAL_THE_LEDGER.check(
           options,
-          bookkeeper.getRepeatedEvents().isEmpty(),
+          feedConsumer.getRepeatedEvents().isEmpty(),
           () ->
               "the feed repeated %s without mayRepeat"
-                  .formatted(bookkeeper.getRepeatedEvents().getFirst()));
+                  .formatted(feedConsumer.getRepeatedEvents().getFirst()));
     }
   }
 
-  private void checkPayments(Order order) {
+  private void checkPayments(PaymentOrder order) {
     List<Long> sequences =
         executions.stream()
             .filter(
@@ -157,7 +158,8 @@ public final class ClientAudit {
         () -> "%s is applied under the numbers %s".formatted(order, sequences));
     Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
         options,
-        order.getState() != (sequences.isEmpty() ? Order.State.PAID : Order.State.UNPAID),
+        order.getState()
+            != (sequences.isEmpty() ? PaymentOrder.State.PAID : PaymentOrder.State.UNPAID),
         () ->
             "%s is %s, and is applied under the numbers %s"
                 .formatted(order, order.getState(), sequences));

@@ -36,8 +36,8 @@ import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Gateway;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedGateway;
 import org.zinnia.simulator.world.Trace;
 
 /**
@@ -210,7 +210,7 @@ public final class FinalAudit {
   }
 
   /** Returns why some honest replica or gateway is not yet in normal operation, or null. */
-  public @Nullable String findObstacle() {
+  public @Nullable String findUnmetCondition() {
     hosts = cluster.getHonestHosts();
     int epoch = monitor.getEpochChangeCount();
     for (Host host : hosts) {
@@ -220,7 +220,7 @@ public final class FinalAudit {
         return host + " is " + Trace.formatStatus(status);
       }
     }
-    for (Gateway gateway : cluster.getGateways()) {
+    for (SimulatedGateway gateway : cluster.getGateways()) {
       if (gateway.getPendingCount() > 0) {
         return gateway + " has " + gateway.getPendingCount() + " pending transfers";
       }

@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.zinnia.consensus.Replica;
-import org.zinnia.consensus.api.AccountReading;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.CommittedAccount;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.GossipMessage;
@@ -46,8 +46,8 @@ import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.simulator.adversary.Messages;
 import org.zinnia.simulator.world.ClusterObserver;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedConsortium;
 import org.zinnia.simulator.world.Trace;
 
 /** Checks the invariants that must hold at every instant. */
@@ -77,7 +77,7 @@ public final class SafetyMonitor implements ClusterObserver {
   public SafetyMonitor(ClusterOptions options) {
     this.options = options;
     for (int bank : options.malicious().toArray()) {
-      maliciousKeys.add(Consortium.getReplicaKey(bank).getPublicKey());
+      maliciousKeys.add(SimulatedConsortium.getReplicaKey(bank).getPublicKey());
     }
   }
 
@@ -213,7 +213,7 @@ public final class SafetyMonitor implements ClusterObserver {
     if (!isFrozen || status.state() == ReplicaState.SYNCING) {
       return;
     }
-    AccountReading reading = replica.readAccount(Ids.createAccountId(0, 0));
+    CommittedAccount reading = replica.readAccount(Ids.createAccountId(0, 0));
     long checkpointHeight =
         head.checkpoint() == null ? 0 : head.checkpoint().checkpoint().getBlockId().height();
     Invariant.CONFLICT_REFUSES_WRITES.check(

@@ -40,7 +40,7 @@ public final class Cluster {
   private final Network network;
   private final EpochHistory genesisHistory;
   private final ClusterObserver observer;
-  private final List<Gateway> gateways = new ArrayList<>();
+  private final List<SimulatedGateway> gateways = new ArrayList<>();
   private final List<AdversaryEvent> adversaryEvents = new ArrayList<>();
   private final List<Receipt> hiddenReceipts = new ArrayList<>();
   private EpochHistory anchor;
@@ -60,20 +60,20 @@ public final class Cluster {
     trace = new Trace(traceLevel, scheduler, traceOutput);
     network = new Network(scheduler, random, trace, options);
     genesisHistory =
-        Consortium.createHistory(
+        SimulatedConsortium.createHistory(
             options.seed(), options.replicaCount(), options.hasLibraryClients());
     anchor = genesisHistory;
     newestHistory = genesisHistory;
     for (int bank = 0; bank < options.replicaCount(); bank++) {
       addHost(
           bank,
-          Consortium.getTransportKey(bank),
-          List.of(Consortium.getReplicaKey(bank)),
+          SimulatedConsortium.getTransportKey(bank),
+          List.of(SimulatedConsortium.getReplicaKey(bank)),
           new MemoryDisk(SignerState.createInitial().encode()));
     }
     for (Genesis.Gateway registration : genesisHistory.getGenesis().gateways()) {
-      if (Ids.getGatewayIndex(registration.gatewayId()) <= Consortium.GATEWAYS_PER_BANK) {
-        Gateway gateway = new Gateway(this, registration.gatewayId());
+      if (Ids.getGatewayIndex(registration.gatewayId()) <= SimulatedConsortium.GATEWAYS_PER_BANK) {
+        SimulatedGateway gateway = new SimulatedGateway(this, registration.gatewayId());
         gateways.add(gateway);
         scheduleGateway(gateway);
       }
@@ -140,7 +140,7 @@ public final class Cluster {
     return genesisHistory.getCommittee().getBanks().subtract(options.malicious());
   }
 
-  public List<Gateway> getGateways() {
+  public List<SimulatedGateway> getGateways() {
     return Collections.unmodifiableList(gateways);
   }
 
@@ -259,7 +259,7 @@ public final class Cluster {
     }
   }
 
-  private void scheduleGateway(Gateway gateway) {
+  private void scheduleGateway(SimulatedGateway gateway) {
     scheduler.scheduleAfter(
         random.nextInt(GATEWAY_TICK_MILLIS / 2, GATEWAY_TICK_MILLIS * 3 / 2),
         () -> {

@@ -31,7 +31,7 @@ public final class Host {
   private @Nullable TrustState savedTrust;
 
   private ReplicaConfig config;
-  private @Nullable ReplicaProcess process;
+  private @Nullable SimulatedReplica process;
   private @Nullable Long wallClockOffsetMillis;
   private long queuedBytes;
   private int signaturesPerSecond = Integer.MAX_VALUE;
@@ -55,7 +55,7 @@ public final class Host {
     config = cluster.getOptions().config();
     isMalicious =
         cluster.getOptions().malicious().contains(bank)
-            && transportKey.equals(Consortium.getTransportKey(bank));
+            && transportKey.equals(SimulatedConsortium.getTransportKey(bank));
   }
 
   /** Does nothing if the replica is running. */
@@ -63,7 +63,7 @@ public final class Host {
     if (process == null) {
       cluster.getTrace().recordEvent(this, "start");
       cluster.getObserver().onReplicaStarting(this);
-      process = new ReplicaProcess(cluster, this);
+      process = new SimulatedReplica(cluster, this);
       cluster.getNetwork().updateConnections();
     }
   }
@@ -214,7 +214,7 @@ public final class Host {
     return index;
   }
 
-  @Nullable ReplicaProcess getProcess() {
+  @Nullable SimulatedReplica getProcess() {
     return process;
   }
 
@@ -222,7 +222,7 @@ public final class Host {
     getRunningProcess().setConnected(peer, isConnected);
   }
 
-  private ReplicaProcess getRunningProcess() {
+  private SimulatedReplica getRunningProcess() {
     if (process == null) {
       throw new IllegalStateException("host=" + this + " is not running");
     }

@@ -188,7 +188,7 @@ public final class Network {
 
   private void transmitMessage(Host sender, Host receiver, Message message) {
     Link link = getLink(sender, receiver);
-    ReplicaProcess process = receiver.getProcess();
+    SimulatedReplica process = receiver.getProcess();
     if (link.isCut || process == null || random.nextDouble() < conditions.lossProbability) {
       return;
     }

@@ -10,7 +10,7 @@ import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 
 /**
- * The store and the core of one {@link ReplicaProcess}, as the gateway API of a node sees them.
+ * The store and the core of one {@link SimulatedReplica}, as the gateway API of a node sees them.
  *
  * @param core runs a task as a later event of the process, unless that crashes first
  */

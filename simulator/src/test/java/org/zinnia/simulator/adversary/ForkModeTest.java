@@ -29,10 +29,10 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.simulator.Clusters;
 import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Consortium;
-import org.zinnia.simulator.world.Gateway;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MessageFilter;
+import org.zinnia.simulator.world.SimulatedConsortium;
+import org.zinnia.simulator.world.SimulatedGateway;
 
 /** The forks of the example scenarios, at 31 replicas. */
 class ForkModeTest {
@@ -261,8 +261,8 @@ class ForkModeTest {
     BooleanSupplier isIdle =
         () -> gateways.stream().allMatch(gateway -> gateway.getPendingCount() == 0);
     simulation.runUntil(isIdle, 60_000);
-    for (Gateway gateway : gateways.subList(0, Consortium.GATEWAYS_PER_BANK)) {
-      for (int index = 0; index < Consortium.ACCOUNTS_PER_BANK; index++) {
+    for (SimulatedGateway gateway : gateways.subList(0, SimulatedConsortium.GATEWAYS_PER_BANK)) {
+      for (int index = 0; index < SimulatedConsortium.ACCOUNTS_PER_BANK; index++) {
         for (long amount = 512; amount > 0; amount /= 2) {
           gateway.addOperation(
               new Operation.Transfer(

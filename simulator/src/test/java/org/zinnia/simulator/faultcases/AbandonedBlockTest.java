@@ -31,10 +31,10 @@ import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.Network;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 class AbandonedBlockTest {
   private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
@@ -76,7 +76,7 @@ class AbandonedBlockTest {
       for (Vote second : votes) {
         var culprit =
             new Proof.Culprit(
-                Consortium.getReplicaKey(VOTER).getPublicKey(),
+                SimulatedConsortium.getReplicaKey(VOTER).getPublicKey(),
                 first.signature(),
                 second.signature());
         var proof =

@@ -23,8 +23,8 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 class BlockRequestBudgetTest {
   /** One second of a peer's budget for the consensus lane. */
@@ -51,13 +51,13 @@ class BlockRequestBudgetTest {
             new ReplicaSetup(
                 ReplicaConfig.DEFAULT,
                 TrustState.of(new ScriptedCluster(4, BankSet.EMPTY).cluster.getGenesisHistory()),
-                Consortium.getTransportKey(0),
+                SimulatedConsortium.getTransportKey(0),
                 List.of(),
                 null,
                 store,
                 new IdleEnvironment(),
                 new ReplicaListener() {}));
-    PublicKey peer = Consortium.getTransportKey(1);
+    PublicKey peer = SimulatedConsortium.getTransportKey(1);
     replica.onPeerConnected(peer);
     var request =
         new SyncMessage.BlockRequest(

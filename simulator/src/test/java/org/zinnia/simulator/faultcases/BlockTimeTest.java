@@ -25,9 +25,10 @@ class BlockTimeTest {
   private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
   private static final long DAY_MILLIS = 86_400_000;
   private static final long TRUE_OFFSET_MILLIS = 1_000 * DAY_MILLIS;
-  private static final int LIAR = LEADERS[1];
+  private static final int FAULTY_BANK = LEADERS[1];
 
-  private final ScriptedCluster script = new ScriptedCluster(7, BankSet.of(LIAR, LEADERS[2]));
+  private final ScriptedCluster script =
+      new ScriptedCluster(7, BankSet.of(FAULTY_BANK, LEADERS[2]));
 
   BlockTimeTest() {
     script.cluster.getHosts().forEach(host -> host.setWallClockOffsetMillis(TRUE_OFFSET_MILLIS));
@@ -57,10 +58,10 @@ class BlockTimeTest {
     List<Block> withheld = new ArrayList<>();
     script.dropMessages(
         (sender, _, message) ->
-            sender.getBank() == LIAR
+            sender.getBank() == FAULTY_BANK
                 && message instanceof OrderingMessage.Proposal proposal
                 && withheld.add(proposal.block()));
-    script.simulation.moveLeadTo(LIAR);
+    script.simulation.moveLeadTo(FAULTY_BANK);
     script.runUntil(() -> !withheld.isEmpty());
     script
         .cluster
@@ -73,7 +74,8 @@ class BlockTimeTest {
         Records.replaceComponent(
             real.header(), "timestampMillis", getTrueTimeMillis() + 120_000 + errorMillis);
     Block block = new Block(header, real.payload(), real.justify());
-    script.injectMessage(LIAR, script.getBanks(), script.simulation.signProposal(LIAR, block));
+    script.injectMessage(
+        FAULTY_BANK, script.getBanks(), script.simulation.signProposal(FAULTY_BANK, block));
     script.simulation.runFor(30_000);
 
     assertThat(script.listHonestVotes(Statement.forBlock(StatementKind.PREPARE, header)::equals))
@@ -85,15 +87,16 @@ class BlockTimeTest {
     script.runUnderLoad(3);
     script.dropMessages(
         (sender, _, message) ->
-            sender.getBank() == LIAR && message instanceof OrderingMessage.Proposal);
-    script.simulation.moveLeadTo(LIAR);
+            sender.getBank() == FAULTY_BANK && message instanceof OrderingMessage.Proposal);
+    script.simulation.moveLeadTo(FAULTY_BANK);
     script.simulation.runFor(300);
     Certificate lock = script.loadSignerState(LEADERS[0]).main().lock();
     long view = script.getStatus(LEADERS[0]).view();
     Block block =
         BlockForger.createEmptyBlock(script.getHost(LEADERS[0]).getDisk(), lock, view, false, -1);
 
-    script.injectMessage(LIAR, script.getBanks(), script.simulation.signProposal(LIAR, block));
+    script.injectMessage(
+        FAULTY_BANK, script.getBanks(), script.simulation.signProposal(FAULTY_BANK, block));
     script.simulation.runFor(300);
 
     assertThat(script.listHonestVotes(vote -> vote.getView() == view))
@@ -106,7 +109,7 @@ class BlockTimeTest {
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void commitsAlthoughEveryClockIsWrongAndFaultySeatsEquivocate(boolean isLeaderToldLate) {
+  void commitsAlthoughEveryClockIsWrongAndFaultySeatsEquivocate(boolean isLeaderNotifiedLate) {
     for (int index = 0; index < LEADERS.length; index++) {
       script.getHost(LEADERS[index]).setWallClockOffsetMillis((index + 1) * DAY_MILLIS);
     }
@@ -116,7 +119,7 @@ class BlockTimeTest {
             return false;
           }
           boolean isLeader = script.getStatus(receiver.getBank()).leader() == receiver.getBank();
-          long timeMillis = isLeader == isLeaderToldLate ? 100 * DAY_MILLIS : 0;
+          long timeMillis = isLeader == isLeaderNotifiedLate ? 100 * DAY_MILLIS : 0;
           script.injectMessage(
               sender.getBank(),
               BankSet.of(receiver.getBank()),

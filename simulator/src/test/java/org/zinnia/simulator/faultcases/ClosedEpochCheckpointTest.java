@@ -164,11 +164,11 @@ class ClosedEpochCheckpointTest {
     simulation.runUntil(simulation.getMonitor()::hasForked, 60_000);
     simulation.runFor(3_000);
     simulation.finishRun();
-    var governor = simulation.getGovernor();
-    governor.submitChange(
+    var governanceDriver = simulation.getGovernanceDriver();
+    governanceDriver.submitChange(
         CLOSED_EPOCH,
         Arrays.stream(Clusters.FOURTEEN.toArray())
-            .mapToObj(bank -> governor.addCleanMachine(bank, CLOSED_EPOCH))
+            .mapToObj(bank -> governanceDriver.addCleanMachine(bank, CLOSED_EPOCH))
             .toList());
     simulation.runUntil(() -> simulation.getMonitor().getEpochChangeCount() > CLOSED_EPOCH, 60_000);
     simulation.getCluster().setTransferRate(2);

@@ -13,7 +13,7 @@ import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.simulator.Clusters;
-import org.zinnia.simulator.Governor;
+import org.zinnia.simulator.GovernanceDriver;
 import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.world.Host;
@@ -26,13 +26,13 @@ class ClosingSignersTest {
   void finishesWithASecondWaiverAmongTenFaulty() {
     Simulation simulation = Clusters.startCluster(1, 31, ScriptedCluster.createRange(0, 10));
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
-    simulation.getGovernor().submitChange(0, List.of());
+    simulation.getGovernanceDriver().submitChange(0, List.of());
     simulation.runFor(5_000);
-    simulation.getGovernor().submitWaiver(0, ScriptedCluster.createRange(7, 28));
+    simulation.getGovernanceDriver().submitWaiver(0, ScriptedCluster.createRange(7, 28));
     simulation.runFor(60_000);
     assertThat(simulation.getMonitor().getEpochChangeCount()).isZero();
 
-    simulation.getGovernor().submitWaiver(0, ScriptedCluster.createRange(10, 31));
+    simulation.getGovernanceDriver().submitWaiver(0, ScriptedCluster.createRange(10, 31));
 
     simulation.runUntil(() -> simulation.getMonitor().getEpochChangeCount() == 1, 60_000);
   }
@@ -45,11 +45,13 @@ class ClosingSignersTest {
   @ValueSource(booleans = {false, true})
   void keepsAFinalTransferWhenTwoChangesHaveDifferentFreshSeats(boolean isGossiped) {
     var script = startCluster();
-    Governor governor = script.simulation.getGovernor();
+    GovernanceDriver governanceDriver = script.simulation.getGovernanceDriver();
     CommitteeChange first =
-        governor.signChange(0, addCleanMachines(script, ScriptedCluster.createRange(0, 14), true));
+        governanceDriver.signChange(
+            0, addCleanMachines(script, ScriptedCluster.createRange(0, 14), true));
     CommitteeChange second =
-        governor.signChange(0, addCleanMachines(script, ScriptedCluster.createRange(14, 25), true));
+        governanceDriver.signChange(
+            0, addCleanMachines(script, ScriptedCluster.createRange(14, 25), true));
     Receipt receipt = finalizeTransferOnOldMachines(script);
     List<Host> newHosts = listNewHosts(script);
 
@@ -70,7 +72,10 @@ class ClosingSignersTest {
   void keepsAFinalTransferWhenCleanMachinesAreMarkedContinued() {
     var script = startCluster();
     CommitteeChange change =
-        script.simulation.getGovernor().signChange(0, addCleanMachines(script, REPLACED, false));
+        script
+            .simulation
+            .getGovernanceDriver()
+            .signChange(0, addCleanMachines(script, REPLACED, false));
     Receipt receipt = finalizeTransferOnOldMachines(script);
     Host newHost = listNewHosts(script).getFirst();
 
@@ -95,7 +100,7 @@ class ClosingSignersTest {
       ScriptedCluster script, BankSet banks, boolean isFresh) {
     var seats = new ArrayList<SeatChange>();
     for (int bank : banks.toArray()) {
-      var occupant = script.simulation.getGovernor().addCleanMachine(bank, 0).occupant();
+      var occupant = script.simulation.getGovernanceDriver().addCleanMachine(bank, 0).occupant();
       seats.add(
           new SeatChange(
               bank,

@@ -21,7 +21,7 @@ class ContinuedCulpritTest {
     // All banks sign this change before the fork. Whoever holds it chooses when to submit it.
     List<SeatChange> seats =
         script.cluster.getHosts(script.getBanks()).stream()
-            .map(host -> script.simulation.getGovernor().rekeyReplica(host, 0))
+            .map(host -> script.simulation.getGovernanceDriver().rekeyReplica(host, 0))
             .toList();
     script.runUnderLoad(5);
     script.simulation.startFork(
@@ -34,7 +34,7 @@ class ContinuedCulpritTest {
     script.runUntil(script.simulation.getMonitor()::hasForked);
     script.simulation.runFor(2_000);
 
-    script.simulation.getGovernor().submitChange(0, seats);
+    script.simulation.getGovernanceDriver().submitChange(0, seats);
     script.healNetwork();
     script.runUntilAll(honest, status -> status.epoch() >= 1);
     script.simulation.tryRunUntil(() -> script.getStatus(0).isWritable(), 60_000);
@@ -58,8 +58,9 @@ class ContinuedCulpritTest {
   void needsAFreshSeatForASilentCulpritWhoseProofArrivesAfterItsKeyChange() {
     BankSet malicious = BankSet.of(2, 3);
     var simulation = Clusters.startCluster(1, 4, malicious);
-    var governor = simulation.getGovernor();
-    governor.submitChange(0, List.of(governor.rekeyReplica(simulation.getHost(2), 0)));
+    var governanceDriver = simulation.getGovernanceDriver();
+    governanceDriver.submitChange(
+        0, List.of(governanceDriver.rekeyReplica(simulation.getHost(2), 0)));
     simulation.runUntil(
         () -> simulation.getStatus(0).epoch() == 1 && simulation.getStatus(0).isWritable(), 30_000);
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);

@@ -22,8 +22,8 @@ import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /**
  * Four of seven replicas fork the log. Replicas 0 and 1 are on one side, and replica 2 on the
@@ -69,11 +69,13 @@ class ControlsAcrossForkTest {
     int roundCount =
         Math.max(
                 UndoLog.RETAINED_BLOCK_COUNT,
-                UndoLog.RETAINED_ACTION_COUNT / entriesPerBank / Consortium.TRADING_BANK_COUNT)
+                UndoLog.RETAINED_ACTION_COUNT
+                    / entriesPerBank
+                    / SimulatedConsortium.TRADING_BANK_COUNT)
             + 30;
     for (int round = 0; round < roundCount; round++) {
       List<Entry> entries = new ArrayList<>();
-      for (int bank = 0; bank < Consortium.TRADING_BANK_COUNT; bank++) {
+      for (int bank = 0; bank < SimulatedConsortium.TRADING_BANK_COUNT; bank++) {
         for (int sequence = round * entriesPerBank;
             sequence < (round + 1) * entriesPerBank;
             sequence++) {

@@ -22,8 +22,8 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.adversary.Forgery;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** Attempts to make a batch due at the voters that an honest leader cannot propose. */
 class DueBatchTest {
@@ -196,7 +196,7 @@ class DueBatchTest {
         header = Records.replaceComponent(header, "payloadDigest", payload.computeDigest());
         Message proposal = simulation.signProposal(ORIGIN, new Block(header, payload, null));
         host.callReplica(
-            replica -> replica.onMessage(Consortium.getTransportKey(ORIGIN), proposal));
+            replica -> replica.onMessage(SimulatedConsortium.getTransportKey(ORIGIN), proposal));
       }
       simulation.runFor(5);
     }

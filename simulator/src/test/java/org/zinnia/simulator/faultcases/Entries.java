@@ -17,8 +17,8 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** Chosen ledger entries, submitted without a simulated gateway. */
 final class Entries {
@@ -37,7 +37,7 @@ final class Entries {
   }
 
   static Entry signEntry(Host host, int epoch, EntryContent content) {
-    return signEntry(host, epoch, content, Consortium.getGatewayKey(content.gatewayId()));
+    return signEntry(host, epoch, content, SimulatedConsortium.getGatewayKey(content.gatewayId()));
   }
 
   static Entry signEntry(Host host, int epoch, EntryContent content, SigningKey key) {
@@ -102,6 +102,6 @@ final class Entries {
   /** Returns what account 1 of {@code bank} has received. */
   static long getCreditedAmount(Host host, int bank) {
     var account = host.getReplica().readAccount(Ids.createAccountId(bank, 1)).account();
-    return Objects.requireNonNull(account).balance() - Consortium.OPENING_BALANCE;
+    return Objects.requireNonNull(account).balance() - SimulatedConsortium.OPENING_BALANCE;
   }
 }

@@ -38,8 +38,8 @@ import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** The saved feed of bank 1, which {@link HiddenLock#TRANSFER} credits. */
 class FeedRecoveryTest {
@@ -211,7 +211,7 @@ class FeedRecoveryTest {
         Statement.forBlock(
             StatementKind.PREPARE, BlockHeader.createRoot(Digest.ZERO, 1, Instance.MAIN));
     Statement second = Records.replaceComponent(first, "blockHash", Digest.ZERO);
-    var key = Consortium.getReplicaKey(bank);
+    var key = SimulatedConsortium.getReplicaKey(bank);
     Digest chainId = script.cluster.getGenesisHistory().getChainId();
     var culprit =
         new Proof.Culprit(

@@ -44,9 +44,9 @@ import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.adversary.Messages;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.FakeSignatures;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedConsortium;
 import org.zinnia.simulator.world.Trace;
 
 class InvalidVoteTest {
@@ -160,7 +160,7 @@ class InvalidVoteTest {
     Consumer<Message> deliver =
         message ->
             target.callReplica(
-                replica -> replica.onMessage(Consortium.getTransportKey(sender), message));
+                replica -> replica.onMessage(SimulatedConsortium.getTransportKey(sender), message));
     int objectCount = countObjects(target.getReplica());
 
     Block block = proposals.getFirst();

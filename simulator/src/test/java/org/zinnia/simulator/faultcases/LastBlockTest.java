@@ -16,8 +16,8 @@ import org.zinnia.simulator.Simulation;
 
 class LastBlockTest {
   private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
-  private static final int LIAR = LEADERS[1];
-  private static final BankSet MALICIOUS = BankSet.of(LIAR, LEADERS[4]);
+  private static final int FAULTY_BANK = LEADERS[1];
+  private static final BankSet MALICIOUS = BankSet.of(FAULTY_BANK, LEADERS[4]);
 
   private final ScriptedCluster script =
       new ScriptedCluster(
@@ -36,8 +36,8 @@ class LastBlockTest {
     script.runUnderLoad(5);
     script.dropMessages(
         (sender, _, message) ->
-            sender.getBank() == LIAR && message instanceof OrderingMessage.Proposal);
-    simulation.moveLeadTo(LIAR);
+            sender.getBank() == FAULTY_BANK && message instanceof OrderingMessage.Proposal);
+    simulation.moveLeadTo(FAULTY_BANK);
     simulation.runFor(200);
     long view = script.getStatus(LEADERS[0]).view();
     script.dropMessages(
@@ -61,15 +61,15 @@ class LastBlockTest {
   private Statement proposeLastBlock(Certificate justify, long view) {
     Block block =
         BlockForger.createEmptyBlock(script.getHost(LEADERS[0]).getDisk(), justify, view, true, 1);
-    script.injectMessage(LIAR, honest, simulation.signProposal(LIAR, block));
+    script.injectMessage(FAULTY_BANK, honest, simulation.signProposal(FAULTY_BANK, block));
     simulation.runFor(100);
     return Statement.forBlock(StatementKind.PREPARE, block.header());
   }
 
   private void sendCertificateIfComplete(Statement statement) {
-    if (script.getStatus(LIAR).committee().isSufficient(findSigners(statement))) {
+    if (script.getStatus(FAULTY_BANK).committee().isSufficient(findSigners(statement))) {
       simulation.sendCertificate(
-          LIAR, honest, simulation.signCertificate(findSigners(statement), statement));
+          FAULTY_BANK, honest, simulation.signCertificate(findSigners(statement), statement));
       simulation.runFor(100);
     }
   }

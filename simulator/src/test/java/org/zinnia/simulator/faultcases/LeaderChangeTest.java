@@ -349,19 +349,19 @@ class LeaderChangeTest {
   @Test
   void replacesACensorThatRushesEmptyBlocksPastTheVoters() {
     var config = new ReplicaConfig(2, 2, 60_000, 300, 5_000, 250, 4_096, 16 << 20);
-    var rushed =
+    var earlyTimeoutScript =
         new ScriptedCluster(
             ScriptedCluster.createOptions(7, BankSet.of(LEADER, LEADERS[4])).withConfig(config));
-    rushed.runUnderLoad(5);
-    rushed.dropMessages(
+    earlyTimeoutScript.runUnderLoad(5);
+    earlyTimeoutScript.dropMessages(
         (sender, receiver, message) ->
             (receiver.getBank() == LEADER && message instanceof BatchMessage)
                 || (sender.isMalicious() && message instanceof OrderingMessage.Timeout));
-    BankSet honest = rushed.cluster.getHonestBanks();
+    BankSet honest = earlyTimeoutScript.cluster.getHonestBanks();
 
-    rushed.dropMessages(
+    earlyTimeoutScript.dropMessages(
         (_, receiver, message) -> {
-          long turn = rushed.simulation.getTimeMillis() / 450;
+          long turn = earlyTimeoutScript.simulation.getTimeMillis() / 450;
           return honest.contains(receiver.getBank())
               && Math.floorMod(honest.countBelow(receiver.getBank()) - 2 * turn, 5) < 2
               && (message instanceof OrderingMessage.Proposal
@@ -370,9 +370,10 @@ class LeaderChangeTest {
                   || ScriptedCluster.hasVote(message, vote -> vote.kind().isBlockVote()));
         });
 
-    rushed.simulation.runUntil(() -> rushed.getStatus(WITNESS).leader() != LEADER, 5_000);
+    earlyTimeoutScript.simulation.runUntil(
+        () -> earlyTimeoutScript.getStatus(WITNESS).leader() != LEADER, 5_000);
 
-    assertThat(rushed.getHeight(WITNESS)).isGreaterThan(200);
+    assertThat(earlyTimeoutScript.getHeight(WITNESS)).isGreaterThan(200);
   }
 
   @Test

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.simulator.Governor;
+import org.zinnia.simulator.GovernanceDriver;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.world.Host;
@@ -38,8 +38,8 @@ class LostBranchTest {
         .contains("reports of banks [4, 6]", "stop the replicas of banks [4] and")
         .doesNotContain("waiver");
     script.getHost(4).crashReplica();
-    Governor governor = script.simulation.getGovernor();
-    governor.submitChange(0, List.of(governor.addCleanMachine(4, 0)));
+    GovernanceDriver governanceDriver = script.simulation.getGovernanceDriver();
+    governanceDriver.submitChange(0, List.of(governanceDriver.addCleanMachine(4, 0)));
     script.runUntilWritable(INTACT.add(6), 1);
   }
 
@@ -64,14 +64,14 @@ class LostBranchTest {
                     areWipedReplicasStopped
                         ? ", and propose a waiver for seats [0, 1, 2, 3, 4]"
                         : ""));
-    Governor governor = script.simulation.getGovernor();
-    governor.submitChange(
+    GovernanceDriver governanceDriver = script.simulation.getGovernanceDriver();
+    governanceDriver.submitChange(
         0,
         Arrays.stream(freshSeats.toArray())
-            .mapToObj(bank -> governor.addCleanMachine(bank, 0))
+            .mapToObj(bank -> governanceDriver.addCleanMachine(bank, 0))
             .toList());
     if (areWipedReplicasStopped) {
-      governor.submitWaiver(0, INTACT.union(freshSeats));
+      governanceDriver.submitWaiver(0, INTACT.union(freshSeats));
     }
     script.runUntilWritable(INTACT, 1);
   }
@@ -100,7 +100,7 @@ class LostBranchTest {
     ScriptedCluster script = startCluster(/* isForked= */ true);
     Certificate lost = script.getHead(4).commitCertificate();
     loseData(script);
-    script.simulation.getGovernor().addCleanMachine(1, 0);
+    script.simulation.getGovernanceDriver().addCleanMachine(1, 0);
     Host machine = script.cluster.getHosts().getLast();
 
     machine.callReplica(replica -> replica.submitCertificate(lost));

@@ -47,9 +47,9 @@ class NeighborFetchTest {
 
   @Test
   void doesNotAskAPeerThatAnswersPingsWithAnotherNonce() {
-    int liar = leaders[4];
+    int faultyBank = leaders[4];
     script.rewriteMessages(
-        BankSet.of(liar),
+        BankSet.of(faultyBank),
         message ->
             message instanceof OrderingMessage.Pong(long nonce)
                 ? new OrderingMessage.Pong(~nonce)
@@ -64,7 +64,7 @@ class NeighborFetchTest {
         });
     script.runUnderLoad(15);
 
-    assertThat(askedBanks).isNotEmpty().doesNotContain(liar);
+    assertThat(askedBanks).isNotEmpty().doesNotContain(faultyBank);
   }
 
   private List<Statement> listPrepareVotes(int bank) {

@@ -71,7 +71,7 @@ class OldAbandonedBlockTest {
             simulation.signVote(FAULTY_BANK, body.createStatement()).signature());
 
     simulation.getHost(5).pauseReplica(1_000);
-    simulation.getGovernor().submitChange(0, List.of());
+    simulation.getGovernanceDriver().submitChange(0, List.of());
     simulation.runFor(500);
     simulation.injectMessage(
         FAULTY_BANK,

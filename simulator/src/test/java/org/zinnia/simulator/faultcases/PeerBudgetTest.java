@@ -26,9 +26,9 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.FakeSignatures;
 import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.simulator.world.SimulatedConsortium;
 import org.zinnia.simulator.world.Trace;
 
 class PeerBudgetTest {
@@ -150,7 +150,7 @@ class PeerBudgetTest {
   @Test
   void treatsAPeerAsUnreachableAndThrottlesItWhileItsInvalidMessagesAreIgnored() {
     script.runUnderLoad(2);
-    var senderKey = Consortium.getTransportKey(SENDER);
+    var senderKey = SimulatedConsortium.getTransportKey(SENDER);
     var invalid = new SyncMessage.BlockRequest(Instance.MAIN, List.of());
     for (int count = 0; count < 300; count++) {
       script.simulation.runFor(10);
@@ -202,6 +202,7 @@ class PeerBudgetTest {
   private void deliverMessage(Message message) {
     script
         .getHost(TARGET)
-        .callReplica(replica -> replica.onMessage(Consortium.getTransportKey(SENDER), message));
+        .callReplica(
+            replica -> replica.onMessage(SimulatedConsortium.getTransportKey(SENDER), message));
   }
 }

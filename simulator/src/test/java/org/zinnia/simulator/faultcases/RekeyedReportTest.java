@@ -34,9 +34,9 @@ class RekeyedReportTest {
                 && proposal.block().header().instance() == Instance.MAIN);
     List<SeatChange> seats =
         script.cluster.getHosts(isRekeyed ? malicious : BankSet.EMPTY).stream()
-            .map(host -> script.simulation.getGovernor().rekeyReplica(host, 0))
+            .map(host -> script.simulation.getGovernanceDriver().rekeyReplica(host, 0))
             .toList();
-    script.simulation.getGovernor().submitChange(0, seats);
+    script.simulation.getGovernanceDriver().submitChange(0, seats);
     script.runUntilWritable(script.getBanks().subtract(voters), 1);
     script.healNetwork();
     script.runUntilWritable(script.getBanks(), 1);

@@ -96,11 +96,11 @@ class RestartTest {
         (sender, receiver, message) -> {
           if (receiver.isMalicious() && message instanceof GossipMessage.Hello(long nonce)) {
             answeredBanks.add(sender.getBank());
-            BankSet asker = BankSet.of(sender.getBank());
-            for (Vote vote : script.listVotes(asker, _ -> true)) {
+            BankSet requester = BankSet.of(sender.getBank());
+            for (Vote vote : script.listVotes(requester, _ -> true)) {
               script.injectMessage(
                   receiver.getBank(),
-                  asker,
+                  requester,
                   ScriptedCluster.createStatus(nonce, List.of(), List.of(vote)));
             }
           }

@@ -23,7 +23,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.simulator.Governor;
+import org.zinnia.simulator.GovernanceDriver;
 import org.zinnia.simulator.RetiredKeyAttacker;
 import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.world.Host;
@@ -311,11 +311,11 @@ class RetiredKeyTest {
 
   private RetiredKeyAttacker retireKeys() {
     script.runUnderLoad(5);
-    Governor governor = simulation.getGovernor();
-    governor.submitChange(
+    GovernanceDriver governanceDriver = simulation.getGovernanceDriver();
+    governanceDriver.submitChange(
         0,
         script.cluster.getHonestHosts().stream()
-            .map(host -> governor.rekeyReplica(host, 0))
+            .map(host -> governanceDriver.rekeyReplica(host, 0))
             .toList());
     script.runUntilWritable(script.getBanks(), 1);
     simulation.runUntilCommitted(5);

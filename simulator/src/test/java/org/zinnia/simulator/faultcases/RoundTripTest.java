@@ -10,26 +10,30 @@ import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 class RoundTripTest {
   private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
   private static final Timeouts TIMEOUTS = Timeouts.of(ReplicaConfig.DEFAULT, 0);
-  private static final int LIAR = LEADERS[3];
+  private static final int FAULTY_BANK = LEADERS[3];
   private static final int WITNESS = LEADERS[6];
 
   private final ScriptedCluster script =
       new ScriptedCluster(
-          ScriptedCluster.createOptions(7, BankSet.of(LIAR)).withConfig(ReplicaConfig.DEFAULT));
+          ScriptedCluster.createOptions(7, BankSet.of(FAULTY_BANK))
+              .withConfig(ReplicaConfig.DEFAULT));
   private final List<Long> nonces = new ArrayList<>();
 
-  /** The liar is the nearest peer when a ping is sent, and the most distant one just after it. */
+  /**
+   * The faulty bank is the nearest peer when a ping is sent, and the most distant one just after
+   * it.
+   */
   @Test
   void keepsTheUnitWhenOnePeerAnswersOldPings() {
     script.dropMessages(
         (sender, receiver, message) ->
             sender.getBank() == WITNESS
-                && receiver.getBank() == LIAR
+                && receiver.getBank() == FAULTY_BANK
                 && message instanceof OrderingMessage.Ping(long nonce)
                 && nonces.add(nonce));
     script.runUntil(() -> nonces.size() == 2);
@@ -54,7 +58,8 @@ class RoundTripTest {
           .callReplica(
               replica ->
                   replica.onMessage(
-                      Consortium.getTransportKey(LIAR), new OrderingMessage.Pong(nonce)));
+                      SimulatedConsortium.getTransportKey(FAULTY_BANK),
+                      new OrderingMessage.Pong(nonce)));
     }
   }
 }

@@ -118,7 +118,7 @@ final class ScriptedCluster {
 
   /** Submits a committee change that changes no seat. */
   void freezeEpoch() {
-    simulation.getGovernor().submitChange(cluster.getNewestHistory().getEpoch(), List.of());
+    simulation.getGovernanceDriver().submitChange(cluster.getNewestHistory().getEpoch(), List.of());
   }
 
   void runUntil(BooleanSupplier condition) {

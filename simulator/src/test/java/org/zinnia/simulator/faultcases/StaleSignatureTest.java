@@ -18,9 +18,9 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.FakeSignatures;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** One bank sends many entries under a key that no replica knows when their batches arrive. */
 class StaleSignatureTest {
@@ -48,7 +48,7 @@ class StaleSignatureTest {
                 rotatesAdminKey
                     ? new Operation.RotateAdminKey(key.getPublicKey())
                     : new Operation.RegisterGateway(sender, key.getPublicKey())),
-            Consortium.getGatewayKey(ADMIN)));
+            SimulatedConsortium.getGatewayKey(ADMIN)));
     for (int sequence = 1; sequence < BATCH_COUNT * BATCH_SIZE; sequence++) {
       entries.add(signEntry(new EntryContent(sender, sequence, new Operation.Cancel()), key));
     }
@@ -90,7 +90,7 @@ class StaleSignatureTest {
       entries.add(
           signEntry(
               new EntryContent(ADMIN, sequence, new Operation.Cancel()),
-              Consortium.getGatewayKey(ADMIN)));
+              SimulatedConsortium.getGatewayKey(ADMIN)));
     }
     Batch batch = Batch.of(0, 0, entries);
     Host host = script.getHost(0);

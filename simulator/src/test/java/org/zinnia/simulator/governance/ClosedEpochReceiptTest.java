@@ -53,11 +53,11 @@ class ClosedEpochReceiptTest {
     simulation.runFor(3_000);
     simulation.finishRun();
     int reducedEpoch = simulation.getCluster().getNewestHistory().getEpoch();
-    var governor = simulation.getGovernor();
-    governor.submitChange(
+    var governanceDriver = simulation.getGovernanceDriver();
+    governanceDriver.submitChange(
         reducedEpoch,
         Arrays.stream(Clusters.FOURTEEN.toArray())
-            .mapToObj(bank -> governor.addCleanMachine(bank, reducedEpoch))
+            .mapToObj(bank -> governanceDriver.addCleanMachine(bank, reducedEpoch))
             .toList());
     simulation.runUntil(() -> simulation.getMonitor().getEpochChangeCount() > reducedEpoch, 60_000);
     simulation.runUntilCommitted(10);

@@ -44,7 +44,7 @@ class CommitteeChangeTest {
   @MethodSource("generateSeedsForFullSize")
   void readmitsFourteenExcludedBanksFromObservers(long seed) {
     var simulation = Clusters.startCluster(seed, 31, FOURTEEN);
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
     forkCluster(simulation);
     simulation.healNetwork();
     ceremonies.runUntilSigning(simulation.getCluster().getHonestHosts(), 1);
@@ -66,11 +66,12 @@ class CommitteeChangeTest {
   @MethodSource("generateSeedsForFullSize")
   void replacesFourteenSilentReplicasByFreshSeats(long seed) {
     var simulation = Clusters.startCluster(seed, 31, FOURTEEN);
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
     assertCheckpointsAdvance(simulation);
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
     simulation.runUntil(
-        () -> simulation.getStatus(0).state() == ReplicaState.NO_QUORUM, Ceremonies.TIMEOUT_MILLIS);
+        () -> simulation.getStatus(0).state() == ReplicaState.NO_QUORUM,
+        GovernanceSteps.TIMEOUT_MILLIS);
     var observers = ceremonies.startObservers(FOURTEEN);
     ceremonies.runUntilCaughtUp(observers, simulation.getHost(0));
 
@@ -86,9 +87,9 @@ class CommitteeChangeTest {
   @ParameterizedTest
   @MethodSource("generateSeedsForFullSize")
   void keepsEverySavedTransferWhenFifteenSeatsAreContinuedAndTenAreFaulty(long seed) {
-    var simulation = Clusters.startCluster(seed, 31, Ceremonies.createRange(21, 31));
-    var ceremonies = new Ceremonies(simulation);
-    var rekeyed = simulation.getCluster().getHosts(Ceremonies.createRange(0, 15));
+    var simulation = Clusters.startCluster(seed, 31, GovernanceSteps.createRange(21, 31));
+    var ceremonies = new GovernanceSteps(simulation);
+    var rekeyed = simulation.getCluster().getHosts(GovernanceSteps.createRange(0, 15));
     rekeyed.forEach(ceremonies::addReplicaKey);
     simulation.runUntilCommitted(5);
     Clusters.setMode(simulation, MisbehaviorMode.SPLIT_RECOVERY);
@@ -104,26 +105,27 @@ class CommitteeChangeTest {
   @ParameterizedTest
   @MethodSource("generateSeedsForFullSize")
   void countsEachSeatOnceWhenElevenProvenKeysAreRekeyedInTheClosingEpoch(long seed) {
-    var malicious = Ceremonies.createRange(20, 31);
+    var malicious = GovernanceSteps.createRange(20, 31);
     var simulation = Clusters.startCluster(seed, 31, malicious);
     var cluster = simulation.getCluster();
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
     var observers = ceremonies.startObservers(malicious);
     ceremonies.runUntilCaughtUp(observers, simulation.getHost(0));
     simulation
         .getNetwork()
         .partitionHosts(observers, cluster.getHosts(ceremonies.getAllBanks()), false);
-    var firstSide = Ceremonies.createRange(0, 10);
-    var secondSide = Ceremonies.createRange(10, 20);
+    var firstSide = GovernanceSteps.createRange(0, 10);
+    var secondSide = GovernanceSteps.createRange(10, 20);
     simulation.startFork(
         new AdversaryCommand.Fork(
             ForkMode.SAME_VIEW, malicious, firstSide, secondSide, BankSet.EMPTY));
-    simulation.runUntil(simulation.getMonitor()::hasForked, Ceremonies.TIMEOUT_MILLIS);
-    var stopped = cluster.getHosts(Ceremonies.createRange(13, 20));
+    simulation.runUntil(simulation.getMonitor()::hasForked, GovernanceSteps.TIMEOUT_MILLIS);
+    var stopped = cluster.getHosts(GovernanceSteps.createRange(13, 20));
     stopped.forEach(Host::crashReplica);
     simulation.healNetwork();
     simulation.runUntil(
-        () -> simulation.getStatus(0).provenFaulty().equals(malicious), Ceremonies.TIMEOUT_MILLIS);
+        () -> simulation.getStatus(0).provenFaulty().equals(malicious),
+        GovernanceSteps.TIMEOUT_MILLIS);
 
     var change =
         ceremonies.submitChange(simulation.getHost(0), 0, ceremonies.createSeats(observers, true));
@@ -143,11 +145,11 @@ class CommitteeChangeTest {
   void retiresSeatsAndAdmitsThemAgain(long seed) {
     var simulation = Clusters.startCluster(seed, 7, BankSet.EMPTY);
     var cluster = simulation.getCluster();
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
 
     ceremonies.submitChange(
         simulation.getHost(0), 0, List.of(new SeatChange(5, null), new SeatChange(6, null)));
-    ceremonies.runUntilSigning(cluster.getHosts(Ceremonies.createRange(0, 5)), 1);
+    ceremonies.runUntilSigning(cluster.getHosts(GovernanceSteps.createRange(0, 5)), 1);
     assertCommittee(simulation, 1, 5);
 
     var returning = List.of(simulation.getHost(5), simulation.getHost(6));
@@ -163,7 +165,7 @@ class CommitteeChangeTest {
   @MethodSource("generateSeeds")
   void supersedesAChangeWhoseFreshSeatsNeverStart(long seed) {
     var simulation = Clusters.startCluster(seed, 7, BankSet.of(5, 6));
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
     var lost = ceremonies.startObservers(BankSet.of(5, 6));
     var lostSeats = ceremonies.createSeats(lost, true);
@@ -186,7 +188,7 @@ class CommitteeChangeTest {
   @MethodSource("generateSeeds")
   void finishesAChangeAcrossAPowerLossOfEveryMachine(long seed) {
     var simulation = Clusters.startCluster(seed, 7, BankSet.of(4, 5, 6));
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
     var observers = ceremonies.startObservers(BankSet.of(4, 5, 6));
     ceremonies.runUntilCaughtUp(observers, simulation.getHost(0));
@@ -194,7 +196,7 @@ class CommitteeChangeTest {
         ceremonies.submitChange(simulation.getHost(0), 0, ceremonies.createSeats(observers, true));
     simulation.runUntil(
         () -> simulation.getStatus(0).state() == ReplicaState.RECONFIGURING,
-        Ceremonies.TIMEOUT_MILLIS);
+        GovernanceSteps.TIMEOUT_MILLIS);
     simulation.runFor(100 + simulation.getCluster().getRandom().nextInt(1_500));
 
     var hosts = simulation.getCluster().getHonestHosts();
@@ -211,10 +213,10 @@ class CommitteeChangeTest {
   void appliesARotatedAdminKeyToChangesFromTheNextEpoch(long seed) {
     var simulation = Clusters.startCluster(seed, 4, BankSet.EMPTY);
     var hosts = simulation.getCluster().getHosts();
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
     SigningKey newKey = ceremonies.createKey();
     IntFunction<SigningKey> newKeys =
-        bank -> bank == 2 ? newKey : Ceremonies.getGenesisAdminKey(bank);
+        bank -> bank == 2 ? newKey : GovernanceSteps.getGenesisAdminKey(bank);
     BankSet banks = ceremonies.getAllBanks();
     ceremonies.rotateAdminKey(2, newKey.getPublicKey());
 
@@ -242,7 +244,7 @@ class CommitteeChangeTest {
   @MethodSource("generateSeeds")
   void givesAnObserverTheLastCheckpointAlthoughManyUncertifiedOnesFollow(long seed) {
     var simulation = Clusters.startCluster(seed, 7, BankSet.EMPTY);
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
     simulation.runUntilCommitted(50);
     simulation.getCluster().getHosts(BankSet.of(5, 6)).forEach(Host::crashReplica);
     simulation.runUntilCommitted(400);
@@ -258,20 +260,20 @@ class CommitteeChangeTest {
   @Test
   void refusesInvalidChangesWithoutFreezing() {
     var simulation = Clusters.startCluster(1, 7, BankSet.EMPTY);
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
     BankSet banks = ceremonies.getAllBanks();
     var retirement = List.of(new SeatChange(6, null));
     var freshSeats =
-        ceremonies.createSeats(ceremonies.startObservers(Ceremonies.createRange(0, 4)), true);
+        ceremonies.createSeats(ceremonies.startObservers(GovernanceSteps.createRange(0, 4)), true);
     var usedKey = ceremonies.createSeats(List.of(simulation.getHost(3)), false);
 
     assertRefused(
         simulation,
-        ceremonies.signChange(0, 0, retirement, Ceremonies.createRange(3, 7)),
+        ceremonies.signChange(0, 0, retirement, GovernanceSteps.createRange(3, 7)),
         "4 admin signatures, 5 required");
     assertRefused(
         simulation,
-        ceremonies.signChange(0, 0, retirement, Ceremonies.createRange(0, 6)),
+        ceremonies.signChange(0, 0, retirement, GovernanceSteps.createRange(0, 6)),
         "bank 6 has not signed");
     assertRefused(
         simulation, ceremonies.signChange(1, 0, retirement, banks), "the current epoch is 0");
@@ -287,7 +289,7 @@ class CommitteeChangeTest {
     simulation.startFork(
         new AdversaryCommand.Fork(
             ForkMode.SAME_VIEW, FOURTEEN, NINE_HONEST, EIGHT_HONEST, BankSet.EMPTY));
-    simulation.runUntil(simulation.getMonitor()::hasForked, Ceremonies.TIMEOUT_MILLIS);
+    simulation.runUntil(simulation.getMonitor()::hasForked, GovernanceSteps.TIMEOUT_MILLIS);
     simulation.runFor(2_000);
   }
 
@@ -295,7 +297,7 @@ class CommitteeChangeTest {
   private static void assertCheckpointsAdvance(Simulation simulation) {
     long height = simulation.getStatus(0).committedTip().height();
     simulation.runUntil(
-        () -> simulation.getStatus(0).checkpointHeight() > height, Ceremonies.TIMEOUT_MILLIS);
+        () -> simulation.getStatus(0).checkpointHeight() > height, GovernanceSteps.TIMEOUT_MILLIS);
   }
 
   private static void assertCommittee(Simulation simulation, int epoch, int size) {

@@ -29,8 +29,10 @@ class LostReportTest {
     simulation
         .getNetwork()
         .partitionHosts(
-            List.of(host), simulation.getCluster().getHosts(Ceremonies.createRange(1, 7)), false);
-    new Ceremonies(simulation).submitChange(host, 0, List.of());
+            List.of(host),
+            simulation.getCluster().getHosts(GovernanceSteps.createRange(1, 7)),
+            false);
+    new GovernanceSteps(simulation).submitChange(host, 0, List.of());
     simulation.runFor(2_000);
     assertThat(simulation.getStatus(0).state()).isEqualTo(ReplicaState.RECONFIGURING);
 
@@ -50,7 +52,7 @@ class LostReportTest {
         .addFilter(
             (_, _, message) ->
                 message instanceof GossipMessage.ReportMessage ? Verdict.DROP : Verdict.DELIVER);
-    new Ceremonies(simulation).submitChange(host, 0, List.of());
+    new GovernanceSteps(simulation).submitChange(host, 0, List.of());
     simulation.runUntil(this::hasDurableReport, 10_000);
     simulation
         .getNetwork()
@@ -70,7 +72,7 @@ class LostReportTest {
 
   @Test
   void freezeSurvivesAPowerLossOfAllReplicasOnceAReportIsSigned() {
-    new Ceremonies(simulation).submitChange(host, 0, List.of());
+    new GovernanceSteps(simulation).submitChange(host, 0, List.of());
     simulation.runUntil(this::hasDurableReport, 10_000);
     var hosts = simulation.getCluster().getHosts();
     for (var other : hosts) {

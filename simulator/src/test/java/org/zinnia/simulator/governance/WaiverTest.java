@@ -21,7 +21,7 @@ import org.zinnia.simulator.adversary.MisbehaviorMode;
  */
 class WaiverTest {
   private static final BankSet SILENT = BankSet.of(7, 8, 9);
-  private static final BankSet REMAINING = Ceremonies.createRange(0, 7);
+  private static final BankSet REMAINING = GovernanceSteps.createRange(0, 7);
   private static final String SEEDS =
       "org.zinnia.simulator.governance.CommitteeChangeTest#generateSeeds";
 
@@ -29,7 +29,7 @@ class WaiverTest {
   @MethodSource(SEEDS)
   void finishesAStalledEpochChange(long seed) {
     var simulation = startStalledCluster(seed);
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
 
     submitWaiver(simulation, 0, ceremonies.signWaiver(0, REMAINING));
 
@@ -51,7 +51,7 @@ class WaiverTest {
         .getNetwork()
         .partitionHosts(cluster.getHosts(firstSide), cluster.getHosts(secondSide), false);
     Clusters.setMode(simulation, MisbehaviorMode.SPLIT_RECOVERY);
-    var waiver = new Ceremonies(simulation).signWaiver(0, REMAINING);
+    var waiver = new GovernanceSteps(simulation).signWaiver(0, REMAINING);
 
     submitWaiver(simulation, 0, waiver);
     submitWaiver(simulation, 6, waiver);
@@ -66,7 +66,7 @@ class WaiverTest {
   @MethodSource(SEEDS)
   void finishesByTheSupermajorityWhenANamedSeatFailsAndTheOthersReturn(long seed) {
     var simulation = startStalledCluster(seed);
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
     simulation.getHost(6).crashReplica();
     submitWaiver(simulation, 0, ceremonies.signWaiver(0, REMAINING));
     simulation.runFor(5_000);
@@ -74,22 +74,24 @@ class WaiverTest {
 
     Clusters.setMode(simulation, MisbehaviorMode.NONE);
 
-    ceremonies.runUntilSigning(simulation.getCluster().getHosts(Ceremonies.createRange(0, 6)), 1);
+    ceremonies.runUntilSigning(
+        simulation.getCluster().getHosts(GovernanceSteps.createRange(0, 6)), 1);
     assertThat(simulation.finishRun()).isEmpty();
   }
 
   @Test
   void ignoresAWaiverBelowTheQuorumAndRefusesOneThatSharesTooFewSeats() {
     var simulation = startStalledCluster(1);
-    var ceremonies = new Ceremonies(simulation);
+    var ceremonies = new GovernanceSteps(simulation);
 
-    submitWaiver(simulation, 0, ceremonies.signWaiver(0, Ceremonies.createRange(0, 6)));
+    submitWaiver(simulation, 0, ceremonies.signWaiver(0, GovernanceSteps.createRange(0, 6)));
 
     simulation.runFor(10_000);
     assertThat(simulation.getMonitor().getEpochChangeCount()).isZero();
     assertThatThrownBy(
             () ->
-                submitWaiver(simulation, 1, ceremonies.signWaiver(0, Ceremonies.createRange(2, 9))))
+                submitWaiver(
+                    simulation, 1, ceremonies.signWaiver(0, GovernanceSteps.createRange(2, 9))))
         .hasMessageContaining("shares 4 named or proven seats");
   }
 
@@ -100,7 +102,7 @@ class WaiverTest {
     simulation.runUntilCommitted(5);
     var retirements =
         Arrays.stream(SILENT.toArray()).mapToObj(bank -> new SeatChange(bank, null)).toList();
-    new Ceremonies(simulation).submitChange(simulation.getHost(0), 0, retirements);
+    new GovernanceSteps(simulation).submitChange(simulation.getHost(0), 0, retirements);
     simulation.runFor(20_000);
     assertThat(simulation.getStatus(6).state()).isEqualTo(ReplicaState.RECONFIGURING);
     assertThat(simulation.getMonitor().getEpochChangeCount()).isZero();

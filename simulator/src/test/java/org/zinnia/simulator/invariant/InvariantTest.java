@@ -25,19 +25,19 @@ class InvariantTest {
   @Test
   void findsALockViolationInEitherOrder() {
     var commit = createStatement(StatementKind.COMMIT, new Rank(2, 5), new Rank(2, 4));
-    var lawful = createStatement(StatementKind.PREPARE, new Rank(3, 6), new Rank(2, 5));
-    var unlawful = createStatement(StatementKind.PREPARE, new Rank(4, 5), new Rank(2, 4));
+    var valid = createStatement(StatementKind.PREPARE, new Rank(3, 6), new Rank(2, 5));
+    var invalid = createStatement(StatementKind.PREPARE, new Rank(4, 5), new Rank(2, 4));
     var blocks = new BlockRegistry();
     var forward = new SignatureLog();
     var backward = new SignatureLog();
 
     assertThat(forward.addStatement(commit, blocks)).isNull();
-    assertThat(forward.addStatement(lawful, blocks)).isNull();
-    assertThat(forward.addStatement(unlawful, blocks)).isEqualTo(commit);
+    assertThat(forward.addStatement(valid, blocks)).isNull();
+    assertThat(forward.addStatement(invalid, blocks)).isEqualTo(commit);
     assertThat(forward.addStatement(Statement.forReport(0, new Rank(2, 4), Digest.ZERO), blocks))
         .isEqualTo(commit);
-    assertThat(backward.addStatement(unlawful, blocks)).isNull();
-    assertThat(backward.addStatement(commit, blocks)).isEqualTo(unlawful);
+    assertThat(backward.addStatement(invalid, blocks)).isNull();
+    assertThat(backward.addStatement(commit, blocks)).isEqualTo(invalid);
   }
 
   private static Statement createStatement(StatementKind kind, Rank rank, Rank justifyRank) {

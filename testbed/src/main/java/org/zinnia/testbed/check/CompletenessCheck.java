@@ -4,16 +4,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.TrafficRecord;
 
 /** Finds the processes that left no records. The other checks see only what was recorded. */
 final class CompletenessCheck {
   private CompletenessCheck() {}
 
   /** A directory can hold several loads, so each shard must have run as often as its siblings. */
-  static void checkShards(List<GatewayRecord.Started> starts, Verdicts verdicts) {
+  static void checkShards(List<TrafficRecord.Started> starts, Verdicts verdicts) {
     Map<Integer, int[]> runCountsByShardCount = new TreeMap<>();
-    for (GatewayRecord.Started started : starts) {
+    for (TrafficRecord.Started started : starts) {
       runCountsByShardCount
           .computeIfAbsent(started.shardCount(), int[]::new)[started.shardIndex()]++;
     }

@@ -8,8 +8,8 @@ import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
-import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.record.TrafficRecord;
 
 /** Checks what honest replicas did while their status showed a conflict. */
 final class ConflictCheck {
@@ -52,7 +52,7 @@ final class ConflictCheck {
   }
 
   /** Beyond the bound for finality, a recovery can displace the replica's checkpoint. */
-  void checkRead(GatewayRecord.Read read, FaultBounds bounds) {
+  void checkRead(TrafficRecord.Read read, FaultBounds bounds) {
     StatusTimeline.Freeze freeze =
         timelines.get(read.replica()).findFreeze(read.requestMicros(), read.timeMicros());
     if (freeze == null) {
@@ -83,8 +83,8 @@ final class ConflictCheck {
   }
 
   /** The state between a winner and the end of its replay lacks saved transfers. */
-  void checkReplays(Map<Integer, Long> lastReplayHeights, List<GatewayRecord.Read> reads) {
-    for (GatewayRecord.Read read : reads) {
+  void checkReplays(Map<Integer, Long> lastReplayHeights, List<TrafficRecord.Read> reads) {
+    for (TrafficRecord.Read read : reads) {
       if (read.height() < lastReplayHeights.getOrDefault(read.epoch(), 0L)) {
         verdicts.checkCase(
             Promise.CONFLICT_READS_ARE_STALE,

@@ -10,7 +10,7 @@ import java.util.Objects;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.testbed.record.ChainExport;
-import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.scenario.ClusterShape;
 
 /**
@@ -40,7 +40,7 @@ final class FeedCheck {
     this.bank = bank;
   }
 
-  void addEvent(GatewayRecord.FeedEvent event) {
+  void addEvent(TrafficRecord.FeedEvent event) {
     long key = createKey(event.gateway(), event.sequence());
     BlockEvents block =
         blocks.computeIfAbsent(
@@ -75,7 +75,7 @@ final class FeedCheck {
     return deliveryMicrosByBlock;
   }
 
-  void setCursor(GatewayRecord.FeedCursor cursor) {
+  void setCursor(TrafficRecord.FeedCursor cursor) {
     deliveredHeight = cursor.height();
     lastBatchMicros = cursor.timeMicros();
   }

@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.TrafficRecord;
 
 /** Finds when the feeds had caught up after a recovery. */
 final class FeedLag {
@@ -19,7 +19,7 @@ final class FeedLag {
 
   private final Map<BlockId, Long> firstReceiptMicros = new HashMap<>();
 
-  void addReceipt(GatewayRecord.Saved saved) {
+  void addReceipt(TrafficRecord.Saved saved) {
     if (saved.block().epoch() > 0 && !saved.block().isReplay()) {
       firstReceiptMicros.merge(saved.block().id(), saved.timeMicros(), Math::min);
     }

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.scenario.Event;
 
 /**
@@ -19,7 +19,7 @@ public final class FinalityFigures {
   private final CheckInput input;
   private final long forkMicros;
   private final Map<Integer, Long> reportMicrosByGateway = new HashMap<>();
-  private final Map<Long, GatewayRecord.Saved> firstReceiptsByHeight = new HashMap<>();
+  private final Map<Long, TrafficRecord.Saved> firstReceiptsByHeight = new HashMap<>();
   private long splitMicros = Long.MAX_VALUE;
   private long resumeMicros = Long.MAX_VALUE;
   private long finalMicros = Long.MAX_VALUE;
@@ -36,7 +36,7 @@ public final class FinalityFigures {
   }
 
   /** Each gateway's records must come in the order of their times. */
-  void addStatus(GatewayRecord.FinalityStatus status) {
+  void addStatus(TrafficRecord.FinalityStatus status) {
     if (status.isDelayed()) {
       reportMicrosByGateway.putIfAbsent(status.gateway(), status.timeMicros());
     } else if (status.timeMicros() < forkMicros) {
@@ -44,8 +44,8 @@ public final class FinalityFigures {
     }
   }
 
-  void addReceipt(GatewayRecord.Saved saved) {
-    GatewayRecord.CertifiedBlock block = saved.block();
+  void addReceipt(TrafficRecord.Saved saved) {
+    TrafficRecord.CertifiedBlock block = saved.block();
     if (saved.timeMicros() > forkMicros && block.epoch() == 0) {
       firstReceiptsByHeight.merge(block.id().height(), saved, this::compareReceipts);
     }
@@ -86,9 +86,9 @@ public final class FinalityFigures {
   }
 
   /** Returns the earlier of two receipts of one height. If they conflict, the fork had begun. */
-  private GatewayRecord.Saved compareReceipts(
-      GatewayRecord.Saved first, GatewayRecord.Saved second) {
-    GatewayRecord.Saved earlier = first.timeMicros() <= second.timeMicros() ? first : second;
+  private TrafficRecord.Saved compareReceipts(
+      TrafficRecord.Saved first, TrafficRecord.Saved second) {
+    TrafficRecord.Saved earlier = first.timeMicros() <= second.timeMicros() ? first : second;
     if (!first.block().id().equals(second.block().id())) {
       splitMicros = Math.min(splitMicros, earlier.timeMicros());
     }

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.testbed.record.GatewayRecord;
-import org.zinnia.testbed.record.GatewayRecordReader;
+import org.zinnia.testbed.record.TrafficRecord;
+import org.zinnia.testbed.record.TrafficRecordReader;
 
 /** The merged gateway records, except for the receipts, which are streamed. */
 final class GatewayLog {
@@ -24,10 +24,10 @@ final class GatewayLog {
   private final Map<Integer, FeedCheck> finalFeeds = new HashMap<>();
   private final TransferTable transfers;
 
-  private final List<GatewayRecord.Read> reads = new ArrayList<>();
-  private final List<GatewayRecord.Reversed> reversals = new ArrayList<>();
+  private final List<TrafficRecord.Read> reads = new ArrayList<>();
+  private final List<TrafficRecord.Reversed> reversals = new ArrayList<>();
   private final Map<ReplicaState, Long> refusalCounts = new EnumMap<>(ReplicaState.class);
-  private final List<GatewayRecord.Started> starts = new ArrayList<>();
+  private final List<TrafficRecord.Started> starts = new ArrayList<>();
   private long startMicros = Long.MAX_VALUE;
   private long warmupEndMicros = Long.MAX_VALUE;
   private long loadEndMicros;
@@ -44,20 +44,20 @@ final class GatewayLog {
     transfers = new TransferTable(input.shape());
 
     for (Path file : files) {
-      GatewayRecordReader.readRecords(file, this::addRecord);
+      TrafficRecordReader.readRecords(file, this::addRecord);
     }
   }
 
-  void visitRecords(Consumer<GatewayRecord> visitor) throws IOException {
+  void visitRecords(Consumer<TrafficRecord> visitor) throws IOException {
     for (Path file : files) {
-      GatewayRecordReader.readRecords(file, visitor);
+      TrafficRecordReader.readRecords(file, visitor);
     }
   }
 
-  void visitReceipts(Consumer<GatewayRecord.Saved> visitor) throws IOException {
+  void visitReceipts(Consumer<TrafficRecord.Saved> visitor) throws IOException {
     visitRecords(
         record -> {
-          if (record instanceof GatewayRecord.Saved saved) {
+          if (record instanceof TrafficRecord.Saved saved) {
             visitor.accept(saved);
           }
         });
@@ -76,11 +76,11 @@ final class GatewayLog {
         .computeIfAbsent(bank, _ -> new FeedCheck(bank, isFinalFeed));
   }
 
-  List<GatewayRecord.Read> getReads() {
+  List<TrafficRecord.Read> getReads() {
     return reads;
   }
 
-  List<GatewayRecord.Reversed> getReversals() {
+  List<TrafficRecord.Reversed> getReversals() {
     return reversals;
   }
 
@@ -88,7 +88,7 @@ final class GatewayLog {
     return refusalCounts;
   }
 
-  List<GatewayRecord.Started> getStarts() {
+  List<TrafficRecord.Started> getStarts() {
     return starts;
   }
 
@@ -104,35 +104,35 @@ final class GatewayLog {
     return cpuMicros;
   }
 
-  private void addRecord(GatewayRecord record) {
+  private void addRecord(TrafficRecord record) {
     switch (record) {
-      case GatewayRecord.Started started -> {
+      case TrafficRecord.Started started -> {
         starts.add(started);
         startMicros = Math.min(startMicros, started.timeMicros());
         warmupEndMicros = Math.min(warmupEndMicros, started.warmupEndMicros());
         loadEndMicros = Math.max(loadEndMicros, started.loadEndMicros());
       }
-      case GatewayRecord.Sent sent -> {
+      case TrafficRecord.Sent sent -> {
         if (!transfers.addTransfer(sent)) {
           verdicts.addViolation(
               Promise.LEDGER_IS_CORRECT, "the sequence number of " + sent + " was used twice");
         }
       }
-      case GatewayRecord.Saved _, GatewayRecord.Finalized _, GatewayRecord.FinalityStatus _ -> {}
-      case GatewayRecord.Refused refused -> {
+      case TrafficRecord.Saved _, TrafficRecord.Finalized _, TrafficRecord.FinalityStatus _ -> {}
+      case TrafficRecord.Refused refused -> {
         refusalCounts.merge(refused.state(), (long) refused.transferCount(), Long::sum);
         if (honestReplicas.contains(refused.replica())) {
           verdicts.checkCase(
               Promise.REFUSALS_ARE_RETRYABLE, refused.isRetryable(), refused::toString);
         }
       }
-      case GatewayRecord.FeedEvent event ->
+      case TrafficRecord.FeedEvent event ->
           getFeed(event.bank(), event.isFinalFeed()).addEvent(event);
-      case GatewayRecord.FeedCursor cursor ->
+      case TrafficRecord.FeedCursor cursor ->
           getFeed(cursor.bank(), cursor.isFinalFeed()).setCursor(cursor);
-      case GatewayRecord.Reversed reversed -> reversals.add(reversed);
-      case GatewayRecord.Read read -> reads.add(read);
-      case GatewayRecord.Finished finished -> {
+      case TrafficRecord.Reversed reversed -> reversals.add(reversed);
+      case TrafficRecord.Read read -> reads.add(read);
+      case TrafficRecord.Finished finished -> {
         finishMicros = Math.max(finishMicros, finished.timeMicros());
         cpuMicros += finished.cpuMicros();
         unaccountedCount += finished.unaccountedCount();

@@ -16,7 +16,7 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
-import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.scenario.ClusterShape;
 
 /**
@@ -35,7 +35,7 @@ final class LedgerReplay {
   private final Map<Integer, RangeSet<Long>> displacedHeights = new HashMap<>();
 
   private final long[] balances;
-  private final Deque<GatewayRecord.Read> reads;
+  private final Deque<TrafficRecord.Read> reads;
   private final long[] usedSequenceCounts;
   private final Map<Integer, Long> lastReplayHeights = new HashMap<>();
   private long height;
@@ -46,7 +46,7 @@ final class LedgerReplay {
       ClusterShape shape,
       TransferTable transfers,
       ChainExport chain,
-      List<GatewayRecord.Read> reads,
+      List<TrafficRecord.Read> reads,
       FaultBounds bounds,
       ConflictCheck conflictCheck,
       Verdicts verdicts) {
@@ -58,7 +58,7 @@ final class LedgerReplay {
     this.verdicts = verdicts;
     this.reads =
         reads.stream()
-            .sorted(Comparator.comparingLong(GatewayRecord.Read::height))
+            .sorted(Comparator.comparingLong(TrafficRecord.Read::height))
             .collect(Collectors.toCollection(ArrayDeque::new));
     for (EpochRecord record : chain.epochRecords()) {
       record
@@ -189,7 +189,7 @@ final class LedgerReplay {
    * from a checkpoint, which is displaced only beyond the bound for finality, and its replica may
    * already know the next epoch.
    */
-  private boolean mayBeDisplaced(GatewayRecord.Read read) {
+  private boolean mayBeDisplaced(TrafficRecord.Read read) {
     return read.isStale()
         ? mayDisplaceCheckpoint(read.epoch(), read.height())
             || mayDisplaceCheckpoint(read.epoch() - 1, read.height())
@@ -205,7 +205,7 @@ final class LedgerReplay {
     return displacedHeights.computeIfAbsent(epoch, _ -> TreeRangeSet.create());
   }
 
-  private void checkRead(GatewayRecord.Read read, BlockHeader header) {
+  private void checkRead(TrafficRecord.Read read, BlockHeader header) {
     if (mayBeDisplaced(read)) {
       return;
     }
@@ -218,17 +218,17 @@ final class LedgerReplay {
     checkValue(read);
   }
 
-  private void checkValue(GatewayRecord.Read read) {
+  private void checkValue(TrafficRecord.Read read) {
     Promise promise = read.isStale() ? Promise.CONFLICT_READS_ARE_STALE : Promise.LEDGER_IS_CORRECT;
     switch (read) {
-      case GatewayRecord.BalanceRead balanceRead -> {
+      case TrafficRecord.BalanceRead balanceRead -> {
         long expected = balances[balanceRead.account()];
         verdicts.checkCase(
             promise,
             balanceRead.balance() == expected,
             () -> read + " differs from the balance " + expected);
       }
-      case GatewayRecord.GatewayRead gatewayRead -> {
+      case TrafficRecord.GatewayRead gatewayRead -> {
         long expected = usedSequenceCounts[gatewayRead.gateway()];
         // A current answer also counts the numbers of uncommitted blocks.
         verdicts.checkCase(

@@ -16,8 +16,8 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.record.AuditStep;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
-import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.scenario.Scenario;
 
 /** Runs every check over the records of one run. */
@@ -26,9 +26,9 @@ public final class PromiseChecker {
   private final Verdicts verdicts = new Verdicts();
   private final List<StatusTimeline> timelines = new ArrayList<>();
   private final NavigableMap<Integer, Long> resumeMicrosByEpoch = new TreeMap<>();
-  private final NavigableMap<GatewayRecord.CertifiedBlock, Long> firstReceiptMicros =
+  private final NavigableMap<TrafficRecord.CertifiedBlock, Long> firstReceiptMicros =
       new TreeMap<>(
-          Comparator.comparingInt(GatewayRecord.CertifiedBlock::epoch)
+          Comparator.comparingInt(TrafficRecord.CertifiedBlock::epoch)
               .thenComparingLong(block -> block.id().height()));
   private final SameViewDetector sameViews = new SameViewDetector();
   private final DivergenceCounter divergence = new DivergenceCounter();
@@ -137,11 +137,11 @@ public final class PromiseChecker {
             > history.getStartHeader(history.getEpoch()).height();
   }
 
-  private void noteRecordTime(GatewayRecord record) {
+  private void noteRecordTime(TrafficRecord record) {
     switch (record) {
-      case GatewayRecord.Saved saved -> noteReceiptTime(saved);
-      case GatewayRecord.Finalized finalized -> traffic.addFinalReceipt(finalized);
-      case GatewayRecord.FinalityStatus status -> finality.addStatus(status);
+      case TrafficRecord.Saved saved -> noteReceiptTime(saved);
+      case TrafficRecord.Finalized finalized -> traffic.addFinalReceipt(finalized);
+      case TrafficRecord.FinalityStatus status -> finality.addStatus(status);
       default -> {}
     }
   }
@@ -177,7 +177,7 @@ public final class PromiseChecker {
     }
   }
 
-  private void noteReceiptTime(GatewayRecord.Saved saved) {
+  private void noteReceiptTime(TrafficRecord.Saved saved) {
     finality.addReceipt(saved);
     firstReceiptMicros.merge(saved.block(), saved.timeMicros(), Math::min);
     TransferTable.Row transfer = log.getTransfers().findTransfer(saved.gateway(), saved.sequence());
@@ -205,7 +205,7 @@ public final class PromiseChecker {
   private void replayHistory(HistoryCheck histories, FaultBounds bounds) throws IOException {
     ChainExport chain = histories.getReferenceChain();
     ConflictCheck conflicts = new ConflictCheck(input.getHonestReplicas(), timelines, verdicts);
-    List<GatewayRecord.Read> reads =
+    List<TrafficRecord.Read> reads =
         log.getReads().stream()
             .filter(read -> input.getHonestReplicas().contains(read.replica()))
             .toList();

@@ -9,7 +9,7 @@ import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.record.ChainExport;
-import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.TrafficRecord;
 
 /**
  * Accounts for every receipt: it is in the history, or it is kept, replayed or reverted with proof.
@@ -40,9 +40,9 @@ final class ReceiptCheck {
   }
 
   /** Requires that the history has been replayed into the transfer table. */
-  void checkReceipt(GatewayRecord.Saved saved) {
+  void checkReceipt(TrafficRecord.Saved saved) {
     TransferTable.Row transfer = transfers.findTransfer(saved.gateway(), saved.sequence());
-    GatewayRecord.CertifiedBlock block = saved.block();
+    TrafficRecord.CertifiedBlock block = saved.block();
     if (transfer == null) {
       verdicts.addViolation(Promise.LEDGER_IS_CORRECT, "no gateway sent the transfer of " + saved);
     } else if (chain.containsBlock(block.id())) {
@@ -109,7 +109,7 @@ final class ReceiptCheck {
   }
 
   /** Beyond the bound for finality, a final receipt needs the same accounting as a saved one. */
-  private void checkDisplacedReceipt(TransferTable.Row transfer, GatewayRecord.Saved saved) {
+  private void checkDisplacedReceipt(TransferTable.Row transfer, TrafficRecord.Saved saved) {
     verdicts.checkCase(
         Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
         saved.block().isFinal()
@@ -143,7 +143,7 @@ final class ReceiptCheck {
     }
   }
 
-  private Disposition findDisposition(TransferTable.Row transfer, GatewayRecord.Saved saved) {
+  private Disposition findDisposition(TransferTable.Row transfer, TrafficRecord.Saved saved) {
     if (transfer.getOutcome() != saved.outcome()) {
       return Disposition.REVERTED;
     }
@@ -154,7 +154,7 @@ final class ReceiptCheck {
     return isAboveWinner ? Disposition.REPLAYED : Disposition.KEPT;
   }
 
-  private void checkReversal(GatewayRecord.Reversed reversed) {
+  private void checkReversal(TrafficRecord.Reversed reversed) {
     boolean isProven = bounds.provesFork(reversed.culprits());
     verdicts.checkUnconditionalCase(
         Promise.REVERSAL_HAS_PROOF,
@@ -166,7 +166,7 @@ final class ReceiptCheck {
     }
   }
 
-  private static String describeChange(TransferTable.Row transfer, GatewayRecord.Saved saved) {
+  private static String describeChange(TransferTable.Row transfer, TrafficRecord.Saved saved) {
     String current =
         transfer.getHeight() == 0
             ? "absent"

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.TrafficRecord;
 
 /** Throughput and latency. Latency counts from the scheduled send time to the first receipt. */
 public final class TrafficFigures {
@@ -68,7 +68,7 @@ public final class TrafficFigures {
     transfers.visitTransfers(this::addTransfer);
   }
 
-  void addFinalReceipt(GatewayRecord.Finalized finalized) {
+  void addFinalReceipt(TrafficRecord.Finalized finalized) {
     finalLatencies.addLatency(finalized.gateway(), finalized.latencyMicros());
     Map.Entry<Long, RunPhase> phase =
         phases.floorEntry(finalized.timeMicros() - finalized.latencyMicros());

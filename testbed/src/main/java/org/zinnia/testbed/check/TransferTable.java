@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.testbed.record.ExportedBlock;
-import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.scenario.ClusterShape;
 
 /** Every sent transfer by gateway and sequence number, in 40 bytes each. */
@@ -45,7 +45,7 @@ final class TransferTable {
   }
 
   /** Returns false, and changes nothing, if the sequence number was sent before. */
-  boolean addTransfer(GatewayRecord.Sent sent) {
+  boolean addTransfer(TrafficRecord.Sent sent) {
     long index = sent.sequence() - firstSequence;
     if (sent.gateway() < 0
         || sent.gateway() >= rowsByGateway.length

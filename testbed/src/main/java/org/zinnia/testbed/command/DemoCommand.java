@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.testbed.check.CheckResult;
 import org.zinnia.testbed.check.Promise;
-import org.zinnia.testbed.demo.DemoNarrator;
+import org.zinnia.testbed.demo.DemoPrinter;
 import org.zinnia.testbed.demo.DemoScenario;
 import org.zinnia.testbed.demo.OfflineVerification;
 import org.zinnia.testbed.report.ReportWriter;
@@ -32,15 +32,15 @@ public final class DemoCommand extends ReportingCommand {
     Scenario scenario = DemoScenario.createScenario(coreCount);
     Path directory =
         outputDirectory == null ? Files.createTempDirectory("zinnia-demo-") : outputDirectory;
-    DemoNarrator narrator = new DemoNarrator(this::printLine);
+    DemoPrinter printer = new DemoPrinter(this::printLine);
     printLine("Zinnia demo on " + coreCount + " cores. Output directory: " + directory);
-    narrator.printStep(
+    printer.printStep(
         "31 banks settle transfers across five regions",
         "Each replica is a process with its own sockets and files. Round trips take 20 to 300 ms.");
     CheckResult result =
-        new ScenarioRunner(scenario, directory, ScenarioRunner.Options.DEFAULT, narrator)
+        new ScenarioRunner(scenario, directory, ScenarioRunner.Options.DEFAULT, printer)
             .runScenario();
-    narrator.printStep("Anyone can verify the proof offline, with only the genesis file");
+    printer.printStep("Anyone can verify the proof offline, with only the genesis file");
     if (!new OfflineVerification(directory, this::printLine).verifyFiles()) {
       result
           .verdicts()
@@ -48,7 +48,7 @@ public final class DemoCommand extends ReportingCommand {
               Promise.EXCLUSION_HAS_PROOF, "the offline verification of the exported files failed");
       ReportWriter.writeFiles(result, directory);
     }
-    narrator.printStep(
+    printer.printStep(
         "An independent checker compares what the gateways saw with the replicas' histories", "");
     return printReport(result, directory);
   }

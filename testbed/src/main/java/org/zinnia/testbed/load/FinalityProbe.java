@@ -3,7 +3,7 @@ package org.zinnia.testbed.load;
 import java.util.BitSet;
 import java.util.Map;
 import org.zinnia.client.GatewayClient;
-import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.record.WallClock;
 
 /** Records when the status of each client shows delayed finality. */
@@ -21,7 +21,7 @@ record FinalityProbe(Map<Integer, GatewayClient> clients, GatewayRecorder record
             if (isDelayed != delayedGateways.get(gateway)) {
               delayedGateways.set(gateway, isDelayed);
               recorder.writeRecord(
-                  new GatewayRecord.FinalityStatus(WallClock.getMicros(), gateway, isDelayed));
+                  new TrafficRecord.FinalityStatus(WallClock.getMicros(), gateway, isDelayed));
             }
           });
     }

@@ -29,8 +29,8 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
-import org.zinnia.testbed.record.GatewayRecord;
-import org.zinnia.testbed.record.GatewayRecordWriter;
+import org.zinnia.testbed.record.TrafficRecord;
+import org.zinnia.testbed.record.TrafficRecordWriter;
 import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.TransferRequest;
@@ -41,7 +41,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
 
   private final ClusterShape shape;
   private final Supplier<EpochHistory> historySource;
-  private final GatewayRecordWriter writer;
+  private final TrafficRecordWriter writer;
   private final ReceiptSamples samples;
   private final long warmupEndMicros;
   private final Recorder latencies = new Recorder(3);
@@ -56,7 +56,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
   private volatile long nextSampleMicros;
   private volatile CachedCulprits culpritCache = new CachedCulprits(List.of(), 0, BankSet.EMPTY);
 
-  private record CachedBlock(BlockHeader header, GatewayRecord.CertifiedBlock block) {}
+  private record CachedBlock(BlockHeader header, TrafficRecord.CertifiedBlock block) {}
 
   private record CachedCulprits(List<Proof> proofs, int epoch, BankSet banks) {}
 
@@ -65,24 +65,24 @@ final class GatewayRecorder implements GatewayListener, Closeable {
       Supplier<EpochHistory> historySource,
       Path file,
       ReceiptSamples samples,
-      GatewayRecord.Started started)
+      TrafficRecord.Started started)
       throws IOException {
     this.shape = shape;
     this.historySource = historySource;
     this.samples = samples;
     warmupEndMicros = started.warmupEndMicros();
-    writer = new GatewayRecordWriter(file);
+    writer = new TrafficRecordWriter(file);
     writer.writeRecord(started);
   }
 
-  void writeRecord(GatewayRecord record) {
+  void writeRecord(TrafficRecord record) {
     writer.writeRecord(record);
   }
 
   void recordSubmission(long scheduledMicros, TransferRequest request, long sequence) {
     submittedCount.increment();
     writer.writeRecord(
-        new GatewayRecord.Sent(
+        new TrafficRecord.Sent(
             scheduledMicros,
             request.gateway(),
             sequence,
@@ -96,7 +96,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     long nowMicros = WallClock.getMicros();
     EntryContent content = receipt.content();
     writer.writeRecord(
-        new GatewayRecord.Saved(
+        new TrafficRecord.Saved(
             nowMicros,
             shape.toGatewayNumber(content.gatewayId()),
             content.sequence(),
@@ -115,7 +115,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
       revertedCount.increment();
       samples.addReversal(proof);
       writer.writeRecord(
-          new GatewayRecord.Reversed(
+          new TrafficRecord.Reversed(
               WallClock.getMicros(),
               shape.toGatewayNumber(content.gatewayId()),
               content.sequence(),
@@ -129,7 +129,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
         .forEach(proof -> recordFeedEvent(bank, proof.displacedReceipt(), true, isFinalFeed));
     batch.transfers().forEach(receipt -> recordFeedEvent(bank, receipt, false, isFinalFeed));
     writer.writeRecord(
-        new GatewayRecord.FeedCursor(
+        new TrafficRecord.FeedCursor(
             WallClock.getMicros(), bank, batch.cursor().getHeight(), isFinalFeed));
   }
 
@@ -145,7 +145,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     if (scheduledMicros >= warmupEndMicros) {
       long nowMicros = WallClock.getMicros();
       writer.writeRecord(
-          new GatewayRecord.Finalized(
+          new TrafficRecord.Finalized(
               nowMicros, gateway, Math.max(0, nowMicros - scheduledMicros)));
     }
   }
@@ -192,7 +192,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     for (ReplicaState state : ReplicaState.values()) {
       if (stateName.equals("REPLICA_STATE_" + state.name())) {
         writer.writeRecord(
-            new GatewayRecord.Refused(
+            new TrafficRecord.Refused(
                 WallClock.getMicros(),
                 bank,
                 state,
@@ -209,7 +209,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
 
   private void recordFeedEvent(int bank, Receipt receipt, boolean isReversal, boolean isFinalFeed) {
     writer.writeRecord(
-        new GatewayRecord.FeedEvent(
+        new TrafficRecord.FeedEvent(
             WallClock.getMicros(),
             bank,
             shape.toGatewayNumber(receipt.content().gatewayId()),
@@ -219,7 +219,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
             isFinalFeed));
   }
 
-  private GatewayRecord.CertifiedBlock describeBlock(BlockProof proof) {
+  private TrafficRecord.CertifiedBlock describeBlock(BlockProof proof) {
     BlockHeader header = proof.header();
     int slot = (int) (header.height() % blockCache.length);
     CachedBlock cached = blockCache[slot];
@@ -229,7 +229,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
       cached =
           new CachedBlock(
               header,
-              new GatewayRecord.CertifiedBlock(
+              new TrafficRecord.CertifiedBlock(
                   header.computeId(),
                   header.epoch(),
                   header.hasFlag(BlockHeader.REPLAY),

@@ -30,8 +30,8 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.record.BlockingTask;
-import org.zinnia.testbed.record.GatewayRecord;
 import org.zinnia.testbed.record.ProcessUsage;
+import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.Event;
@@ -125,8 +125,8 @@ public final class LoadGenerator implements Closeable {
   public void startLoad(long startMicros, @Nullable EventPlayer leader) throws IOException {
     LoadProfile profile = scenario.load();
     String name = startMicros / 1000 + "-" + shard.index();
-    GatewayRecord.Started started =
-        new GatewayRecord.Started(
+    TrafficRecord.Started started =
+        new TrafficRecord.Started(
             startMicros,
             startMicros + profile.getWarmupMicros(),
             startMicros + profile.getEndMicros(),
@@ -251,7 +251,7 @@ public final class LoadGenerator implements Closeable {
             + (revealTask == null || revealTask.isDone() ? 0 : 1);
     threads.shutdownNow();
     current.recorder.writeRecord(
-        new GatewayRecord.Finished(WallClock.getMicros(), cpuMicros, unaccountedCount));
+        new TrafficRecord.Finished(WallClock.getMicros(), cpuMicros, unaccountedCount));
     current.recorder.close();
     samples.writeFiles(cluster.directory(), pool.getHistory());
     return new Summary(
@@ -317,7 +317,7 @@ public final class LoadGenerator implements Closeable {
     }
   }
 
-  private void measureCpu(GatewayRecord.Started started) throws InterruptedException {
+  private void measureCpu(TrafficRecord.Started started) throws InterruptedException {
     WallClock.sleepUntil(started.warmupEndMicros());
     long firstMicros = ProcessUsage.getCpuMicros();
     WallClock.sleepUntil(started.loadEndMicros());

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.scenario.ClusterShape;
 
@@ -31,7 +31,7 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
     int gateway = pool.getGateways()[random.nextInt(pool.getGateways().length)];
     int replica = random.nextInt(shape.replicaCount());
     try {
-      GatewayRecord read =
+      TrafficRecord read =
           random.nextInt(4) == 0 ? readGateway(gateway, replica) : readBalance(gateway, replica);
       if (read != null) {
         recorder.writeRecord(read);
@@ -42,7 +42,7 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
     }
   }
 
-  private GatewayRecord readBalance(int gateway, int replica) {
+  private TrafficRecord readBalance(int gateway, int replica) {
     int bank = shape.getBank(gateway);
     int account =
         bank
@@ -53,7 +53,7 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
     Wire.GetAccountResponse response =
         pool.createQueryClient(gateway).atBank(replica).getAccount(shape.toAccountId(account));
     Wire.ReplicaView view = response.getView();
-    return new GatewayRecord.BalanceRead(
+    return new TrafficRecord.BalanceRead(
         WallClock.getMicros(),
         requestMicros,
         replica,
@@ -64,7 +64,7 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
         view.getStale());
   }
 
-  private @Nullable GatewayRecord readGateway(int gateway, int replica) {
+  private @Nullable TrafficRecord readGateway(int gateway, int replica) {
     long requestMicros = WallClock.getMicros();
     Wire.GetGatewayResponse response =
         pool.createQueryClient(gateway).atBank(replica).getGateway(shape.toGatewayId(gateway));
@@ -78,7 +78,7 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
     if (view.getStale() && CUT_OFF_STATES.contains(view.getState())) {
       return null;
     }
-    return new GatewayRecord.GatewayRead(
+    return new TrafficRecord.GatewayRead(
         WallClock.getMicros(),
         requestMicros,
         replica,

@@ -100,13 +100,13 @@ public final class LifetimeGenerator {
   /** Another honest replica may be down throughout, and then finds its epoch closed. */
   private void addReplacement(BankSet keptBanks) {
     BankSet replaced = selectBanks(allBanks.subtract(keptBanks), 1);
-    boolean toleratesSleeper = Thresholds.getSupermajority(replicaCount) < replicaCount;
-    BankSet sleeper =
-        selectBanks(honestBanks.subtract(replaced), toleratesSleeper ? random.nextInt(2) : 0);
-    addProcessFault(ProcessAction.KILL, replaced.union(sleeper));
+    boolean toleratesOfflineBank = Thresholds.getSupermajority(replicaCount) < replicaCount;
+    BankSet offlineBanks =
+        selectBanks(honestBanks.subtract(replaced), toleratesOfflineBank ? random.nextInt(2) : 0);
+    addProcessFault(ProcessAction.KILL, replaced.union(offlineBanks));
     addSeatChange(SeatAction.REPLACE, replaced);
-    if (!sleeper.isEmpty()) {
-      addProcessFault(ProcessAction.START, sleeper);
+    if (!offlineBanks.isEmpty()) {
+      addProcessFault(ProcessAction.START, offlineBanks);
       timeSeconds += RECOVERY_SECONDS;
     }
   }

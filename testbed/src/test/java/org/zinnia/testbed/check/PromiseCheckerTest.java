@@ -22,7 +22,7 @@ import org.zinnia.testbed.demo.OfflineVerification;
 import org.zinnia.testbed.record.AuditStep;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
-import org.zinnia.testbed.record.GatewayRecord;
+import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.report.JsonReport;
 import org.zinnia.testbed.run.ProgressPrinter;
 import org.zinnia.testbed.run.ScenarioRunner;
@@ -171,8 +171,8 @@ class PromiseCheckerTest {
   void findsAMissingLoadShard() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.Started started
-                ? new GatewayRecord.Started(
+            record instanceof TrafficRecord.Started started
+                ? new TrafficRecord.Started(
                     started.timeMicros(), started.warmupEndMicros(), started.loadEndMicros(), 0, 2)
                 : record);
     assertViolation(Promise.RECORDS_ARE_COMPLETE, "load shard 1 of 2 has 0 record files");
@@ -272,8 +272,8 @@ class PromiseCheckerTest {
   void findsAWrongBalanceInARead() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.BalanceRead read
-                ? new GatewayRecord.BalanceRead(
+            record instanceof TrafficRecord.BalanceRead read
+                ? new TrafficRecord.BalanceRead(
                     read.timeMicros(),
                     read.requestMicros(),
                     read.replica(),
@@ -290,8 +290,8 @@ class PromiseCheckerTest {
   void findsAReversalWithoutEnoughCulprits() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.Reversed reversed
-                ? new GatewayRecord.Reversed(
+            record instanceof TrafficRecord.Reversed reversed
+                ? new TrafficRecord.Reversed(
                     reversed.timeMicros(), reversed.gateway(), reversed.sequence(), BankSet.of(1))
                 : record);
     assertViolation(Promise.REVERSAL_HAS_PROOF, "must name more than f seats");
@@ -299,7 +299,7 @@ class PromiseCheckerTest {
 
   @Test
   void findsAReversalThatNoGatewayLearned() throws IOException {
-    editor.editGatewayRecords(record -> record instanceof GatewayRecord.Reversed ? null : record);
+    editor.editGatewayRecords(record -> record instanceof TrafficRecord.Reversed ? null : record);
     assertViolation(Promise.REVERSAL_HAS_PROOF, "got no reversal proof");
   }
 
@@ -307,7 +307,7 @@ class PromiseCheckerTest {
   void findsAPendingTransfer() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.Saved saved && saved.sequence() == 0 ? null : record);
+            record instanceof TrafficRecord.Saved saved && saved.sequence() == 0 ? null : record);
     assertViolation(Promise.EVERY_TRANSFER_IS_SAVED, "has no receipt");
   }
 
@@ -350,7 +350,7 @@ class PromiseCheckerTest {
   void findsAFeedThatOmitsAnEvent() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.FeedEvent event && event.sequence() == 0
+            record instanceof TrafficRecord.FeedEvent event && event.sequence() == 0
                 ? null
                 : record);
     assertViolation(Promise.FEED_MATCHES_HISTORY, "lacks transfer 0");
@@ -360,7 +360,7 @@ class PromiseCheckerTest {
   void findsAFeedThatOmitsItsReversals() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.FeedEvent event && event.isReversal() ? null : record);
+            record instanceof TrafficRecord.FeedEvent event && event.isReversal() ? null : record);
     assertViolation(Promise.FEED_MATCHES_HISTORY, "never withdrew");
   }
 
@@ -369,23 +369,23 @@ class PromiseCheckerTest {
     editor.editGatewayRecords(
         record ->
             switch (record) {
-              case GatewayRecord.FeedEvent event when event.isFinalFeed() && event.isReversal() ->
+              case TrafficRecord.FeedEvent event when event.isFinalFeed() && event.isReversal() ->
                   null;
               // The run ends before the delay that a final feed's reversal may have.
-              case GatewayRecord.FeedCursor cursor ->
-                  new GatewayRecord.FeedCursor(
+              case TrafficRecord.FeedCursor cursor ->
+                  new TrafficRecord.FeedCursor(
                       cursor.timeMicros() + 60_000_000,
                       cursor.bank(),
                       cursor.height(),
                       cursor.isFinalFeed());
-              case GatewayRecord.FeedEvent event when event.isFinalFeed() -> {
+              case TrafficRecord.FeedEvent event when event.isFinalFeed() -> {
                 var block = event.block();
-                yield new GatewayRecord.FeedEvent(
+                yield new TrafficRecord.FeedEvent(
                     event.timeMicros(),
                     event.bank(),
                     event.gateway(),
                     event.sequence(),
-                    new GatewayRecord.CertifiedBlock(block.id(), 1, block.isReplay(), true),
+                    new TrafficRecord.CertifiedBlock(block.id(), 1, block.isReplay(), true),
                     false,
                     true);
               }
@@ -398,8 +398,8 @@ class PromiseCheckerTest {
   void findsAStaleGatewayReadWithLiveState() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.GatewayRead read
-                ? new GatewayRecord.GatewayRead(
+            record instanceof TrafficRecord.GatewayRead read
+                ? new TrafficRecord.GatewayRead(
                     read.timeMicros(),
                     read.requestMicros(),
                     read.replica(),
@@ -418,8 +418,8 @@ class PromiseCheckerTest {
     // Reads during the conflict would fill the ten reported violations with another message.
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.BalanceRead read && !read.isStale()
-                ? new GatewayRecord.BalanceRead(
+            record instanceof TrafficRecord.BalanceRead read && !read.isStale()
+                ? new TrafficRecord.BalanceRead(
                     read.timeMicros(),
                     read.requestMicros(),
                     read.replica(),
@@ -449,8 +449,8 @@ class PromiseCheckerTest {
   void findsARefusalThatIsNotRetryable() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.BalanceRead
-                ? new GatewayRecord.Refused(record.timeMicros(), 0, ReplicaState.ACTIVE, 1, false)
+            record instanceof TrafficRecord.BalanceRead
+                ? new TrafficRecord.Refused(record.timeMicros(), 0, ReplicaState.ACTIVE, 1, false)
                 : record);
     assertViolation(Promise.REFUSALS_ARE_RETRYABLE, "isRetryable=false");
   }
@@ -482,8 +482,8 @@ class PromiseCheckerTest {
   private void assertUnaccountedReceiptIsFound() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.Finished
-                ? new GatewayRecord.Finished(record.timeMicros(), 0, 3)
+            record instanceof TrafficRecord.Finished
+                ? new TrafficRecord.Finished(record.timeMicros(), 0, 3)
                 : record);
     assertViolation(Promise.REVERSAL_HAS_PROOF, "3 receipts of a closed epoch");
   }
@@ -500,7 +500,7 @@ class PromiseCheckerTest {
   void findsAGatewayThatNeverLearnedOfADisplacement() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof GatewayRecord.Saved saved && saved.block().isReplay()
+            record instanceof TrafficRecord.Saved saved && saved.block().isReplay()
                 ? null
                 : record);
     assertViolation(Promise.REVERSAL_HAS_PROOF, "holds only a displaced receipt");

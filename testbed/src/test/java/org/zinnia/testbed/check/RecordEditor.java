@@ -16,11 +16,11 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
-import org.zinnia.testbed.record.GatewayRecord;
-import org.zinnia.testbed.record.GatewayRecordReader;
-import org.zinnia.testbed.record.GatewayRecordWriter;
 import org.zinnia.testbed.record.RecordDirectory;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.record.TrafficRecord;
+import org.zinnia.testbed.record.TrafficRecordReader;
+import org.zinnia.testbed.record.TrafficRecordWriter;
 
 /** Plants faults in a copy of a run's records. */
 record RecordEditor(RecordDirectory records) {
@@ -33,16 +33,16 @@ record RecordEditor(RecordDirectory records) {
     return new RecordEditor(new RecordDirectory(target));
   }
 
-  List<GatewayRecord> readGatewayRecords() throws IOException {
-    List<GatewayRecord> result = new ArrayList<>();
-    GatewayRecordReader.readRecords(records.listGatewayFiles().getFirst(), result::add);
+  List<TrafficRecord> readGatewayRecords() throws IOException {
+    List<TrafficRecord> result = new ArrayList<>();
+    TrafficRecordReader.readRecords(records.listGatewayFiles().getFirst(), result::add);
     return result;
   }
 
   /** {@code edit} returns null to remove a record. */
-  void editGatewayRecords(UnaryOperator<GatewayRecord> edit) throws IOException {
+  void editGatewayRecords(UnaryOperator<TrafficRecord> edit) throws IOException {
     var edited = readGatewayRecords().stream().map(edit).filter(Objects::nonNull).toList();
-    try (var writer = new GatewayRecordWriter(records.listGatewayFiles().getFirst())) {
+    try (var writer = new TrafficRecordWriter(records.listGatewayFiles().getFirst())) {
       edited.forEach(writer::writeRecord);
     }
   }

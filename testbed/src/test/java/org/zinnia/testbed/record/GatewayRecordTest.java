@@ -22,33 +22,33 @@ class GatewayRecordTest {
   @Test
   void readsWhatItWroteAndRejectsEveryTruncation(@TempDir Path directory) throws IOException {
     var first =
-        new GatewayRecord.CertifiedBlock(new BlockId(7, new Digest(1, 2, 3, 4)), 0, false, false);
-    var second = new GatewayRecord.CertifiedBlock(new BlockId(7, Digest.ZERO), 1, true, true);
-    List<GatewayRecord> records =
+        new TrafficRecord.CertifiedBlock(new BlockId(7, new Digest(1, 2, 3, 4)), 0, false, false);
+    var second = new TrafficRecord.CertifiedBlock(new BlockId(7, Digest.ZERO), 1, true, true);
+    List<TrafficRecord> records =
         List.of(
-            new GatewayRecord.Started(1L << 50, 5, 6, 7, 8),
-            new GatewayRecord.Sent(900, 3999, 1L << 40, 0, 9_999_999, Long.MAX_VALUE),
-            new GatewayRecord.Saved(1000, 1, 2, first, Outcome.APPLIED),
-            new GatewayRecord.Saved(999, 1, 3, second, Outcome.REJECTED_INSUFFICIENT_FUNDS),
-            new GatewayRecord.Saved(1001, 1, 4, first, Outcome.APPLIED),
-            new GatewayRecord.Refused(1002, 30, ReplicaState.CONFLICT, 12, true),
-            new GatewayRecord.FeedCursor(1002, 30, 77, true),
-            new GatewayRecord.GatewayRead(5, 4, 3, 2, 7, 1, 9, true),
-            new GatewayRecord.Reversed(1003, 1, 2, BankSet.of(1, 99)),
-            new GatewayRecord.BalanceRead(1004, 990, 3, 17, -1, 1, 44, true),
-            new GatewayRecord.Finished(1005, 77, 2));
+            new TrafficRecord.Started(1L << 50, 5, 6, 7, 8),
+            new TrafficRecord.Sent(900, 3999, 1L << 40, 0, 9_999_999, Long.MAX_VALUE),
+            new TrafficRecord.Saved(1000, 1, 2, first, Outcome.APPLIED),
+            new TrafficRecord.Saved(999, 1, 3, second, Outcome.REJECTED_INSUFFICIENT_FUNDS),
+            new TrafficRecord.Saved(1001, 1, 4, first, Outcome.APPLIED),
+            new TrafficRecord.Refused(1002, 30, ReplicaState.CONFLICT, 12, true),
+            new TrafficRecord.FeedCursor(1002, 30, 77, true),
+            new TrafficRecord.GatewayRead(5, 4, 3, 2, 7, 1, 9, true),
+            new TrafficRecord.Reversed(1003, 1, 2, BankSet.of(1, 99)),
+            new TrafficRecord.BalanceRead(1004, 990, 3, 17, -1, 1, 44, true),
+            new TrafficRecord.Finished(1005, 77, 2));
     var file = directory.resolve("a.records");
-    try (var writer = new GatewayRecordWriter(file)) {
+    try (var writer = new TrafficRecordWriter(file)) {
       records.forEach(writer::writeRecord);
     }
-    List<GatewayRecord> readRecords = new ArrayList<>();
-    GatewayRecordReader.readRecords(file, readRecords::add);
+    List<TrafficRecord> readRecords = new ArrayList<>();
+    TrafficRecordReader.readRecords(file, readRecords::add);
     assertThat(readRecords).isEqualTo(records);
 
     byte[] bytes = Files.readAllBytes(file);
     for (int length = 0; length < bytes.length; length++) {
       Files.write(file, Arrays.copyOf(bytes, length));
-      assertThatThrownBy(() -> GatewayRecordReader.readRecords(file, _ -> {}))
+      assertThatThrownBy(() -> TrafficRecordReader.readRecords(file, _ -> {}))
           .isInstanceOf(InvalidDataException.class);
     }
   }

@@ -366,7 +366,7 @@ public final class LinkProtocol {
     }
     if (isAcknowledgementDue || (writer.hasOpenPacket() && acknowledger.canJoinPacket(nowMicros))) {
       ByteBuffer frame = acknowledger.createFrame(nowMicros);
-      if (isAcknowledgementDue || frame.remaining() <= writer.getSpareLength()) {
+      if (isAcknowledgementDue || frame.remaining() <= writer.getFreeLength()) {
         writer.writeSignal(frame, false);
         acknowledger.confirmFrame(nowMicros);
       }

@@ -66,7 +66,7 @@ final class PacketWriter implements FrameSink {
     return dataByteCount > 0;
   }
 
-  int getSpareLength() {
+  int getFreeLength() {
     return packet.remaining();
   }
 

@@ -19,7 +19,10 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
 
-/** Verifies the access token of each call and sets {@link Caller#CURRENT}. It refuses no call. */
+/**
+ * Verifies the access token of each call and sets {@link CallerIdentity#CURRENT}. It refuses no
+ * call.
+ */
 public final class Authenticator implements ServerInterceptor {
   private final ReplicaHost host;
 
@@ -32,7 +35,7 @@ public final class Authenticator implements ServerInterceptor {
       ServerCall<RequestT, ResponseT> call,
       Metadata headers,
       ServerCallHandler<RequestT, ResponseT> next) {
-    Caller caller =
+    CallerIdentity caller =
         identifyCaller(
             headers.get(AccessToken.HEADER),
             call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)
@@ -40,17 +43,20 @@ public final class Authenticator implements ServerInterceptor {
                 ? remote.getAddress()
                 : null);
     return Contexts.interceptCall(
-        Context.current().withValue(Caller.CURRENT, caller), call, headers, next);
+        Context.current().withValue(CallerIdentity.CURRENT, caller), call, headers, next);
   }
 
-  public Caller identifyCaller(@Nullable String authorization, @Nullable InetAddress address) {
+  public CallerIdentity identifyCaller(
+      @Nullable String authorization, @Nullable InetAddress address) {
     if (authorization == null) {
-      return new Caller(null, describeFailure("the call has no authorization header"), address);
+      return new CallerIdentity(
+          null, describeFailure("the call has no authorization header"), address);
     }
     try {
-      return new Caller(verifyToken(AccessToken.parseHeader(authorization)), Status.OK, address);
+      return new CallerIdentity(
+          verifyToken(AccessToken.parseHeader(authorization)), Status.OK, address);
     } catch (InvalidDataException exception) {
-      return new Caller(null, describeFailure(exception.getMessage()), address);
+      return new CallerIdentity(null, describeFailure(exception.getMessage()), address);
     }
   }
 

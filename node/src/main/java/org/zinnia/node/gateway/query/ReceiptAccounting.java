@@ -13,7 +13,7 @@ import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.history.receipt.Disclosure;
 import org.zinnia.ledger.api.DataUnavailableException;
-import org.zinnia.node.gateway.common.Caller;
+import org.zinnia.node.gateway.common.CallerIdentity;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ProofFormat;
@@ -108,7 +108,7 @@ public final class ReceiptAccounting {
   }
 
   public Wire.SubmitReceiptResponse submitReceipt(
-      Wire.SubmitReceiptRequest request, Caller caller) {
+      Wire.SubmitReceiptRequest request, CallerIdentity caller) {
     ChainHead head = views.getReadableHead();
     Receipt receipt = WireCodec.decodeValue(request.getReceipt(), Receipt::read);
     Certificate certificate = receipt.blockProof().certificate();

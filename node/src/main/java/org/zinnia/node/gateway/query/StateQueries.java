@@ -6,14 +6,14 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
-import org.zinnia.consensus.api.AccountReading;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.CommittedAccount;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.branch.BranchListing;
+import org.zinnia.history.branch.BranchReader;
 import org.zinnia.history.branch.BranchRegistry;
-import org.zinnia.history.branch.BranchView;
 import org.zinnia.history.branch.DisplacedEntry;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.Account;
@@ -114,7 +114,7 @@ public final class StateQueries {
         .setReason(WireCodec.encodeReason(receipt.outcome()))
         .setFinality(WireCodec.encodeFinality(proof))
         .setReceipt(WireCodec.encodeValue(receipt));
-    for (BranchView branch : listing.views()) {
+    for (BranchReader branch : listing.views()) {
       ResultReader.Result previous =
           branch.getBranch().getForkHeight() < result.getHeader().height()
               ? branch.findResult(request.getGatewayId(), request.getSequence())
@@ -193,7 +193,7 @@ public final class StateQueries {
       view.setHeight(checkpoint.snapshot().getHeight());
     } else {
       views.requireCurrentState(head, request.getKnownEpoch());
-      record Reading(AccountReading account, ReplicaState state) {}
+      record Reading(CommittedAccount account, ReplicaState state) {}
       Reading reading =
           host.callReplica(
                   replica ->

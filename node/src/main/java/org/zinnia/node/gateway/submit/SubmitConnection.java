@@ -18,7 +18,7 @@ import org.zinnia.client.grpc.SingleStreamConnection;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.tls.AccessToken;
 import org.zinnia.node.gateway.common.Authenticator;
-import org.zinnia.node.gateway.common.Caller;
+import org.zinnia.node.gateway.common.CallerIdentity;
 
 /** Serves one SubmitTransfers call on a connection of its own. Intake thread only. */
 public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRequest>
@@ -94,7 +94,7 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
       return;
     }
     CharSequence authorization = headers.get(AccessToken.HEADER.name());
-    Caller caller =
+    CallerIdentity caller =
         authenticator.identifyCaller(authorization == null ? null : authorization.toString(), null);
     if (caller.principal() == null) {
       closeStream(caller.failure());

@@ -15,7 +15,7 @@ class BatchTest {
     byte[] key = SoftwareSigningKey.fromSeed(new byte[32]).getPublicKey().toBytes();
     int address = tables.addKey(key);
     Arrays.fill(tables.getSlab(address), 0);
-    var batch = new Batch(new ScalarKernel());
+    var batch = new SignatureBatch(new ScalarKernel());
     batch.setSlot(0, 0, key, address);
     var results = new boolean[] {true};
 

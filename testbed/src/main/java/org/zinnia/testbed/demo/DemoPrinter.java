@@ -11,14 +11,14 @@ import org.zinnia.testbed.run.RunProgress;
 import org.zinnia.testbed.scenario.Event;
 
 /** Explains the events of the demo, and what the honest replicas report in response. */
-public final class DemoNarrator implements RunObserver {
+public final class DemoPrinter implements RunObserver {
   private final Consumer<String> output;
   private final ProgressPrinter progressPrinter;
   private boolean hasSeenConflict;
   private boolean hasSeenRecovery;
   private int stepCount;
 
-  public DemoNarrator(Consumer<String> output) {
+  public DemoPrinter(Consumer<String> output) {
     this.output = output;
     progressPrinter = new ProgressPrinter(line -> output.accept("   " + line), false);
   }

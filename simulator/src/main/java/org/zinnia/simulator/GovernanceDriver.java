@@ -27,7 +27,7 @@ import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 
 /** The banks' operators: they sign governance documents with every admin key and submit them. */
-public final class Governor {
+public final class GovernanceDriver {
   private static final long RESUBMISSION_MILLIS = 2_000;
 
   private final Cluster cluster;
@@ -36,7 +36,7 @@ public final class Governor {
   private int lastWaiverEpoch = -1;
   private boolean changesBanks;
 
-  Governor(Cluster cluster) {
+  GovernanceDriver(Cluster cluster) {
     this.cluster = cluster;
   }
 

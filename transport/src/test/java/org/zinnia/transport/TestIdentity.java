@@ -10,31 +10,31 @@ import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.hash.Digest;
 
 /** The keys and the loopback address of one replica. */
-record TestBank(
+record TestIdentity(
     SoftwareSigningKey adminKey,
     SoftwareSigningKey replicaKey,
     SoftwareSigningKey transportKey,
     String peerAddress) {
 
-  static TestBank generate() {
-    return new TestBank(
+  static TestIdentity generate() {
+    return new TestIdentity(
         SoftwareSigningKey.generate(),
         SoftwareSigningKey.generate(),
         SoftwareSigningKey.generate(),
         PortRanges.reserveAddress());
   }
 
-  static Genesis createGenesis(String name, List<TestBank> banks) {
+  static Genesis createGenesis(String name, List<TestIdentity> banks) {
     return new Genesis(
         name, banks.stream().map(bank -> bank.createMember(bank)).toList(), List.of(), List.of());
   }
 
   /** Returns the statement by which this bank vouches for {@code observer}. */
-  MemberDocument signObserver(TestBank observer, Digest chainId) {
+  MemberDocument signObserver(TestIdentity observer, Digest chainId) {
     return MemberDocument.sign(createMember(observer), chainId, adminKey);
   }
 
-  private Member createMember(TestBank replica) {
+  private Member createMember(TestIdentity replica) {
     return new Member(
         "Bank",
         "TESTUS00",

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Writes about 33 bytes for a transfer with its receipt. Thread-safe. */
-public final class GatewayRecordWriter implements Closeable {
+public final class TrafficRecordWriter implements Closeable {
   static final String FORMAT = "zinnia-gateway-records-6";
 
   /** Ordinals are part of the format. {@code BLOCK} defines the next block index. */
@@ -28,34 +28,34 @@ public final class GatewayRecordWriter implements Closeable {
   }
 
   private final VarintOutput output;
-  private final Map<GatewayRecord.CertifiedBlock, Integer> blockIndexes = new HashMap<>();
+  private final Map<TrafficRecord.CertifiedBlock, Integer> blockIndexes = new HashMap<>();
   private long previousMicros;
   private boolean isClosed;
 
-  public GatewayRecordWriter(Path file) throws IOException {
+  public TrafficRecordWriter(Path file) throws IOException {
     output = new VarintOutput(file, FORMAT);
   }
 
   /** Ignores a record that arrives after {@link #close}. */
-  public synchronized void writeRecord(GatewayRecord record) {
+  public synchronized void writeRecord(TrafficRecord record) {
     if (isClosed) {
       return;
     }
     switch (record) {
-      case GatewayRecord.Started started ->
+      case TrafficRecord.Started started ->
           writeTag(Tag.STARTED, record)
               .writeNumber(started.warmupEndMicros())
               .writeNumber(started.loadEndMicros())
               .writeNumber(started.shardIndex())
               .writeNumber(started.shardCount());
-      case GatewayRecord.Sent sent ->
+      case TrafficRecord.Sent sent ->
           writeTag(Tag.SENT, record)
               .writeNumber(sent.gateway())
               .writeNumber(sent.sequence())
               .writeNumber(sent.debitAccount())
               .writeNumber(sent.creditAccount())
               .writeNumber(sent.amount());
-      case GatewayRecord.Saved saved -> {
+      case TrafficRecord.Saved saved -> {
         int blockIndex = defineBlock(saved.block(), record);
         writeTag(Tag.SAVED, record)
             .writeNumber(saved.gateway())
@@ -63,21 +63,21 @@ public final class GatewayRecordWriter implements Closeable {
             .writeNumber(blockIndexes.size() - 1 - blockIndex)
             .writeNumber(saved.outcome().ordinal());
       }
-      case GatewayRecord.Finalized finalized ->
+      case TrafficRecord.Finalized finalized ->
           writeTag(Tag.FINALIZED, record)
               .writeNumber(finalized.gateway())
               .writeNumber(finalized.latencyMicros());
-      case GatewayRecord.FinalityStatus status ->
+      case TrafficRecord.FinalityStatus status ->
           writeTag(Tag.FINALITY_STATUS, record)
               .writeNumber(status.gateway())
               .writeBoolean(status.isDelayed());
-      case GatewayRecord.Refused refused ->
+      case TrafficRecord.Refused refused ->
           writeTag(Tag.REFUSED, record)
               .writeNumber(refused.replica())
               .writeNumber(refused.state().ordinal())
               .writeNumber(refused.transferCount())
               .writeBoolean(refused.isRetryable());
-      case GatewayRecord.FeedEvent event -> {
+      case TrafficRecord.FeedEvent event -> {
         int blockIndex = defineBlock(event.block(), record);
         writeTag(Tag.FEED_EVENT, record)
             .writeNumber(event.bank())
@@ -87,21 +87,21 @@ public final class GatewayRecordWriter implements Closeable {
             .writeBoolean(event.isReversal())
             .writeBoolean(event.isFinalFeed());
       }
-      case GatewayRecord.FeedCursor cursor ->
+      case TrafficRecord.FeedCursor cursor ->
           writeTag(Tag.FEED_CURSOR, record)
               .writeNumber(cursor.bank())
               .writeNumber(cursor.height())
               .writeBoolean(cursor.isFinalFeed());
-      case GatewayRecord.Reversed reversed ->
+      case TrafficRecord.Reversed reversed ->
           writeTag(Tag.REVERSED, record)
               .writeNumber(reversed.gateway())
               .writeNumber(reversed.sequence())
               .writeValue(reversed.culprits());
-      case GatewayRecord.BalanceRead read ->
+      case TrafficRecord.BalanceRead read ->
           writeRead(Tag.BALANCE_READ, read, read.account(), read.balance());
-      case GatewayRecord.GatewayRead read ->
+      case TrafficRecord.GatewayRead read ->
           writeRead(Tag.GATEWAY_READ, read, read.gateway(), read.usedCount());
-      case GatewayRecord.Finished finished ->
+      case TrafficRecord.Finished finished ->
           writeTag(Tag.FINISHED, record)
               .writeNumber(finished.cpuMicros())
               .writeNumber(finished.unaccountedCount());
@@ -116,7 +116,7 @@ public final class GatewayRecordWriter implements Closeable {
     }
   }
 
-  private void writeRead(Tag tag, GatewayRecord.Read read, int key, long value) {
+  private void writeRead(Tag tag, TrafficRecord.Read read, int key, long value) {
     writeTag(tag, read)
         .writeNumber(read.requestMicros())
         .writeNumber(read.replica())
@@ -127,7 +127,7 @@ public final class GatewayRecordWriter implements Closeable {
         .writeBoolean(read.isStale());
   }
 
-  private int defineBlock(GatewayRecord.CertifiedBlock block, GatewayRecord record) {
+  private int defineBlock(TrafficRecord.CertifiedBlock block, TrafficRecord record) {
     Integer index = blockIndexes.get(block);
     if (index != null) {
       return index;
@@ -141,7 +141,7 @@ public final class GatewayRecordWriter implements Closeable {
     return blockIndexes.size() - 1;
   }
 
-  private VarintOutput writeTag(Tag tag, GatewayRecord record) {
+  private VarintOutput writeTag(Tag tag, TrafficRecord record) {
     output.writeNumber(tag.ordinal()).writeNumber(record.timeMicros() - previousMicros);
     previousMicros = record.timeMicros();
     return output;

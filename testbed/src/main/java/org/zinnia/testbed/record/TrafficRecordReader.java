@@ -11,14 +11,14 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Outcome;
 
-/** Reads the files of {@link GatewayRecordWriter}. */
-public final class GatewayRecordReader {
-  private static final GatewayRecordWriter.Tag[] TAGS = GatewayRecordWriter.Tag.values();
+/** Reads the files of {@link TrafficRecordWriter}. */
+public final class TrafficRecordReader {
+  private static final TrafficRecordWriter.Tag[] TAGS = TrafficRecordWriter.Tag.values();
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final ReplicaState[] STATES = ReplicaState.values();
 
   private interface ReadConstructor {
-    GatewayRecord.Read createRead(
+    TrafficRecord.Read createRead(
         long timeMicros,
         long requestMicros,
         int replica,
@@ -30,32 +30,32 @@ public final class GatewayRecordReader {
   }
 
   private final VarintInput input;
-  private final List<GatewayRecord.CertifiedBlock> blocks = new ArrayList<>();
+  private final List<TrafficRecord.CertifiedBlock> blocks = new ArrayList<>();
   private long timeMicros;
 
-  private GatewayRecordReader(VarintInput input) {
+  private TrafficRecordReader(VarintInput input) {
     this.input = input;
   }
 
   /** Throws for a file without its last record, because its missing part could hide a violation. */
-  public static void readRecords(Path file, Consumer<GatewayRecord> consumer) throws IOException {
-    try (VarintInput input = new VarintInput(file, GatewayRecordWriter.FORMAT)) {
-      GatewayRecordReader reader = new GatewayRecordReader(input);
+  public static void readRecords(Path file, Consumer<TrafficRecord> consumer) throws IOException {
+    try (VarintInput input = new VarintInput(file, TrafficRecordWriter.FORMAT)) {
+      TrafficRecordReader reader = new TrafficRecordReader(input);
       boolean isFinished = false;
       while (input.hasRemaining()) {
-        GatewayRecord record = reader.readRecord();
-        isFinished |= record instanceof GatewayRecord.Finished;
+        TrafficRecord record = reader.readRecord();
+        isFinished |= record instanceof TrafficRecord.Finished;
         consumer.accept(record);
       }
       InvalidDataException.require(isFinished, "%s is incomplete: its load did not finish", file);
     }
   }
 
-  private GatewayRecord.CertifiedBlock readBlock() throws IOException {
+  private TrafficRecord.CertifiedBlock readBlock() throws IOException {
     return blocks.get(blocks.size() - 1 - input.readIndex(blocks.size()));
   }
 
-  private GatewayRecord.Read decodeRead(ReadConstructor constructor) throws IOException {
+  private TrafficRecord.Read decodeRead(ReadConstructor constructor) throws IOException {
     return constructor.createRead(
         timeMicros,
         input.readNumber(),
@@ -67,15 +67,15 @@ public final class GatewayRecordReader {
         input.readBoolean());
   }
 
-  private GatewayRecord readRecord() throws IOException {
-    GatewayRecordWriter.Tag tag = input.readEnum(TAGS);
+  private TrafficRecord readRecord() throws IOException {
+    TrafficRecordWriter.Tag tag = input.readEnum(TAGS);
     timeMicros += input.readNumber();
     return switch (tag) {
       case STARTED ->
-          new GatewayRecord.Started(
+          new TrafficRecord.Started(
               timeMicros, input.readNumber(), input.readNumber(), input.readInt(), input.readInt());
       case SENT ->
-          new GatewayRecord.Sent(
+          new TrafficRecord.Sent(
               timeMicros,
               input.readInt(),
               input.readNumber(),
@@ -83,25 +83,25 @@ public final class GatewayRecordReader {
               input.readInt(),
               input.readNumber());
       case SAVED ->
-          new GatewayRecord.Saved(
+          new TrafficRecord.Saved(
               timeMicros,
               input.readInt(),
               input.readNumber(),
               readBlock(),
               input.readEnum(OUTCOMES));
       case FINALIZED ->
-          new GatewayRecord.Finalized(timeMicros, input.readInt(), input.readNumber());
+          new TrafficRecord.Finalized(timeMicros, input.readInt(), input.readNumber());
       case FINALITY_STATUS ->
-          new GatewayRecord.FinalityStatus(timeMicros, input.readInt(), input.readBoolean());
+          new TrafficRecord.FinalityStatus(timeMicros, input.readInt(), input.readBoolean());
       case REFUSED ->
-          new GatewayRecord.Refused(
+          new TrafficRecord.Refused(
               timeMicros,
               input.readInt(),
               input.readEnum(STATES),
               input.readInt(),
               input.readBoolean());
       case FEED_EVENT ->
-          new GatewayRecord.FeedEvent(
+          new TrafficRecord.FeedEvent(
               timeMicros,
               input.readInt(),
               input.readInt(),
@@ -110,17 +110,17 @@ public final class GatewayRecordReader {
               input.readBoolean(),
               input.readBoolean());
       case FEED_CURSOR ->
-          new GatewayRecord.FeedCursor(
+          new TrafficRecord.FeedCursor(
               timeMicros, input.readInt(), input.readNumber(), input.readBoolean());
-      case GATEWAY_READ -> decodeRead(GatewayRecord.GatewayRead::new);
+      case GATEWAY_READ -> decodeRead(TrafficRecord.GatewayRead::new);
       case REVERSED ->
-          new GatewayRecord.Reversed(
+          new TrafficRecord.Reversed(
               timeMicros, input.readInt(), input.readNumber(), input.readValue(BankSet::read));
-      case BALANCE_READ -> decodeRead(GatewayRecord.BalanceRead::new);
-      case FINISHED -> new GatewayRecord.Finished(timeMicros, input.readNumber(), input.readInt());
+      case BALANCE_READ -> decodeRead(TrafficRecord.BalanceRead::new);
+      case FINISHED -> new TrafficRecord.Finished(timeMicros, input.readNumber(), input.readInt());
       case BLOCK -> {
         blocks.add(
-            new GatewayRecord.CertifiedBlock(
+            new TrafficRecord.CertifiedBlock(
                 input.readValue(BlockId::read),
                 input.readInt(),
                 input.readBoolean(),

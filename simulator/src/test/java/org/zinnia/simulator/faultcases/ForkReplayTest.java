@@ -25,12 +25,12 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.FakeSignatures;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
-class ReplayTest {
+class ForkReplayTest {
   private static final int PAYER = Ids.createGatewayId(0, 1);
   private static final int ADMIN = Ids.createAdminId(0);
 
@@ -78,7 +78,7 @@ class ReplayTest {
     Entries.saveEntry(
         script,
         TwinFork.DISPLACED,
-        createRegistration(contestedId, Consortium.getGatewayKey(contestedId)));
+        createRegistration(contestedId, SimulatedConsortium.getGatewayKey(contestedId)));
     Receipt contested =
         Entries.saveEntry(
             script, TwinFork.DISPLACED, Entries.createTransfer(contestedId, 0, 1, 10));
@@ -241,7 +241,7 @@ class ReplayTest {
         new Operation.Transfer(
             Ids.createAccountId(bank, 0),
             Ids.createAccountId(0, 0),
-            Consortium.OPENING_BALANCE,
+            SimulatedConsortium.OPENING_BALANCE,
             new UUID(0, bank)));
   }
 

@@ -23,12 +23,12 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.simulator.world.Cluster;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** What malicious replicas tell gateways. They know every response that any replica has sent. */
-final class GatewayLiar {
-  private enum Lie {
+final class ResponseForger {
+  private enum ResponseFault {
     SILENCE,
     /** Claims to be current and writable in the epoch that the caller knows. */
     HIDDEN_EPOCH,
@@ -51,7 +51,7 @@ final class GatewayLiar {
   private final double lieProbability;
   private final Map<List<Long>, Receipt> firstReceipts = new HashMap<>();
 
-  GatewayLiar(Cluster cluster, RandomGenerator random) {
+  ResponseForger(Cluster cluster, RandomGenerator random) {
     this.cluster = cluster;
     this.random = random;
     lieProbability = random.nextDouble(0.6);
@@ -59,15 +59,15 @@ final class GatewayLiar {
 
   /** Chooses the lies of one call. */
   Conversation startConversation(Host host) {
-    Set<Lie> lies = EnumSet.noneOf(Lie.class);
-    for (Lie lie : Lie.values()) {
+    Set<ResponseFault> faults = EnumSet.noneOf(ResponseFault.class);
+    for (ResponseFault fault : ResponseFault.values()) {
       // These two would hide most of the others.
-      boolean isRare = lie == Lie.SILENCE || lie == Lie.STALLED_FEED;
+      boolean isRare = fault == ResponseFault.SILENCE || fault == ResponseFault.STALLED_FEED;
       if (random.nextDouble() < (isRare ? lieProbability / 4 : lieProbability)) {
-        lies.add(lie);
+        faults.add(fault);
       }
     }
-    return new Conversation(host, lies);
+    return new Conversation(host, faults);
   }
 
   void recordResponse(Object response) {
@@ -112,7 +112,7 @@ final class GatewayLiar {
             statement,
             genesis.getCommittee().getBanks(),
             bank ->
-                Consortium.getReplicaKey(bank)
+                SimulatedConsortium.getReplicaKey(bank)
                     .sign(statement.createSignedBytes(genesis.getChainId())));
     return new Receipt(content, outcome, 0, List.of(), new BlockProof(header, null, certificate));
   }
@@ -120,15 +120,15 @@ final class GatewayLiar {
   /** The lies of one call. */
   final class Conversation {
     private final Host host;
-    private final Set<Lie> lies;
+    private final Set<ResponseFault> faults;
     private final List<EntryContent> submitted = new ArrayList<>();
     private final List<Long> lookups = new ArrayList<>();
     private Object request = Wire.GetStatusRequest.getDefaultInstance();
     private int knownEpoch;
 
-    private Conversation(Host host, Set<Lie> lies) {
+    private Conversation(Host host, Set<ResponseFault> faults) {
       this.host = host;
-      this.lies = lies;
+      this.faults = faults;
     }
 
     /** Returns false to ignore the request. Evidence would make the replica end its own attack. */
@@ -146,7 +146,8 @@ final class GatewayLiar {
                   .content());
         }
       }
-      return !lies.contains(Lie.SILENCE) && !(next instanceof Wire.SubmitReceiptRequest);
+      return !faults.contains(ResponseFault.SILENCE)
+          && !(next instanceof Wire.SubmitReceiptRequest);
     }
 
     Object alterResponse(Object response) {
@@ -156,7 +157,7 @@ final class GatewayLiar {
         case Wire.GetStatusResponse answer ->
             answer.toBuilder()
                 .setView(alterView(answer.getView()))
-                .setWritable(answer.getWritable() || lies.contains(Lie.HIDDEN_EPOCH))
+                .setWritable(answer.getWritable() || faults.contains(ResponseFault.HIDDEN_EPOCH))
                 .build();
         case Wire.ListEpochsResponse answer ->
             answer.toBuilder().setView(alterView(answer.getView())).build();
@@ -173,7 +174,7 @@ final class GatewayLiar {
     }
 
     private Wire.ReplicaView alterView(Wire.ReplicaView view) {
-      return lies.contains(Lie.HIDDEN_EPOCH)
+      return faults.contains(ResponseFault.HIDDEN_EPOCH)
           ? Wire.ReplicaView.newBuilder()
               .setState(Wire.ReplicaState.REPLICA_STATE_ACTIVE)
               .setEpoch(knownEpoch)
@@ -183,16 +184,17 @@ final class GatewayLiar {
     }
 
     private Wire.SubmitResponse alterReceipts(Wire.SubmitResponse.Builder response) {
-      if (lies.contains(Lie.WITHHELD_RECEIPT) || lies.contains(Lie.FALSE_REFUSAL)) {
+      if (faults.contains(ResponseFault.WITHHELD_RECEIPT)
+          || faults.contains(ResponseFault.FALSE_REFUSAL)) {
         response.clearBlocks().clearFinalProofs().addAllUnusedSequences(lookups);
       }
       for (EntryContent content : submitted) {
         Receipt old = firstReceipts.get(List.of((long) content.gatewayId(), content.sequence()));
-        if (lies.contains(Lie.FORGED_RECEIPT) && knownEpoch > 0) {
+        if (faults.contains(ResponseFault.FORGED_RECEIPT) && knownEpoch > 0) {
           response.addBlocks(0, SubmitEndpoint.encodeReceipt(forgeRejection(content)));
-        } else if (lies.contains(Lie.OLD_RECEIPT) && old != null) {
+        } else if (faults.contains(ResponseFault.OLD_RECEIPT) && old != null) {
           response.addBlocks(0, SubmitEndpoint.encodeReceipt(old));
-        } else if (lies.contains(Lie.FALSE_REFUSAL)) {
+        } else if (faults.contains(ResponseFault.FALSE_REFUSAL)) {
           response
               .addRefusalsBuilder()
               .addSequences(content.sequence())
@@ -209,7 +211,7 @@ final class GatewayLiar {
 
     /** More replicas than the fault bound would delay the journal's check, so only one inflates. */
     private Wire.GetGatewayResponse alterNumbers(Wire.GetGatewayResponse.Builder response) {
-      if (lies.contains(Lie.FALSE_NUMBERS)) {
+      if (faults.contains(ResponseFault.FALSE_NUMBERS)) {
         response.clearGateways();
         if (host.getBank() == cluster.getOptions().malicious().toArray()[0]
             && random.nextBoolean()) {
@@ -222,11 +224,11 @@ final class GatewayLiar {
     private Wire.GetTransferResponse alterTransfer(Wire.GetTransferResponse.Builder response) {
       Wire.GetTransferRequest query = (Wire.GetTransferRequest) request;
       Receipt old = firstReceipts.get(List.of((long) query.getGatewayId(), query.getSequence()));
-      if (lies.contains(Lie.WITHHELD_RECEIPT)) {
+      if (faults.contains(ResponseFault.WITHHELD_RECEIPT)) {
         response.clearReceipt();
-      } else if (old != null && lies.contains(Lie.FORGED_RECEIPT) && knownEpoch > 0) {
+      } else if (old != null && faults.contains(ResponseFault.FORGED_RECEIPT) && knownEpoch > 0) {
         response.setReceipt(WireCodec.encodeValue(forgeRejection(old.content())));
-      } else if (old != null && lies.contains(Lie.OLD_RECEIPT)) {
+      } else if (old != null && faults.contains(ResponseFault.OLD_RECEIPT)) {
         response.setReceipt(WireCodec.encodeValue(old));
       }
       return response.build();
@@ -234,7 +236,7 @@ final class GatewayLiar {
 
     private Wire.ResolveBlocksResponse alterResolutions(
         Wire.ResolveBlocksResponse.Builder response) {
-      if (lies.contains(Lie.FALSE_RESOLUTION)) {
+      if (faults.contains(ResponseFault.FALSE_RESOLUTION)) {
         response
             .getResolutionsBuilderList()
             .forEach(
@@ -246,19 +248,21 @@ final class GatewayLiar {
     }
 
     private Wire.EventBatch alterEvents(Wire.EventBatch.Builder batch) {
-      if (lies.contains(Lie.STALLED_FEED)) {
+      if (faults.contains(ResponseFault.STALLED_FEED)) {
         batch
             .clearBlocks()
             .clearDisplaced()
             .setCursor(((Wire.WatchEventsRequest) request).getCursor());
       }
-      if (lies.contains(Lie.OMITTED_EVENT) && batch.getBlocksCount() > 0 && random.nextBoolean()) {
+      if (faults.contains(ResponseFault.OMITTED_EVENT)
+          && batch.getBlocksCount() > 0
+          && random.nextBoolean()) {
         batch.removeBlocks(random.nextInt(batch.getBlocksCount()));
       }
-      if (lies.contains(Lie.OMITTED_REVERSAL)) {
+      if (faults.contains(ResponseFault.OMITTED_REVERSAL)) {
         batch.clearDisplaced();
       }
-      if (lies.contains(Lie.FALSE_FINAL_HEIGHT)) {
+      if (faults.contains(ResponseFault.FALSE_FINAL_HEIGHT)) {
         batch.getCursorBuilder().setFinalHeight(batch.getCursor().getHeight());
       }
       return batch.build();

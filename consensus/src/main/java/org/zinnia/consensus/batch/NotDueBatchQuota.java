@@ -9,12 +9,12 @@ import org.zinnia.protocol.committee.Thresholds;
  * leader, which must then serve each to every voter before a later block can commit. So the
  * heaviest origins, as many as may be faulty, share what the leader can serve in a short wait.
  */
-final class UndueAllowance {
+final class NotDueBatchQuota {
   private final BatchPool pool;
   private final int faultBound;
   private final long weightLimit;
 
-  UndueAllowance(ReplicaContext context, BatchPool pool) {
+  NotDueBatchQuota(ReplicaContext context, BatchPool pool) {
     this.pool = pool;
     int seatCount = context.getCommittee().getSize();
     faultBound = Thresholds.getFaultBound(seatCount);
@@ -24,15 +24,15 @@ final class UndueAllowance {
             / Math.max(1, seatCount - 1);
   }
 
-  /** Returns whether the leader may also propose {@code undue}. */
-  boolean hasRoom(PooledBatch undue) {
-    OriginQueue ownQueue = pool.getQueue(undue);
+  /** Returns whether the leader may also propose {@code notDue}. */
+  boolean hasCapacity(PooledBatch notDue) {
+    OriginQueue ownQueue = pool.getQueue(notDue);
     int[] weights =
         pool.getQueues().stream()
             .mapToInt(
                 queue ->
-                    queue.getOrderedUndueWeight()
-                        + (queue == ownQueue ? BatchWeight.of(undue.batch) : 0))
+                    queue.getOrderedNotDueWeight()
+                        + (queue == ownQueue ? BatchWeight.of(notDue.batch) : 0))
             .sorted()
             .toArray();
     return Arrays.stream(weights).skip(Math.max(0, weights.length - faultBound)).sum()

@@ -28,13 +28,13 @@ import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.world.Cluster;
-import org.zinnia.simulator.world.Consortium;
 import org.zinnia.simulator.world.FakeSignatures;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** The steps that banks take outside the log: new machines, signed documents and admin entries. */
-final class Ceremonies {
+final class GovernanceSteps {
   static final long TIMEOUT_MILLIS = 60_000;
 
   private final Simulation simulation;
@@ -42,7 +42,7 @@ final class Ceremonies {
   private final Digest chainId;
   private int keyCount;
 
-  Ceremonies(Simulation simulation) {
+  GovernanceSteps(Simulation simulation) {
     this.simulation = simulation;
     cluster = simulation.getCluster();
     chainId = cluster.getGenesisHistory().getChainId();
@@ -53,7 +53,7 @@ final class Ceremonies {
   }
 
   static SigningKey getGenesisAdminKey(int bank) {
-    return Consortium.getGatewayKey(Ids.createAdminId(bank));
+    return SimulatedConsortium.getGatewayKey(Ids.createAdminId(bank));
   }
 
   SigningKey createKey() {
@@ -98,7 +98,7 @@ final class Ceremonies {
   }
 
   CommitteeChange signChange(int epoch, int number, List<SeatChange> seats, BankSet signers) {
-    return signChange(epoch, number, seats, signers, Ceremonies::getGenesisAdminKey);
+    return signChange(epoch, number, seats, signers, GovernanceSteps::getGenesisAdminKey);
   }
 
   CommitteeChange signChange(
@@ -123,7 +123,7 @@ final class Ceremonies {
   Waiver signWaiver(int epoch, BankSet seats) {
     byte[] message = new Waiver(epoch, seats, List.of()).createSignedBytes(chainId);
     return new Waiver(
-        epoch, seats, signMessage(message, getAllBanks(), Ceremonies::getGenesisAdminKey));
+        epoch, seats, signMessage(message, getAllBanks(), GovernanceSteps::getGenesisAdminKey));
   }
 
   /** Commits the first admin entry of {@code bank}, which replaces its genesis admin key. */

@@ -13,7 +13,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.simulator.adversary.Forgery;
 
 /** One replica reads every batch half a second late, and its heartbeats and votes on time. */
-class BacklogTest {
+class ForkBacklogTest {
   private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
   private static final int LATE_BANK = LEADERS[6];
   private static final int ROUND_COUNT = 150;

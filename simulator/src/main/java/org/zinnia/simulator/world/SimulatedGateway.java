@@ -24,7 +24,7 @@ import org.zinnia.protocol.receipt.Receipt;
  * A bank's gateway. It retries each transfer until it holds a receipt, and never afterwards, so a
  * saved transfer that the log loses stays lost. It reads from honest replicas only.
  */
-public final class Gateway {
+public final class SimulatedGateway {
   private static final long RETRY_MILLIS = 2_500;
   private static final int MAXIMUM_AMOUNT = 60;
 
@@ -38,10 +38,10 @@ public final class Gateway {
 
   private record PendingEntry(EntryContent content, long retryMillis) {}
 
-  Gateway(Cluster cluster, int gatewayId) {
+  SimulatedGateway(Cluster cluster, int gatewayId) {
     this.cluster = cluster;
     this.gatewayId = gatewayId;
-    key = Consortium.getGatewayKey(gatewayId);
+    key = SimulatedConsortium.getGatewayKey(gatewayId);
   }
 
   /** Limits the gateway to {@code hosts}; null lets it reach all. */
@@ -60,10 +60,11 @@ public final class Gateway {
     addOperation(
         new Operation.Transfer(
             Ids.createAccountId(
-                Ids.getGatewayBank(gatewayId), random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
+                Ids.getGatewayBank(gatewayId),
+                random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
             Ids.createAccountId(
-                random.nextInt(Consortium.TRADING_BANK_COUNT),
-                random.nextInt(Consortium.ACCOUNTS_PER_BANK)),
+                random.nextInt(SimulatedConsortium.TRADING_BANK_COUNT),
+                random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
             1 + random.nextInt(MAXIMUM_AMOUNT),
             new UUID(gatewayId, nextSequence)));
   }

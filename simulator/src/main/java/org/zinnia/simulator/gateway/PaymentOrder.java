@@ -11,7 +11,7 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** One payment that a {@link Payer} owes, and what the library has told it about the attempts. */
-public final class Order {
+public final class PaymentOrder {
   /** What the payer believes. */
   public enum State {
     OPEN,
@@ -32,7 +32,7 @@ public final class Order {
   /** The epochs in which a journal was lost while the order was not final. */
   final Set<Integer> journalLossEpochs = new HashSet<>();
 
-  Order(Operation.Transfer transfer, int gatewayId) {
+  PaymentOrder(Operation.Transfer transfer, int gatewayId) {
     this.transfer = transfer;
     this.gatewayId = gatewayId;
   }

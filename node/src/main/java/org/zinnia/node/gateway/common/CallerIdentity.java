@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failure why there is no principal
  */
-public record Caller(@Nullable Principal principal, Status failure, @Nullable InetAddress address) {
-  static final Context.Key<Caller> CURRENT = Context.key("caller");
+public record CallerIdentity(
+    @Nullable Principal principal, Status failure, @Nullable InetAddress address) {
+  static final Context.Key<CallerIdentity> CURRENT = Context.key("caller");
 
   /** Call this on the thread that gRPC called. */
-  public static Caller getCurrent() {
+  public static CallerIdentity getCurrent() {
     return Objects.requireNonNull(CURRENT.get());
   }
 

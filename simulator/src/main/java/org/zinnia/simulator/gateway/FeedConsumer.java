@@ -18,11 +18,11 @@ import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
-import org.zinnia.simulator.world.Consortium;
+import org.zinnia.simulator.world.SimulatedConsortium;
 import org.zinnia.simulator.world.Trace;
 
 /** A program that books one bank's event feed as docs/gateway.md says, and crashes at random. */
-public final class Bookkeeper {
+public final class FeedConsumer {
   /** What a feed can go through besides delivering events from its own replica. */
   public enum Incident {
     FAILOVER,
@@ -55,7 +55,7 @@ public final class Bookkeeper {
   private String status = "no batch";
   private boolean isCrashing = true;
 
-  public Bookkeeper(GatewayNetwork network, int bank) {
+  public FeedConsumer(GatewayNetwork network, int bank) {
     this.network = network;
     this.bank = bank;
     random = network.getRandom();
@@ -179,7 +179,7 @@ public final class Bookkeeper {
   private EventFeed openFeed() {
     return new QueryClient(
             process.getRuntime(),
-            ClientProcess.createCredentials(Consortium.getLibraryGatewayId(bank, 1)))
+            ClientProcess.createCredentials(SimulatedConsortium.getLibraryGatewayId(bank, 1)))
         .watchEvents(cursor, includesSaved);
   }
 

@@ -25,7 +25,7 @@ import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
 
 /** What the seats of the current epoch say about themselves. Each answer is one replica's claim. */
-public final class SeatSurvey {
+public final class SeatStatuses {
   private static final Set<Wire.ReplicaState> CLOSING_STATES =
       Set.of(
           Wire.ReplicaState.REPLICA_STATE_CONFLICT,
@@ -38,7 +38,7 @@ public final class SeatSurvey {
   private final BankSet provenSeats;
 
   /** Asks every seat of the newest epoch of {@code runtime}. */
-  public SeatSurvey(ClientRuntime runtime) {
+  public SeatStatuses(ClientRuntime runtime) {
     Set<PublicKey> provenKeys = Proof.collectKeys(new QueryClient(runtime, null).listProofs());
     client = new GovernanceClient(runtime);
     committee = runtime.getHistory().getCommittee();
@@ -88,7 +88,7 @@ public final class SeatSurvey {
   }
 
   /** Returns why {@code change} would stop writes without finishing, or null. */
-  public @Nullable String findObstacle(CommitteeChange change) {
+  public @Nullable String findUnmetPrecondition(CommitteeChange change) {
     if (!provenSeats.isEmpty() && !change.seats().stream().allMatch(SeatChange::hasFreshOccupant)) {
       return "banks %s are proven faulty, so the epoch would close without this change, whose seats are not all fresh"
           .formatted(provenSeats);
@@ -142,7 +142,7 @@ public final class SeatSurvey {
   }
 
   /** Returns why {@code waiver} would not finish an epoch change now, or null. */
-  public @Nullable String findObstacle(Waiver waiver) {
+  public @Nullable String findUnmetPrecondition(Waiver waiver) {
     // A fresh seat's machine has an address that the committee lacks, but its peers reach it.
     BankSet missing =
         waiver

@@ -12,7 +12,7 @@ import org.zinnia.protocol.crypto.curve.Words;
  * must be below L, and the encoding of [S]B - [k]A must equal R, where k is SHA-512(R, A, message).
  * Reusable and not thread-safe.
  */
-public final class Batch {
+public final class SignatureBatch {
   public static final int CAPACITY = 128;
 
   private static final int POINT_LENGTH = 32;
@@ -36,7 +36,7 @@ public final class Batch {
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the preload.
   private long preloadChecksum;
 
-  public Batch(Kernel kernel) {
+  public SignatureBatch(Kernel kernel) {
     this.kernel = kernel;
     this.digests = new long[kernel.getGroupSize() * Scalars.DIGEST_WORD_COUNT];
     this.references =

@@ -22,19 +22,19 @@ import org.zinnia.protocol.epoch.DisplacedSegment;
  * fork needs them. It treats the committed blocks above the checkpoint as a displaced branch, whose
  * winner has some of the same entries. It uses a copy of the ledger and writes nothing.
  */
-public final class RecoveryRehearsal {
+public final class RecoveryDryRun {
   private static final int MAXIMUM_ENTRY_COUNT = 400_000;
 
   /** The winner shares one block in this many, so the replay omits, defers and rejects entries. */
   private static final int SHARED_BLOCK_PERIOD = 3;
 
-  private RecoveryRehearsal() {}
+  private RecoveryDryRun() {}
 
   /**
    * Returns the number of replayed entries. Any thread. Throws if a block is unreadable, or is
    * rolled back meanwhile.
    */
-  public static long rehearseRecovery(ChainHead head, BlockSource store, GatewayKeys keys) {
+  public static long runRecoverySteps(ChainHead head, BlockSource store, GatewayKeys keys) {
     CertifiedSnapshot checkpoint = head.checkpoint();
     if (checkpoint == null
         || head.isStale()

@@ -8,7 +8,7 @@ import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 
 /** The part of a wait that this replica's own disk and processor explain. */
-final class OwnTime {
+final class LocalDelay {
   /**
    * A batch that misses a last block waits for that proposal and its prepare votes, and then for
    * its own proposal and two votes. Each of the five can also wait for a sync that is under way.
@@ -23,7 +23,7 @@ final class OwnTime {
   private final Signer signer;
   private final ArrayDeque<Execution> executions = new ArrayDeque<>();
 
-  OwnTime(ReplicaContext context, Signer signer) {
+  LocalDelay(ReplicaContext context, Signer signer) {
     this.context = context;
     this.signer = signer;
   }

@@ -16,13 +16,13 @@ import org.zinnia.protocol.epoch.EpochHistory;
  * The keys and genesis of a simulated cluster. Few, small accounts make transfers depend on each
  * other.
  */
-public final class Consortium {
+public final class SimulatedConsortium {
   public static final int TRADING_BANK_COUNT = 3;
   public static final int GATEWAYS_PER_BANK = 2;
   public static final int ACCOUNTS_PER_BANK = 2;
   public static final long OPENING_BALANCE = 100;
 
-  private Consortium() {}
+  private SimulatedConsortium() {}
 
   public static SigningKey getReplicaKey(int bank) {
     return FakeSignatures.createKey("replica " + bank);

@@ -3,12 +3,12 @@ package org.zinnia.simulator.faultcases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.zinnia.consensus.chain.RecoveryRehearsal;
+import org.zinnia.consensus.chain.RecoveryDryRun;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.world.Host;
 
 /** The rehearsal shares account pages and keys with the running replica. */
-class RecoveryRehearsalTest {
+class RecoveryDryRunTest {
   private final ScriptedCluster script = new ScriptedCluster(4, BankSet.EMPTY);
 
   @Test
@@ -19,7 +19,7 @@ class RecoveryRehearsalTest {
     for (int round = 0; round < 20; round++) {
       script.runUnderLoad(5);
       replayedCount +=
-          RecoveryRehearsal.rehearseRecovery(
+          RecoveryDryRun.runRecoverySteps(
               script.getHead(0), host.getDisk(), host.getReplica().getGatewayKeys());
     }
 

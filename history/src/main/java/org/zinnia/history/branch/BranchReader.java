@@ -16,7 +16,7 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 
 /** Proofs and lookups within one displaced branch. Thread-safe. */
-public final class BranchView {
+public final class BranchReader {
   private static final int BLOCK_INDEX_BITS = 24;
   private static final long BLOCK_INDEX_MASK = (1L << BLOCK_INDEX_BITS) - 1;
 
@@ -29,7 +29,7 @@ public final class BranchView {
   /** For each entry, the high bits of its identity's hash and the index of its block; sorted. */
   private long @Nullable [] entryIndex;
 
-  BranchView(DisplacedBranch branch, ChainSource chain) {
+  BranchReader(DisplacedBranch branch, ChainSource chain) {
     this.branch = branch;
     this.chain = chain;
   }

@@ -6,36 +6,36 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Outcome;
 
 /** One request or response of a gateway. Gateways and accounts are testbed numbers. */
-public sealed interface GatewayRecord {
+public sealed interface TrafficRecord {
   long timeMicros();
 
   /** The block that a verified receipt names. */
   record CertifiedBlock(BlockId id, int epoch, boolean isReplay, boolean isFinal) {}
 
   /** A transfer that was scheduled after the warm-up has a verified final receipt. */
-  record Finalized(long timeMicros, int gateway, long latencyMicros) implements GatewayRecord {}
+  record Finalized(long timeMicros, int gateway, long latencyMicros) implements TrafficRecord {}
 
   /** The status of a gateway's client has begun or ceased to show delayed finality. */
-  record FinalityStatus(long timeMicros, int gateway, boolean isDelayed) implements GatewayRecord {}
+  record FinalityStatus(long timeMicros, int gateway, boolean isDelayed) implements TrafficRecord {}
 
   /** The load starts at {@code timeMicros}; figures cover the time from {@code warmupEndMicros}. */
   record Started(
       long timeMicros, long warmupEndMicros, long loadEndMicros, int shardIndex, int shardCount)
-      implements GatewayRecord {}
+      implements TrafficRecord {}
 
   /** {@code timeMicros} is the scheduled time, however late the transfer really left. */
   record Sent(
       long timeMicros, int gateway, long sequence, int debitAccount, int creditAccount, long amount)
-      implements GatewayRecord {}
+      implements TrafficRecord {}
 
   /** A verified receipt. A transfer gets a second one if a recovery moves it to another block. */
   record Saved(long timeMicros, int gateway, long sequence, CertifiedBlock block, Outcome outcome)
-      implements GatewayRecord {}
+      implements TrafficRecord {}
 
   /** One replica refused {@code transferCount} transfers of one gateway. */
   record Refused(
       long timeMicros, int replica, ReplicaState state, int transferCount, boolean isRetryable)
-      implements GatewayRecord {}
+      implements TrafficRecord {}
 
   /** A verified event of {@code bank}'s feed. A reversal names the displaced block. */
   record FeedEvent(
@@ -46,18 +46,18 @@ public sealed interface GatewayRecord {
       CertifiedBlock block,
       boolean isReversal,
       boolean isFinalFeed)
-      implements GatewayRecord {}
+      implements TrafficRecord {}
 
   /** The feed of {@code bank} has delivered its events up to {@code height}. */
   record FeedCursor(long timeMicros, int bank, long height, boolean isFinalFeed)
-      implements GatewayRecord {}
+      implements TrafficRecord {}
 
   /** A reversal proof for a changed outcome, which verified against {@code culprits}. */
   record Reversed(long timeMicros, int gateway, long sequence, BankSet culprits)
-      implements GatewayRecord {}
+      implements TrafficRecord {}
 
   /** One replica's answer to a query that was sent at {@code requestMicros}. */
-  sealed interface Read extends GatewayRecord {
+  sealed interface Read extends TrafficRecord {
     long requestMicros();
 
     int replica();
@@ -99,5 +99,5 @@ public sealed interface GatewayRecord {
    * @param unaccountedCount the receipts of closed epochs that are neither final nor proven
    *     displaced
    */
-  record Finished(long timeMicros, long cpuMicros, int unaccountedCount) implements GatewayRecord {}
+  record Finished(long timeMicros, long cpuMicros, int unaccountedCount) implements TrafficRecord {}
 }

@@ -20,7 +20,7 @@ import org.zinnia.simulator.world.MessageFilter;
 import org.zinnia.simulator.world.Network;
 
 /** Random faults of machines and links, none of which may cost an honest replica its seat. */
-final class FaultInjector {
+final class RandomFaults {
   private final Simulation simulation;
   private final Cluster cluster;
   private final RandomGenerator random;
@@ -28,7 +28,7 @@ final class FaultInjector {
   private final Map<Integer, MemoryDisk> backups = new HashMap<>();
   private BankSet diskLossBanks = BankSet.EMPTY;
 
-  FaultInjector(Simulation simulation) {
+  RandomFaults(Simulation simulation) {
     this.simulation = simulation;
 
     cluster = simulation.getCluster();

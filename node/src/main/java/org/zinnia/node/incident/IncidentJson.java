@@ -30,7 +30,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The bodies of /v1/incidents. Their field names are a public contract. */
-record IncidentView(
+record IncidentJson(
     int epoch, ChainHead head, ReplicaStatus status, ChainStore store, Timeline timeline) {
 
   ObjectNode describeOverview() {

@@ -39,7 +39,7 @@ import org.zinnia.simulator.adversary.AdversaryEvent;
 import org.zinnia.simulator.adversary.AdversaryHost;
 
 /** One run of a replica from its start to its crash, with the environment that it sees. */
-final class ReplicaProcess implements Environment, ReplicaListener {
+final class SimulatedReplica implements Environment, ReplicaListener {
   private static final int MAXIMUM_SYNC_MILLIS = 8;
   private static final int MAXIMUM_BACKGROUND_MILLIS = 20;
   private static final int MAXIMUM_CLOCK_SKEW_MILLIS = 3_600_000;
@@ -63,7 +63,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
   private long resumeMillis;
   private long timerMillis = Long.MAX_VALUE;
 
-  ReplicaProcess(Cluster cluster, Host host) {
+  SimulatedReplica(Cluster cluster, Host host) {
     this.cluster = cluster;
     this.host = host;
     scheduler = cluster.getScheduler();
@@ -360,7 +360,7 @@ final class ReplicaProcess implements Environment, ReplicaListener {
 
     @Override
     public SigningKey getAdminKey() {
-      return Consortium.getGatewayKey(Ids.createAdminId(host.getBank()));
+      return SimulatedConsortium.getGatewayKey(Ids.createAdminId(host.getBank()));
     }
 
     @Override
