@@ -1,5 +1,6 @@
 package org.zinnia.ledger;
 
+import org.zinnia.protocol.entry.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.ledger.Fixtures.ADMIN;
 import static org.zinnia.ledger.Fixtures.BANK_COUNT;
@@ -203,6 +204,47 @@ class ConsortiumDecisionTest {
     assertThat(chain.ledger.getGateway(NEW_GATEWAY).isRevoked()).isTrue();
     assertThat(chain.ledger.getGatewayKeys().getKey(ADMIN)).isEqualTo(RESET_KEY);
     assertThat(chain.ledger.getAdminKeys(0).getFirst()).isEqualTo(RESET_KEY);
+  }
+
+  @Test
+  void grantsTheLimitsThatAStolenAdminKeyExhaustedAgainAtAReset() {
+    int gatewayCount = LedgerLimits.MAXIMUM_GATEWAYS_PER_BANK;
+    int blockLimit = LedgerLimits.MAXIMUM_NEW_KEYS_PER_BANK_AND_BLOCK;
+    List<Outcome> outcomes = List.of();
+    for (int start = 0; start < gatewayCount; start += blockLimit) {
+      outcomes =
+          chain.executeEntries(
+              IntStream.range(start, start + blockLimit)
+                  .mapToObj(
+                      index ->
+                          createRegistration(
+                              index, NEW_GATEWAY + index, getDefaultKey(NEW_GATEWAY + index)))
+                  .toList());
+    }
+    assertThat(outcomes).endsWith(REJECTED_LIMIT_EXCEEDED);
+    assertThat(
+            chain.executeEntries(
+                IntStream.rangeClosed(0, LedgerLimits.MAXIMUM_ADMIN_INTERVALS)
+                    .mapToObj(index -> createEntry(ADMIN, 2L * (gatewayCount + index), CANCEL))
+                    .toList()))
+        .endsWith(CANCELLED, Outcome.SKIPPED_SEQUENCE_GAP);
+    chain.bankChanges = RESET;
+    chain.beginEpoch();
+
+    int gatewayId = NEW_GATEWAY + gatewayCount;
+    var registration = new Operation.RegisterGateway(gatewayId, getDefaultKey(gatewayId));
+    var approval = new Operation.ApproveDeadlines();
+    List<Batch> batches =
+        Fixtures.createBatches(
+            List.of(
+                signEntry(1, RESET_KEY, new EntryContent(ADMIN, gatewayCount, registration)),
+                signEntry(1, RESET_KEY, new EntryContent(ADMIN, 1L << 60, approval))),
+            2);
+    Ledger restored = chain.restoreLedger(chain.ledger.takeSnapshot());
+    assertThat(Fixtures.decodeOutcomes(restored.execute(batches))).containsOnly(APPLIED);
+    assertThat(Fixtures.decodeOutcomes(chain.executeBatches(batches))).containsOnly(APPLIED);
+    assertThat(chain.restoreLedger(restored.takeSnapshot()).takeSnapshot().getStateRoot())
+        .isEqualTo(chain.getStateRoot());
   }
 
   @Test

@@ -218,7 +218,7 @@ public final class AdminExecutor {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
     Outcome outcome =
-        bank.getAdminKeyCount() < LedgerLimits.MAXIMUM_ADMIN_KEYS_PER_BANK
+        bank.hasAdminKeyCapacity()
             ? admitKey(admin.getId(), key)
             : Outcome.REJECTED_LIMIT_EXCEEDED;
     if (outcome == Outcome.APPLIED) {

@@ -37,6 +37,7 @@ public final class Bank {
 
   private boolean isSuspended;
   private int intervalCount;
+  private int resetCount;
 
   Bank(BankRecord record) {
     adminKeys = new ArrayList<>();
@@ -52,6 +53,7 @@ public final class Bank {
     }
     suspensions = new ArrayList<>(controls.suspensions());
     isSuspended = controls.isSuspended();
+    resetCount = controls.resetCount();
     controls
         .creditVersions()
         .forEach(credit -> creditVersions.put(credit.accountId(), credit.versionMillis()));
@@ -70,7 +72,25 @@ public final class Bank {
   }
 
   public boolean hasGatewayCapacity() {
-    return gateways.getSize() - 1 < LedgerLimits.MAXIMUM_GATEWAYS_PER_BANK;
+    return gateways.getSize() - 1 < scaleLimit(LedgerLimits.MAXIMUM_GATEWAYS_PER_BANK);
+  }
+
+  /**
+   * Returns this bank's value of a limit on state that is never released. Each reset grants {@code
+   * limit} again, because the stolen admin key can have exhausted it.
+   */
+  long scaleLimit(int limit) {
+    return limit * (1L + resetCount);
+  }
+
+  public boolean hasAdminKeyCapacity() {
+    return adminKeys.size() < scaleLimit(LedgerLimits.MAXIMUM_ADMIN_KEYS_PER_BANK);
+  }
+
+  /** Installs a key that the consortium has decided. It has no undo. */
+  void resetAdminKey(AdminKey key) {
+    addAdminKey(key);
+    resetCount++;
   }
 
   public void addGateway(GatewayRecord record) {
@@ -193,6 +213,7 @@ public final class Bank {
         creditVersions.entrySet().stream()
             .map(entry -> new BankControls.CreditVersion(entry.getKey(), entry.getValue()))
             .toList(),
-        List.copyOf(decisionApprovals.values()));
+        List.copyOf(decisionApprovals.values()),
+ resetCount);
   }
 }

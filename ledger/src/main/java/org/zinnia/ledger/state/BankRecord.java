@@ -49,7 +49,7 @@ public record BankRecord(
   public static BankRecord read(ByteReader reader, int bank) {
     BankRecord record =
         new BankRecord(
-            // A reset ignores the limit of admin keys, which a stolen key can reach.
+            // Each reset raises the limits of admin keys and gateways.
             reader.readList("adminKeys", Integer.MAX_VALUE, AdminKey::read),
             reader.readList(
                 "approvals",
@@ -58,7 +58,7 @@ public record BankRecord(
                     new ApproveFundingAccount(
                         element.readLong(), element.readInt(), element.readLong())),
             reader.readList(
-                "gateways", LedgerLimits.MAXIMUM_GATEWAYS_PER_BANK + 1, GatewayRecord::read),
+                "gateways", Integer.MAX_VALUE, GatewayRecord::read),
             BankControls.read(reader));
     record.verifyAdmin(bank);
     record.verifyGatewayIds(bank);

@@ -116,7 +116,7 @@ public final class Gateway {
   /** The admin has its own limit, so that a bank's gateways cannot obstruct their revocation. */
   private boolean isAtIntervalLimit() {
     return isAdmin()
-        ? getDetachedIntervalCount() >= LedgerLimits.MAXIMUM_ADMIN_INTERVALS
-        : bank.getIntervalCount() >= LedgerLimits.MAXIMUM_INTERVALS_PER_BANK;
+        ? getDetachedIntervalCount() >= bank.scaleLimit(LedgerLimits.MAXIMUM_ADMIN_INTERVALS)
+        : bank.getIntervalCount() >= bank.scaleLimit(LedgerLimits.MAXIMUM_INTERVALS_PER_BANK);
   }
 }

@@ -66,7 +66,7 @@ public final class LedgerState {
   /** Applies a decision's changes after its winner, which is at {@code height}. It has no undo. */
   public void applyBankChanges(BankChanges changes, long height) {
     for (BankChanges.KeyReset reset : changes.keyResets()) {
-      banks[reset.bank()].addAdminKey(new BankRecord.AdminKey(height, reset.key()));
+      banks[reset.bank()].resetAdminKey(new BankRecord.AdminKey(height, reset.key()));
       getGateway(Ids.createAdminId(reset.bank())).setKey(reset.key());
     }
     for (Member member : changes.newMembers()) {

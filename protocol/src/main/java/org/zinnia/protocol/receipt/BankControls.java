@@ -18,15 +18,17 @@ import org.zinnia.protocol.entry.Operation;
  * @param suspensions the decisions on this bank's suspension, oldest first
  * @param creditVersions by ascending account id
  * @param approvals this bank's unexpired approvals of decisions, by ascending encoding
+ * @param resetCount how often the consortium has reset this bank's admin key
  */
 public record BankControls(
     List<GatewayControl> gateways,
     List<Suspension> suspensions,
     List<CreditVersion> creditVersions,
-    List<Operation> approvals)
+    List<Operation> approvals,
+    int resetCount)
     implements Encodable {
   public static final BankControls EMPTY =
-      new BankControls(List.of(), List.of(), List.of(), List.of());
+      new BankControls(List.of(), List.of(), List.of(), List.of(), 0);
 
   /**
    * The limits of one gateway, and their use.
@@ -93,8 +95,9 @@ public record BankControls(
             reader.readList("limited gateways", Integer.MAX_VALUE, GatewayControl::read),
             reader.readList("suspensions", Integer.MAX_VALUE, Suspension::read),
             reader.readList("creditVersions", Integer.MAX_VALUE, CreditVersion::read),
-            reader.readList("decision approvals", Integer.MAX_VALUE, Operation::read));
-    InvalidDataException.require(!controls.equals(EMPTY), "a registry has 16 trailing zero bytes");
+            reader.readList("decision approvals", Integer.MAX_VALUE, Operation::read),
+ reader.readInt("resetCount", Integer.MAX_VALUE));
+    InvalidDataException.require(!controls.equals(EMPTY), "a registry has 20 trailing zero bytes");
     return controls;
   }
 
@@ -105,7 +108,8 @@ public record BankControls(
           .writeList(gateways)
           .writeList(suspensions)
           .writeList(creditVersions)
-          .writeList(approvals);
+          .writeList(approvals)
+.writeInt(resetCount);
     }
   }
 
