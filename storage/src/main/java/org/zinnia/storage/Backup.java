@@ -227,7 +227,7 @@ public final class Backup {
 
   private static List<String> createManifest(DataDirectory backup) throws IOException {
     List<String> lines = new ArrayList<>();
-    lines.add("zinnia-backup " + DataDirectory.FORMAT_VERSION + " " + backup.readChainId().toHex());
+    lines.add("zinnia-backup " + backup.readVersion() + " " + backup.readChainId().toHex());
     for (Path path : listDataFiles(backup)) {
       lines.add(backup.root().relativize(path) + " " + Files.size(path));
     }

@@ -141,6 +141,7 @@ public final class FileChainStore implements ChainStore, Closeable {
       directory.prepareLayout(disk, chainId);
       archiveForSpace(options);
       directory.prepareReserve(disk, options.reserveBytes(), segmentBytes);
+      directory.upgradeFormatFile(disk);
       segments.prepareLog();
     }
     TableFiles tableFiles = new TableFiles(directory.getIndexDirectory(), disk);

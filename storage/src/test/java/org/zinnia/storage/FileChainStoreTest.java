@@ -101,6 +101,18 @@ class FileChainStoreTest {
   }
 
   @Test
+  void raisesTheFormatVersionOnlyWhenItOpensForWriting() throws IOException {
+    openStore().close();
+    Path formatFile = directory.resolve("FORMAT");
+    Files.writeString(formatFile, "zinnia-data 1 " + CHAIN_ID.toHex());
+
+    FileChainStore.openReadOnly(directory).close();
+    assertThat(formatFile).content().startsWith("zinnia-data 1 ");
+    openStore().close();
+    assertThat(formatFile).hasContent("zinnia-data 2 " + CHAIN_ID.toHex());
+  }
+
+  @Test
   void refusesOtherChainIdAndFormatVersion() throws IOException {
     openStore().close();
     assertThatThrownBy(() -> FileChainStore.open(directory, Digest.ZERO))
@@ -108,8 +120,8 @@ class FileChainStoreTest {
     Files.writeString(directory.resolve("FORMAT"), "zinnia-data 1 " + Digest.ZERO.toHex());
     assertThatThrownBy(() -> FileChainStore.open(directory, Digest.ZERO))
         .hasMessageContaining("another chain id");
-    Files.writeString(directory.resolve("FORMAT"), "zinnia-data 2");
-    assertThatThrownBy(this::openStore).hasMessageContaining("format version 2, expected 1");
+    Files.writeString(directory.resolve("FORMAT"), "zinnia-data 3");
+    assertThatThrownBy(this::openStore).hasMessageContaining("format version 3, expected 1 or 2");
     Files.delete(directory.resolve("FORMAT"));
     assertThatThrownBy(this::openStore).hasMessageContaining("no FORMAT file");
   }

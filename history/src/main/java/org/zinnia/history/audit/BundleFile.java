@@ -26,7 +26,11 @@ import org.zinnia.protocol.hash.Digest;
  */
 public final class BundleFile {
   private static final String NAME = "zinnia-incident-bundle ";
-  private static final byte[] HEADER = (NAME + "1\n").getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] HEADER = (NAME + "2\n").getBytes(StandardCharsets.US_ASCII);
+
+  /** Version 1 has no content-only block, no end path, and only the original ledger rules. */
+  private static final byte[] FIRST_HEADER = (NAME + "1\n").getBytes(StandardCharsets.US_ASCII);
+
   private static final int BUFFER_LENGTH = 1 << 16;
 
   /** Ordinals are part of the format, and frames appear in this order. */
@@ -88,9 +92,10 @@ public final class BundleFile {
 
     public Reader(InputStream source) throws IOException {
       input = new DigestInputStream(new BufferedInputStream(source, BUFFER_LENGTH), hasher);
+      byte[] header = input.readNBytes(HEADER.length);
       InvalidDataException.require(
-          Arrays.equals(input.readNBytes(HEADER.length), HEADER),
-          "the file is not an incident bundle of format version 1");
+          Arrays.equals(header, HEADER) || Arrays.equals(header, FIRST_HEADER),
+          "the file is not an incident bundle of format version 1 or 2");
       next = readFrame(input);
     }
 

@@ -10,7 +10,16 @@ import org.zinnia.protocol.hash.Digest;
 
 /** The layout of a data directory, and the file that names its format version and chain. */
 public record DataDirectory(Path root) {
+  /** The version in a segment, a snapshot and a table. */
   public static final int FORMAT_VERSION = 1;
+
+  /**
+   * The version in the {@code FORMAT} file. Version 2 can have compact blocks, sequence files and
+   * object references, which a reader of version 1 would take for damage.
+   */
+  private static final int DIRECTORY_VERSION = 2;
+
+  private static final int FIRST_DIRECTORY_VERSION = 1;
   private static final String FORMAT_NAME = "zinnia-data";
 
   public Path getFormatFile() {
@@ -80,31 +89,43 @@ public record DataDirectory(Path root) {
   }
 
   public void writeFormatFile(Disk disk, Digest chainId) throws IOException {
-    String line = FORMAT_NAME + " " + FORMAT_VERSION + " " + chainId.toHex() + "\n";
+    String line = FORMAT_NAME + " " + DIRECTORY_VERSION + " " + chainId.toHex() + "\n";
     disk.replaceFile(
         getFormatFile(), output -> output.write(line.getBytes(StandardCharsets.US_ASCII)));
   }
 
+  /** Call this before the first write. It needs free space. */
+  public void upgradeFormatFile(Disk disk) throws IOException {
+    if (readVersion() < DIRECTORY_VERSION) {
+      writeFormatFile(disk, readChainId());
+    }
+  }
+
+  public int readVersion() throws IOException {
+    return Integer.parseInt(readFormatFields()[1]);
+  }
+
   public Digest readChainId() throws IOException {
+    return Digest.fromHex(readFormatFields()[2]);
+  }
+
+  private String[] readFormatFields() throws IOException {
     if (!Files.exists(getFormatFile())) {
       throw new IOException(root + " is not a data directory: it has no FORMAT file");
     }
     String[] fields =
         Files.readString(getFormatFile(), StandardCharsets.ISO_8859_1).strip().split(" ", -1);
     boolean hasFormatName = fields.length >= 2 && fields[0].equals(FORMAT_NAME);
-    if (hasFormatName && !fields[1].equals(Integer.toString(FORMAT_VERSION))) {
+    if (hasFormatName && !fields[1].equals(Integer.toString(DIRECTORY_VERSION))
+        && !fields[1].equals(Integer.toString(FIRST_DIRECTORY_VERSION))) {
       throw new IOException(
-          "data directory "
-              + root
-              + " has format version "
-              + fields[1]
-              + ", expected "
-              + FORMAT_VERSION);
+          "data directory %s has format version %s, expected %d or %d"
+              .formatted(root, fields[1], FIRST_DIRECTORY_VERSION, DIRECTORY_VERSION));
     }
     if (!hasFormatName || fields.length != 3 || !fields[2].matches("[0-9a-f]{64}")) {
       throw new IOException(getFormatFile() + " is malformed");
     }
-    return Digest.fromHex(fields[2]);
+    return fields;
   }
 
   /**
