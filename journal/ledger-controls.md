@@ -70,3 +70,26 @@ Each of these planted faults then failed an invariant, with 4 malicious replicas
 | The attested limits in a replay | 1 of 300 |
 
 Without them, seeds 20,000 to 24,999 passed at `74612dc3`, of which 1,601 forked.
+
+## The second reading
+
+| Finding | Change |
+|---|---|
+| A thief with an admin key could register 16,384 gateways in 64 blocks and revoke the bank's own. No reset helped: the bank could never pay again. With 65,536 scattered numbers it could also never approve a proposal again. | Each reset grants those limits again. The state counts the resets, so only an admin quorum can raise the bound on memory. |
+| The ledger refuses a version more than 5 minutes ahead only when it executes. A signed resumption with next month's date could be kept, and would then undo every suspension of that epoch without a new quorum. | `proposal sign` refuses such a date. |
+| A deadline on a chain that does not allow those yet is rejected. If a fork reverted that rejection, the feed sent it to its bank's gateways of 0.1.0, which fail on it for good. | Only a caller that decodes every kind gets it. |
+| The guide asked to confirm a reset's key only for a bank without a seat. But stolen replica keys are the fault that the system is for, and one can sign the consent. | The guide now always asks for it. |
+
+Overflow, the undo order, the cost of ten banks' entries, and a difference between an executed and a loaded state were read without a finding.
+
+**A copied limit.** Attackers can copy a lowered limit and then a saved transfer to the winner, where it is rejected before the limit is final. That stays, because each way to close it costs more:
+
+| Option | Why not |
+|---|---|
+| Skip every transfer beyond a limit | A gateway of 0.1.0 never gets an answer, and the transfer executes whenever the limit rises. |
+| Skip for some time or blocks after a change | The attackers choose both. |
+| Let the replay apply it after the winner's rejection | One number gets two final results, and the payer may have paid again. |
+| Voters refuse such a block until the limit is final | One entry stops all commits while 7 replicas are down. |
+| Skip until the admin, having seen the limit final, confirms it in a second entry | Safe by argument. But a command that dies between the two leaves the gateway's queue blocked without any fault of a replica, and a copy without a raised limit or without its funds is still rejected. |
+
+The reversal has its proof, and concerns an amount that the bank itself had just forbidden.

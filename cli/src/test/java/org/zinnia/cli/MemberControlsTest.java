@@ -88,6 +88,14 @@ class MemberControlsTest {
     banks.runJson(3, PAY + "16 --idempotency-key held --timeout 1" + GATEWAY);
     TestConsortium.waitUntil(
         () -> banks.runJson(0, "gateway list" + GATEWAY).get("bank_suspended").asBoolean());
+    banks.runJson(0, "proposal create resume-bank 0 --output @postdated.json" + GENESIS);
+    Path postdated = directory.resolve("postdated.json");
+    Files.writeString(
+        postdated, Files.readString(postdated).replaceFirst("(version_millis\\D+)", "$19"));
+    banks.assertError(
+        1,
+        "proposal sign @postdated.json --admin-key @bank1/admin.key" + GENESIS,
+        "after this machine's time");
     decide("resume-bank 0", 1, 2, 3);
     banks.runJson(0, PAY + "16 --idempotency-key held" + GATEWAY);
 

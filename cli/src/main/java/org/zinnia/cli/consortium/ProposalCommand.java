@@ -1,5 +1,10 @@
 package org.zinnia.cli.consortium;
 
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.document.Proposal;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.ledger.api.LedgerLimits;
+import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,8 +84,25 @@ public final class ProposalCommand extends BaseCommand {
       if (seatFile != null) {
         proposal.requireSeat(seatFile);
       }
+      requirePresentDate(proposal.document().proposal());
       VerifiedProposal signed = proposal.addApproval(adminKey.file, bank);
       return printProposal(copy.writeCopy(file, signed.document()), signed);
+    }
+
+    /** Its holder could submit a later one at that date, and so undo every decision until then. */
+    private static void requirePresentDate(Proposal proposal) {
+      long versionMillis =
+          switch (proposal) {
+            case Proposal.Decide(_, Operation.ApproveSuspension change) -> change.versionMillis();
+            case Proposal.Decide(_, Operation.ApproveCreditLimit change) -> change.versionMillis();
+            default -> 0;
+          };
+      Instant now = Instant.now();
+      InvalidDataException.require(
+          versionMillis <= now.toEpochMilli() + LedgerLimits.MAXIMUM_VERSION_LEAD_MILLIS,
+          "the proposal is dated %s, after this machine's time %s, so it would override every decision until then",
+          Instant.ofEpochMilli(versionMillis),
+          now);
     }
   }
 

@@ -38,6 +38,10 @@ public record FeedFilter(int bank, boolean includesSaved, boolean includesAllKin
           && content.operation() instanceof Operation.Transfer
           && (includesSaved || wasDelivered);
     }
+    // Such a transfer has a deadline that the chain does not allow yet. The caller cannot decode it.
+    if (!includesAllKinds && entry.previous().getOutcome() == Outcome.REJECTED_MALFORMED) {
+      return false;
+    }
     ResultReader.Result current = entry.current();
     return wasApplied
         || Ids.getGatewayBank(content.gatewayId()) == bank
