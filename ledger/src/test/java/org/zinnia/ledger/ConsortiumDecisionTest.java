@@ -1,6 +1,5 @@
 package org.zinnia.ledger;
 
-import org.zinnia.protocol.entry.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.ledger.Fixtures.ADMIN;
 import static org.zinnia.ledger.Fixtures.BANK_COUNT;
@@ -48,6 +47,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BankChanges;
 
 class ConsortiumDecisionTest {

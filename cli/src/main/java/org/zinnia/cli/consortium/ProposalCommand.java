@@ -1,18 +1,18 @@
 package org.zinnia.cli.consortium;
 
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.document.Proposal;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.ledger.api.LedgerLimits;
-import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.option.AdminKeyOption;
 import org.zinnia.cli.option.OutputOption;
 import org.zinnia.cli.option.SignedCopyOption;
+import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.Proposal;
+import org.zinnia.protocol.entry.Operation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

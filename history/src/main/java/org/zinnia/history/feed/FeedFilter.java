@@ -38,7 +38,8 @@ public record FeedFilter(int bank, boolean includesSaved, boolean includesAllKin
           && content.operation() instanceof Operation.Transfer
           && (includesSaved || wasDelivered);
     }
-    // Such a transfer has a deadline that the chain does not allow yet. The caller cannot decode it.
+    // Such a transfer has a deadline that the chain does not allow yet. The caller cannot decode
+    // it.
     if (!includesAllKinds && entry.previous().getOutcome() == Outcome.REJECTED_MALFORMED) {
       return false;
     }

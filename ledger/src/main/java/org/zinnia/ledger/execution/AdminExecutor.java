@@ -218,9 +218,7 @@ public final class AdminExecutor {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
     Outcome outcome =
-        bank.hasAdminKeyCapacity()
-            ? admitKey(admin.getId(), key)
-            : Outcome.REJECTED_LIMIT_EXCEEDED;
+        bank.hasAdminKeyCapacity() ? admitKey(admin.getId(), key) : Outcome.REJECTED_LIMIT_EXCEEDED;
     if (outcome == Outcome.APPLIED) {
       bank.addAdminKey(new AdminKey(block.height(), key));
       installCurrentKey(admin);

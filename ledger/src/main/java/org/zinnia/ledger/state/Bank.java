@@ -214,6 +214,6 @@ public final class Bank {
             .map(entry -> new BankControls.CreditVersion(entry.getKey(), entry.getValue()))
             .toList(),
         List.copyOf(decisionApprovals.values()),
- resetCount);
+        resetCount);
   }
 }

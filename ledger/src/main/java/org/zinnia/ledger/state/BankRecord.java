@@ -57,8 +57,7 @@ public record BankRecord(
                 element ->
                     new ApproveFundingAccount(
                         element.readLong(), element.readInt(), element.readLong())),
-            reader.readList(
-                "gateways", Integer.MAX_VALUE, GatewayRecord::read),
+            reader.readList("gateways", Integer.MAX_VALUE, GatewayRecord::read),
             BankControls.read(reader));
     record.verifyAdmin(bank);
     record.verifyGatewayIds(bank);

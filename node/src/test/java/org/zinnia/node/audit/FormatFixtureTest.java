@@ -1,7 +1,10 @@
 package org.zinnia.node.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.node.audit.FormatFixtureGenerator.FUNDING_ACCOUNT_ID;
 import static org.zinnia.node.audit.FormatFixtureGenerator.GATEWAY_ID;
+import static org.zinnia.node.audit.FormatFixtureGenerator.LIMITED_GATEWAY_ID;
+import static org.zinnia.node.audit.FormatFixtureGenerator.LIMITS;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -45,10 +48,12 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
+import org.zinnia.protocol.receipt.BankControls.GatewayControl;
 import org.zinnia.storage.Backup;
 import org.zinnia.storage.FileChainStore;
 import org.zinnia.storage.RecoveryReport;
@@ -58,22 +63,24 @@ import org.zinnia.storage.signer.FileSignerStore;
  * Opens the files that released format versions wrote for bank 0 of a {@link RecoveredCluster}.
  * Never change an archive; add one with {@link FormatFixtureGenerator} for each new version. The
  * exports archive holds the output of {@code backup create} and {@code incident export} for its
- * data.
+ * data. Version 2 also has content-only blocks, each kind of ledger control, and a second epoch
+ * change, which adds a bank and resets an admin key.
  */
 @ParameterizedClass
-@ValueSource(strings = "/fixtures/format-1.zip")
+@ValueSource(ints = {1, 2})
 class FormatFixtureTest {
-  @Parameter String archiveName;
+  @Parameter int version;
   @TempDir Path directory;
   private Genesis genesis;
 
   @BeforeEach
   void extractReplica() throws IOException {
-    extractArchive(archiveName);
+    extractArchive("");
     genesis = Documents.readGenesis(directory.resolve("genesis.json"));
   }
 
-  private void extractArchive(String name) throws IOException {
+  private void extractArchive(String suffix) throws IOException {
+    String name = "/fixtures/format-" + version + suffix + ".zip";
     try (var archive = new ZipInputStream(getClass().getResourceAsStream(name))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
         Path file = directory.resolve(entry.getName());
@@ -91,6 +98,7 @@ class FormatFixtureTest {
       assertThat(store.loadSnapshot()).isNotNull();
 
       var environment = new IsolatedEnvironment();
+      environment.signerState = loadSignerState();
       var replica =
           new Replica(
               new ReplicaSetup(
@@ -98,7 +106,7 @@ class FormatFixtureTest {
                   TrustState.of(genesisHistory),
                   genesis.members().getFirst().replica().transportKey(),
                   List.of(),
-                  loadSignerState(),
+                  environment.signerState,
                   store,
                   environment,
                   new ReplicaListener() {}));
@@ -107,8 +115,14 @@ class FormatFixtureTest {
       assertThat(SignerState.isFirstFormat(environment.signerState)).isFalse();
       assertThat(ByteReader.decode(environment.signerState, SignerState::read).committed())
           .isNotNull()
-          .isEqualTo(replica.getHead().commitCertificate());
-      assertThat(replica.getStatus().epoch()).isOne();
+          .satisfies(
+              certificate -> {
+                // A conversion starts from the stored certificate.
+                if (version == 1) {
+                  assertThat(certificate).isEqualTo(replica.getHead().commitCertificate());
+                }
+              });
+      assertThat(replica.getStatus().epoch()).isEqualTo(version);
       assertThat(replica.getStatus().provenFaulty()).isEqualTo(BankSet.of(2, 3));
       assertThat(replica.readAccount(Ids.createAccountId(0, 0)).account().balance())
           .isEqualTo(199_987);
@@ -119,10 +133,36 @@ class FormatFixtureTest {
   }
 
   @Test
+  void loadsTheLedgerControlsUnderTheirCertifiedRoot() throws IOException {
+    try (var store = FileChainStore.openReadOnly(directory.resolve("data"))) {
+      assertThat(store.loadSnapshot().hasCertifiedRoot()).isTrue();
+      var snapshot = store.loadSnapshot().snapshot();
+      boolean hasControls = version > 1;
+
+      assertThat(snapshot.getControls(1).getLimits(LIMITED_GATEWAY_ID))
+          .isEqualTo(hasControls ? LIMITS : GatewayLimits.UNRESTRICTED);
+      assertThat(
+              snapshot.getControls(1).gateways().stream()
+                  .mapToLong(GatewayControl::periodAmount)
+                  .sum())
+          .isEqualTo(hasControls ? 40 : 0);
+      assertThat(snapshot.getControls(1).resetCount()).isEqualTo(hasControls ? 1 : 0);
+      assertThat(snapshot.getControls(2).approvals()).hasSize(hasControls ? 1 : 0);
+      assertThat(snapshot.getControls(3).isSuspended()).isEqualTo(hasControls);
+      assertThat(snapshot.getAccount(FUNDING_ACCOUNT_ID).creditLimit())
+          .isEqualTo(hasControls ? 9 : 0);
+      assertThat(snapshot.createState().getBanks()).hasSize(hasControls ? 5 : 4);
+      assertThat(snapshot.createState().hasDeadlines()).isEqualTo(hasControls);
+    }
+  }
+
+  @Test
   void verifiesTheLogAndBothBranchesOfTheFork() throws IOException {
     var bundle = new ByteArrayOutputStream();
     try (var chain = StoredChain.open(directory.resolve("data"), null, genesis)) {
-      assertThat(LogVerifier.verifyLog(chain, _ -> {}).epoch()).isOne();
+      LogVerifier.Result log = LogVerifier.verifyLog(chain, _ -> {});
+      assertThat(log.epoch()).isEqualTo(version);
+      assertThat(log.contentOnlyCount() > 0).isEqualTo(version > 1);
       assertThat(Timeline.load(chain.store(), 0).events())
           .map(Timeline.Event::kind)
           .contains(Timeline.Kind.FROZEN, Timeline.Kind.DECIDED);
@@ -145,7 +185,7 @@ class FormatFixtureTest {
 
   @Test
   void verifiesTheExportedBackupAndBundle() throws IOException {
-    extractArchive(archiveName.replace(".zip", "-exports.zip"));
+    extractArchive("-exports");
 
     assertThat(Backup.verify(directory.resolve("backup")).fileCount()).isPositive();
     try (var bundle = Files.newInputStream(directory.resolve("incident.bundle"))) {
@@ -160,7 +200,7 @@ class FormatFixtureTest {
   void loadsTheSignerStateWithItsLock() throws IOException {
     SignerState state = ByteReader.decode(loadSignerState(), SignerState::read);
 
-    assertThat(state.epoch()).isOne();
+    assertThat(state.epoch()).isEqualTo(version);
     assertThat(state.isRejoining()).isFalse();
     try (var chain = StoredChain.open(directory.resolve("data"), null, genesis)) {
       ChainChecker.verifyCertificate(state.main().lock(), StatementKind.PREPARE, chain.history());

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.zinnia.node.DiskCopyFork;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
+import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
@@ -23,6 +25,17 @@ final class RecoveredCluster {
   private RecoveredCluster() {}
 
   static TestCluster start(Path directory) throws IOException {
+    TestCluster cluster = startWithoutBackfill(directory, NodeHooks.NONE);
+    for (int index : List.of(0, 1)) {
+      TestNetwork.waitUntil(
+          "the backfill of signatures",
+          () -> cluster.getHost(index).getStatus().signatureGapHeight() == null);
+    }
+    return cluster;
+  }
+
+  /** Node 0, whose branch is displaced, recovers with {@code hooks}. */
+  static TestCluster startWithoutBackfill(Path directory, NodeHooks hooks) throws IOException {
     var cluster = new TestCluster(directory, 4);
     var fork = new DiskCopyFork(cluster, directory);
     var kept = createTransfer(2, "0:0", "1:1", 3);
@@ -57,7 +70,7 @@ final class RecoveredCluster {
         .forEach(sequence -> entries.add(createTransfer(sequence, "2:0", "2:1", 1)));
     commitEntries(cluster, 1, entries);
 
-    fork.revealFirstBranch();
+    cluster.startNode(0, Map.of(), hooks);
     for (int index : List.of(0, 1)) {
       var host = cluster.getHost(index);
       TestNetwork.waitUntil(
@@ -65,13 +78,11 @@ final class RecoveredCluster {
           () ->
               host.getHead().checkpoint() != null
                   && host.getHead().checkpoint().snapshot().getEpoch() == 1);
-      TestNetwork.waitUntil(
-          "the backfill of signatures", () -> host.getStatus().signatureGapHeight() == null);
     }
     return cluster;
   }
 
-  private static void commitEntries(TestCluster cluster, int index, List<EntryContent> entries) {
+  static void commitEntries(TestCluster cluster, int index, List<EntryContent> entries) {
     for (EntryContent entry : entries) {
       cluster.submitEntry(index, entry);
       TestNetwork.waitUntil(

@@ -96,7 +96,7 @@ public record BankControls(
             reader.readList("suspensions", Integer.MAX_VALUE, Suspension::read),
             reader.readList("creditVersions", Integer.MAX_VALUE, CreditVersion::read),
             reader.readList("decision approvals", Integer.MAX_VALUE, Operation::read),
- reader.readInt("resetCount", Integer.MAX_VALUE));
+            reader.readInt("resetCount", Integer.MAX_VALUE));
     InvalidDataException.require(!controls.equals(EMPTY), "a registry has 20 trailing zero bytes");
     return controls;
   }
@@ -109,7 +109,7 @@ public record BankControls(
           .writeList(suspensions)
           .writeList(creditVersions)
           .writeList(approvals)
-.writeInt(resetCount);
+          .writeInt(resetCount);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -84,6 +85,26 @@ class DocumentsTest {
                 Documents.read(fixtures.resolve(name + ".json")),
                 Documents.readGenesis(fixtures.resolve("genesis.json"))))
         .isNotEmpty();
+  }
+
+  @Test
+  void verifiesTheDocumentsOfTheSecondRelease() throws IOException {
+    try (var archive =
+            FileSystems.newFileSystem(Path.of("src/test/resources/fixtures/format-2.zip"));
+        var files = Files.list(archive.getPath("/"))) {
+      List<Path> paths = files.toList();
+
+      assertThat(paths).hasSize(12);
+      for (Path path : paths) {
+        // These two are of an added bank, and have no epoch record.
+        String anchorName =
+            path.endsWith("seat.json") || path.endsWith("member.json")
+                ? "trust-anchor.json"
+                : "genesis.json";
+        var anchor = Documents.readAnchor(archive.getPath(anchorName));
+        assertThat(Documents.verify(Documents.read(path), anchor)).as("%s", path).isNotEmpty();
+      }
+    }
   }
 
   @Test

@@ -116,7 +116,8 @@ public record DataDirectory(Path root) {
     String[] fields =
         Files.readString(getFormatFile(), StandardCharsets.ISO_8859_1).strip().split(" ", -1);
     boolean hasFormatName = fields.length >= 2 && fields[0].equals(FORMAT_NAME);
-    if (hasFormatName && !fields[1].equals(Integer.toString(DIRECTORY_VERSION))
+    if (hasFormatName
+        && !fields[1].equals(Integer.toString(DIRECTORY_VERSION))
         && !fields[1].equals(Integer.toString(FIRST_DIRECTORY_VERSION))) {
       throw new IOException(
           "data directory %s has format version %s, expected %d or %d"
