@@ -1,0 +1,275 @@
+package org.zinnia.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Environment;
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.ReplicaSetup;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.MessageCodec;
+import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.TrustState;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * Replicas on one thread, where every message, sync and background task takes one step. It is the
+ * smallest host of {@link Replica}; the simulator module has random faults and attacks.
+ */
+final class LockstepCluster {
+  static final long PAYER_ACCOUNT = Ids.createAccountId(0, 0);
+  static final long PAYEE_ACCOUNT = Ids.createAccountId(0, 1);
+  private static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
+  private static final long STEP_MILLIS = 20;
+  private static final long TIMEOUT_MILLIS = 60_000;
+
+  private final EpochHistory history;
+  private final List<Host> hosts = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private List<Runnable> nextEvents = new ArrayList<>();
+  private UnaryOperator<Message> messageMapper = UnaryOperator.identity();
+  private long timeMillis;
+  private long nextSequence;
+
+  /** Creates one host for each bank, without links. */
+  LockstepCluster(int bankCount) {
+    var genesis =
+        new Genesis(
+            "lockstep",
+            IntStream.range(0, bankCount).mapToObj(LockstepCluster::createMember).toList(),
+            List.of(new Genesis.Gateway(GATEWAY_ID, createKey("gateway", 0).getPublicKey())),
+            List.of(new Genesis.AccountRange(PAYER_ACCOUNT, 2, Currency.parseCode("EUR"), 100, 0)));
+    history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
+    IntStream.range(0, bankCount).forEach(this::addHost);
+  }
+
+  /** A second host of one bank is a twin: it has the same keys and its own signer state. */
+  Host addHost(int bank) {
+    hosts.add(new Host(bank));
+    return hosts.getLast();
+  }
+
+  List<Host> getHosts(int... indexes) {
+    return IntStream.of(indexes).mapToObj(hosts::get).toList();
+  }
+
+  /** Links each of {@code group} to the others, and removes its remaining links. */
+  void connectOnly(List<Host> group) {
+    for (Host host : group) {
+      hosts.stream().filter(other -> !group.contains(other)).forEach(host::removeLink);
+      group.stream().filter(other -> other != host).forEach(host::addLink);
+    }
+  }
+
+  /** Replaces each message in transit by the result of {@code mapper}. */
+  void setMessageMapper(UnaryOperator<Message> mapper) {
+    messageMapper = mapper;
+  }
+
+  /** Submits a transfer from {@link #PAYER_ACCOUNT} to {@link #PAYEE_ACCOUNT}. */
+  void submitTransfer(Host host, long amount) {
+    waitUntil(List.of(host), origin -> origin.getStatus().isWritable());
+    int epoch = host.getStatus().epoch();
+    long sequence = nextSequence++;
+    var transfer =
+        new Operation.Transfer(PAYER_ACCOUNT, PAYEE_ACCOUNT, amount, new UUID(1, sequence));
+    Entry entry =
+        Entry.sign(
+            history.getChainId(),
+            epoch,
+            new EntryContent(GATEWAY_ID, sequence, transfer),
+            createKey("gateway", 0));
+    Batch batch = Batch.of(epoch, host.bank, List.of(entry));
+    host.replica.getGatewayKeys().checkSignatures(batch);
+    assertThat(host.replica.submitBatch(batch)).isTrue();
+  }
+
+  /** Runs the cluster until {@code condition} holds for every host of {@code group}. */
+  void waitUntil(List<Host> group, Predicate<Host> condition) {
+    long deadlineMillis = timeMillis + TIMEOUT_MILLIS;
+    while (!group.stream().allMatch(condition)) {
+      assertThat(timeMillis)
+          .as(() -> "statuses: " + group.stream().map(Host::getStatus).toList())
+          .isLessThan(deadlineMillis);
+      runFor(STEP_MILLIS);
+    }
+  }
+
+  void runFor(long durationMillis) {
+    for (long endMillis = timeMillis + durationMillis; timeMillis < endMillis; ) {
+      timeMillis += STEP_MILLIS;
+      List<Runnable> events = nextEvents;
+      nextEvents = new ArrayList<>();
+      events.forEach(Runnable::run);
+      hosts.forEach(host -> host.replica.runTasks());
+    }
+  }
+
+  private static SigningKey createKey(String role, int bank) {
+    return SoftwareSigningKey.fromSeed(
+        Digest.compute((role + bank).getBytes(StandardCharsets.UTF_8)).encode());
+  }
+
+  private static Member createMember(int bank) {
+    return new Member(
+        "Bank " + bank,
+        "BANKZZ0000" + bank,
+        createKey("admin", bank).getPublicKey(),
+        new ReplicaIdentity(
+            createKey("replica", bank).getPublicKey(),
+            createKey("transport", bank).getPublicKey(),
+            "bank" + bank + ".invalid:1",
+            "bank" + bank + ".invalid:2"));
+  }
+
+  /** One machine. */
+  final class Host implements Environment, ReplicaListener {
+    final int bank;
+    final MemoryStore store = new MemoryStore();
+    private final PublicKey transportKey;
+    private final List<Host> links = new ArrayList<>();
+    private byte @Nullable [] signerState = SignerState.createInitial().encode();
+    private TrustState trust = TrustState.of(history);
+    private Replica replica;
+
+    private Host(int bank) {
+      this.bank = bank;
+      transportKey = createKey("transport", bank).getPublicKey();
+      replica = createReplica();
+    }
+
+    Replica getReplica() {
+      return replica;
+    }
+
+    ReplicaStatus getStatus() {
+      return replica.getStatus();
+    }
+
+    void deleteSignerState() {
+      signerState = null;
+    }
+
+    /** Loads the replica again from its store. It then has no links. */
+    void restartReplica() {
+      connectOnly(List.of(this));
+      replica = createReplica();
+    }
+
+    @Override
+    public long getTimeMillis() {
+      return timeMillis;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+      return timeMillis;
+    }
+
+    @Override
+    public long createNonce() {
+      return random.nextLong();
+    }
+
+    @Override
+    public void send(List<PublicKey> peers, Message message) {
+      for (Host peer : links) {
+        if (peers.contains(peer.transportKey)) {
+          ByteBuffer frame =
+              MessageCodec.writeMessage(new ByteWriter(), messageMapper.apply(message)).toBuffer();
+          peer.scheduleEvent(
+              () -> {
+                if (links.contains(peer)) {
+                  peer.replica.onMessage(transportKey, MessageCodec.decodeMessage(frame));
+                }
+              });
+        }
+      }
+    }
+
+    @Override
+    public void syncStorage(byte @Nullable [] nextSignerState, Runnable onDurable) {
+      scheduleEvent(
+          () -> {
+            signerState = nextSignerState == null ? signerState : nextSignerState;
+            onDurable.run();
+          });
+    }
+
+    @Override
+    public void saveTrustState(TrustState state) {
+      trust = state;
+    }
+
+    @Override
+    public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
+      scheduleEvent(() -> onResult.accept(work.get()));
+    }
+
+    /** A restart discards the events of the previous replica. */
+    private void scheduleEvent(Runnable event) {
+      Replica target = replica;
+      nextEvents.add(
+          () -> {
+            if (target == null || target == replica) {
+              event.run();
+            }
+          });
+    }
+
+    private void addLink(Host peer) {
+      if (!links.contains(peer)) {
+        links.add(peer);
+        scheduleEvent(() -> replica.onPeerConnected(peer.transportKey));
+      }
+    }
+
+    private void removeLink(Host peer) {
+      if (links.remove(peer)) {
+        replica.onPeerDisconnected(peer.transportKey);
+        peer.removeLink(this);
+      }
+    }
+
+    private Replica createReplica() {
+      return new Replica(
+          new ReplicaSetup(
+              ReplicaConfig.DEFAULT,
+              trust,
+              transportKey,
+              List.of(createKey("replica", bank)),
+              signerState,
+              store,
+              this,
+              this));
+    }
+  }
+}

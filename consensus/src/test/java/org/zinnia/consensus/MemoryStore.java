@@ -1,0 +1,155 @@
+package org.zinnia.consensus;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.hash.MerkleFrontier;
+
+/** A store that never fails, and holds every block from the genesis on. */
+final class MemoryStore implements ChainStore {
+  private final Map<BlockId, FullBlock> blocks = new HashMap<>();
+  private final List<BlockId> committedIds = new ArrayList<>();
+  private final Map<String, byte[]> documents = new HashMap<>();
+  private @Nullable CertifiedSnapshot snapshot;
+
+  @Override
+  public void putBlock(BlockId id, FullBlock block) {
+    if (!hasWholeBlock(id)) {
+      blocks.put(id, block);
+    }
+  }
+
+  @Override
+  public boolean hasWholeBlock(BlockId id) {
+    return hasBlock(id) && !blocks.get(id).isContentOnly();
+  }
+
+  @Override
+  public boolean hasBlock(BlockId id) {
+    return blocks.containsKey(id);
+  }
+
+  @Override
+  public @Nullable FullBlock getBlock(BlockId id) {
+    return blocks.get(id);
+  }
+
+  @Override
+  public @Nullable BlockHeader getHeader(BlockId id) {
+    return hasBlock(id) ? blocks.get(id).getHeader() : null;
+  }
+
+  @Override
+  public List<BlockId> listDamagedBlocks(int limit) {
+    return List.of();
+  }
+
+  @Override
+  public void commitBlock(BlockId id, FullBlock block) {
+    putBlock(id, block);
+    committedIds.add(id);
+  }
+
+  @Override
+  public void rollBack(long height) {
+    committedIds.subList((int) height + 1, committedIds.size()).clear();
+  }
+
+  @Override
+  public @Nullable BlockId getCommittedId(long height) {
+    return height >= 0 && height < committedIds.size() ? committedIds.get((int) height) : null;
+  }
+
+  @Override
+  public @Nullable BlockId getCommittedTip() {
+    return getCommittedId(committedIds.size() - 1);
+  }
+
+  @Override
+  public long getLowestHeight() {
+    return 0;
+  }
+
+  @Override
+  public @Nullable Digest getHistoryNode(int level, long index) {
+    if ((index + 1) << level > committedIds.size()) {
+      return null;
+    }
+    return level == 0
+        ? committedIds.get((int) index).hashHistoryLeaf()
+        : Merkle.hashNode(
+            getHistoryNodeOrZero(level - 1, 2 * index),
+            getHistoryNodeOrZero(level - 1, 2 * index + 1));
+  }
+
+  @Override
+  public long findEntryHeight(int gatewayId, long sequence) {
+    List<Long> heights = new ArrayList<>();
+    for (BlockId id : committedIds) {
+      requireBlock(id)
+          .visitResults(
+              (batch, index, _, _) -> {
+                if (batch.getGatewayId(index) == gatewayId
+                    && batch.getSequence(index) == sequence) {
+                  heights.add(id.height());
+                }
+              });
+    }
+    return heights.isEmpty() ? -1 : heights.getFirst();
+  }
+
+  @Override
+  public void putDocument(String name, byte[] content) {
+    documents.put(name, content);
+  }
+
+  @Override
+  public byte @Nullable [] getDocument(String name) {
+    return documents.get(name);
+  }
+
+  @Override
+  public void offerSnapshot(Certificate checkpoint, LedgerSnapshot state) {
+    snapshot = new CertifiedSnapshot(checkpoint, state);
+  }
+
+  @Override
+  public @Nullable CertifiedSnapshot loadSnapshot() {
+    return snapshot;
+  }
+
+  @Override
+  public void offerRestartSnapshot(RestartSnapshot state) {}
+
+  @Override
+  public @Nullable RestartSnapshot loadRestartSnapshot() {
+    return null;
+  }
+
+  @Override
+  public void resetToCheckpoint(BlockId id, FullBlock block, MerkleFrontier history) {
+    throw new UnsupportedOperationException("MemoryStore cannot start at block=" + id);
+  }
+
+  @Override
+  public void backfillBlock(BlockId id, FullBlock block) {
+    throw new UnsupportedOperationException("MemoryStore has no gap for block=" + id);
+  }
+
+  @Override
+  public boolean joinReplacedChain(BlockId parentId) {
+    return false;
+  }
+}

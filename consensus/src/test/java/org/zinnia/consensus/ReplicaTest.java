@@ -1,0 +1,165 @@
+package org.zinnia.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.LockstepCluster.Host;
+import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.message.OrderingMessage.VoteMessage;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.Signature;
+
+/** Runs each mechanism of the core once, from a submitted transfer to the payee's balance. */
+class ReplicaTest {
+  private final LockstepCluster cluster = new LockstepCluster(7);
+  private final List<Host> allHosts = cluster.getHosts(0, 1, 2, 3, 4, 5, 6);
+
+  @Test
+  void commitsFinalizesAndCheckpointsATransfer() {
+    cluster.connectOnly(allHosts);
+    long height = settleTransfer(allHosts, 5, 105).height();
+
+    cluster.waitUntil(allHosts, host -> host.getStatus().finality().height() >= height);
+    assertThat(allHosts).allMatch(host -> host.getStatus().checkpointHeight() < height);
+    cluster.waitUntil(allHosts, host -> host.getStatus().checkpointHeight() >= height);
+  }
+
+  @Test
+  void replacesAnUnreachableLeader() {
+    cluster.connectOnly(allHosts);
+    settleTransfer(allHosts, 5, 105);
+    int leader = allHosts.getFirst().getStatus().leader();
+    List<Host> others = allHosts.stream().filter(host -> host.bank != leader).toList();
+
+    cluster.connectOnly(others);
+    settleTransfer(others, 7, 112);
+
+    assertThat(others).allMatch(host -> host.getStatus().leader() != leader);
+  }
+
+  @Test
+  void commitsNothingWithoutAQuorum() {
+    cluster.connectOnly(allHosts);
+    cluster.submitTransfer(allHosts.getFirst(), 5);
+    List<Host> minority = cluster.getHosts(0, 1, 2, 3);
+    cluster.connectOnly(minority);
+
+    cluster.waitUntil(minority, host -> host.getStatus().state() == ReplicaState.NO_QUORUM);
+
+    assertThat(minority).allMatch(host -> host.getStatus().provenFaulty().isEmpty());
+    assertThat(minority).allMatch(host -> host.getStatus().entryCount() == 0);
+    cluster.connectOnly(allHosts);
+    waitForBalance(allHosts, 105);
+  }
+
+  @Test
+  void commitsNothingWithInvalidCommitVotes() {
+    Signature invalidSignature = Signature.of(new byte[Signature.LENGTH]);
+    cluster.connectOnly(allHosts);
+    settleTransfer(allHosts, 5, 105);
+    cluster.setMessageMapper(
+        message ->
+            message instanceof VoteMessage(Vote vote)
+                    && vote.statement().kind() == StatementKind.COMMIT
+                ? new VoteMessage(new Vote(vote.statement(), vote.bank(), invalidSignature))
+                : message);
+
+    cluster.submitTransfer(allHosts.getFirst(), 7);
+    cluster.runFor(3_000);
+
+    assertThat(allHosts).allMatch(host -> readPayeeBalance(host) == 105);
+    cluster.setMessageMapper(UnaryOperator.identity());
+    waitForBalance(allHosts, 112);
+  }
+
+  @Test
+  void signsWithoutItsSignerStateOnlyAfterEnoughPeersHaveAnswered() {
+    cluster.connectOnly(allHosts);
+    settleTransfer(allHosts, 5, 105);
+    Host restarted = allHosts.getFirst();
+    restarted.deleteSignerState();
+    restarted.restartReplica();
+
+    cluster.connectOnly(cluster.getHosts(0, 1, 2));
+    cluster.runFor(3_000);
+
+    assertThat(restarted.getStatus().isSigning()).isFalse();
+    cluster.connectOnly(allHosts);
+    cluster.waitUntil(allHosts, host -> host.getStatus().isSigning());
+  }
+
+  @Test
+  void fetchesTheBlocksThatItMissed() {
+    List<Host> quorum = cluster.getHosts(0, 1, 2, 3, 4);
+    cluster.connectOnly(quorum);
+    BlockId id = settleTransfer(quorum, 5, 105);
+    cluster.runFor(2_000);
+
+    cluster.connectOnly(allHosts);
+    waitForBalance(allHosts, 105);
+
+    waitForBlock(allHosts, id);
+  }
+
+  @Test
+  void keepsItsCommitsAcrossARestartOfAllReplicas() {
+    cluster.connectOnly(allHosts);
+    BlockId id = settleTransfer(allHosts, 5, 105);
+
+    allHosts.forEach(Host::restartReplica);
+
+    assertThat(allHosts).allMatch(host -> id.equals(host.store.getCommittedId(id.height())));
+    cluster.connectOnly(allHosts);
+    settleTransfer(allHosts, 7, 112);
+  }
+
+  @Test
+  void excludesTheTwinsOfAForkAndKeepsTheTransfersOfBothBranches() {
+    List.of(4, 5, 6).forEach(cluster::addHost);
+    List<Host> firstSide = cluster.getHosts(0, 1, 4, 5, 6);
+    List<Host> secondSide = cluster.getHosts(2, 3, 7, 8, 9);
+    List<Host> honestHosts = cluster.getHosts(0, 1, 2, 3);
+    cluster.connectOnly(firstSide);
+    cluster.connectOnly(secondSide);
+    settleTransfer(firstSide, 5, 105);
+    settleTransfer(secondSide, 7, 107);
+
+    cluster.connectOnly(honestHosts);
+    cluster.waitUntil(
+        honestHosts, host -> host.getStatus().epoch() == 1 && host.getStatus().isWritable());
+
+    assertThat(honestHosts)
+        .allMatch(host -> host.getStatus().provenFaulty().equals(BankSet.of(4, 5, 6)))
+        .allMatch(host -> host.getStatus().committee().getSize() == 4);
+    settleTransfer(honestHosts, 1, 113);
+  }
+
+  /** Submits to the first host, and returns a block that all have committed with the transfer. */
+  private BlockId settleTransfer(List<Host> group, long amount, long expectedBalance) {
+    cluster.submitTransfer(group.getFirst(), amount);
+    waitForBalance(group, expectedBalance);
+    BlockId id = group.getFirst().getStatus().committedTip();
+    waitForBlock(group, id);
+    return id;
+  }
+
+  private void waitForBlock(List<Host> group, BlockId id) {
+    cluster.waitUntil(group, host -> id.equals(host.store.getCommittedId(id.height())));
+  }
+
+  private void waitForBalance(List<Host> group, long expectedBalance) {
+    cluster.waitUntil(group, host -> readPayeeBalance(host) == expectedBalance);
+  }
+
+  private static long readPayeeBalance(Host host) {
+    return Objects.requireNonNull(
+            host.getReplica().readAccount(LockstepCluster.PAYEE_ACCOUNT).account())
+        .balance();
+  }
+}
