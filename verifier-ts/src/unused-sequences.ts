@@ -63,7 +63,7 @@ async function verifyRegistry(chain: Chain, { gateway_id, checkpoint, registry }
   const { admin_keys, gateways } = REGISTRY.parse(REGISTRY.read(reader), "the registry");
   const firstKey = getCommittee(chain, chain.winners.length).members[bank]?.admin_key;
   checkRule(
-    firstKey !== undefined && admin_keys[0]?.key === firstKey,
+    firstKey !== undefined && admin_keys[0]?.key === firstKey && admin_keys[0].height === 0n,
     "the registry does not start with the bank's first admin key",
   );
   return gateways;

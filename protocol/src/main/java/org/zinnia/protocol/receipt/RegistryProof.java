@@ -47,6 +47,8 @@ public record RegistryProof(
     }
   }
 
+  private record AdminKey(long height, PublicKey key) {}
+
   /** The sequence numbers from {@code start} up to but excluding {@code end}. */
   public record Interval(long start, long end) {}
 
@@ -111,7 +113,7 @@ public record RegistryProof(
    * of its bank under {@code stateRoot}.
    *
    * @param genesisAdminKey the bank's first admin key. A fragment does not state its position, and
-   *     only the first one starts with this key.
+   *     only the first one starts with this key at height 0.
    */
   public @Nullable Gateway verifyGateway(
       Digest stateRoot, int gatewayId, PublicKey genesisAdminKey) {
@@ -146,16 +148,14 @@ public record RegistryProof(
   }
 
   private static List<Gateway> readGateways(ByteReader reader, PublicKey genesisAdminKey) {
-    List<PublicKey> adminKeys =
+    List<AdminKey> adminKeys =
         reader.readList(
             "adminKeys",
             Integer.MAX_VALUE,
-            element -> {
-              element.readCounter("admin key height");
-              return element.readKey();
-            });
+            element -> new AdminKey(element.readCounter("admin key height"), element.readKey()));
+    // The bank can register this key for a gateway too, but there it follows an id that is not 0.
     InvalidDataException.require(
-        adminKeys.indexOf(genesisAdminKey) == 0,
+        adminKeys.indexOf(new AdminKey(0, genesisAdminKey)) == 0,
         "the registry does not start with the bank's first admin key");
     reader.readList("approvals", Integer.MAX_VALUE, element -> element.readBytes(APPROVAL_LENGTH));
     List<Gateway> gateways = reader.readList("gateways", Integer.MAX_VALUE, Gateway::read);

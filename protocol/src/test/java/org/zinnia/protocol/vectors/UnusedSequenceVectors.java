@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.document.UnusedSequenceDocument;
+import org.zinnia.protocol.fixture.UnusedSequences;
 
 /** Proofs that a sequence number is unused. */
 final class UnusedSequenceVectors {
@@ -35,6 +36,10 @@ final class UnusedSequenceVectors {
             "unused-used-number",
             createDocument(CHECKPOINT, REVOKED_GATEWAY, 3, 0, false),
             "sequence number 3 is used"),
+        createInvalid(
+            "unused-later-fragment",
+            UnusedSequences.createFromLaterFragment(CHECKPOINT, 3),
+            "does not start with the bank's first admin key"),
         valid.replaceValue("unused-negative-number", "/sequence", "\"-1\"", "is negative"),
         valid.replaceValue("unused-unknown-gateway", "/gateway_id", "\"0:9\"", "is not registered"),
         valid.replaceValue(
