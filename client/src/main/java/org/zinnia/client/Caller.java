@@ -117,6 +117,10 @@ final class Caller {
       boolean sendsToken,
       long timeoutMillis) {
     ReplicaIdentity replica = runtime.findReplica(bank);
+    if (replica == null) {
+      return CompletableFuture.failedFuture(
+          new UnavailableException("bank " + bank + " has never had a replica"));
+    }
     String conflict = runtime.findEpochConflict();
     if (conflict != null) {
       return CompletableFuture.failedFuture(new UnavailableException(conflict));

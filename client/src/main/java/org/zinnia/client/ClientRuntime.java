@@ -111,7 +111,16 @@ public final class ClientRuntime implements AutoCloseable {
   }
 
   /** Returns the newest replica that held the seat of {@code bank}. */
-  ReplicaIdentity findReplica(int bank) {
+  ReplicaIdentity getReplica(int bank) {
+    ReplicaIdentity replica = findReplica(bank);
+    if (replica == null) {
+      throw new IllegalArgumentException("bank=" + bank + " has never had a replica");
+    }
+    return replica;
+  }
+
+  /** Like {@link #getReplica}, but returns null for an added bank that has never had a seat. */
+  @Nullable ReplicaIdentity findReplica(int bank) {
     EpochHistory current = getHistory();
     for (int epoch = current.getEpoch(); epoch >= 0; epoch--) {
       ReplicaIdentity replica = current.getCommittee(epoch).getSeats().get(bank);
@@ -119,7 +128,7 @@ public final class ClientRuntime implements AutoCloseable {
         return replica;
       }
     }
-    throw new IllegalArgumentException("bank=" + bank + " has never had a replica");
+    return null;
   }
 
   /** Returns true for the first caller in each round, which presents a receipt as a cross-check. */

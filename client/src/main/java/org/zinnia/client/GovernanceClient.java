@@ -109,7 +109,7 @@ public final class GovernanceClient {
     Wire.SubmitGovernanceResponse response;
     try {
       response =
-          Futures.getUnchecked(createStub(runtime.findReplica(bank)).submitGovernance(request));
+          Futures.getUnchecked(createStub(runtime.getReplica(bank)).submitGovernance(request));
     } catch (UncheckedExecutionException exception) {
       throw Status.fromThrowable(exception).asRuntimeException();
     }

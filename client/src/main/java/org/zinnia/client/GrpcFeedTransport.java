@@ -20,7 +20,7 @@ record GrpcFeedTransport(ClientRuntime runtime, Caller caller, Credentials crede
     implements FeedTransport {
   @Override
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
-    ReplicaIdentity replica = runtime.findReplica(bank);
+    ReplicaIdentity replica = runtime.getReplica(bank);
     Channel channel = runtime.getTransport().getSharedChannel(replica);
     runtime.getTransport().resetBackoff(replica);
     ClientCall<Wire.WatchEventsRequest, Wire.EventBatch> call =

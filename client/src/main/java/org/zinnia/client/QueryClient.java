@@ -87,7 +87,7 @@ public final class QueryClient {
 
   /** Returns a client that asks only the replica of {@code bank}, even if that is excluded. */
   public QueryClient atBank(int bank) {
-    runtime.findReplica(bank);
+    runtime.getReplica(bank);
     return new QueryClient(runtime, credentials, bank);
   }
 

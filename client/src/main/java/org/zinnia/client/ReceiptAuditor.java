@@ -190,14 +190,8 @@ final class ReceiptAuditor {
     boolean prefersNear = countUnaccounted(getHistory().getEpoch()) > 0;
     cursor = prefersNear && !isAskingNear ? 0 : cursor;
     isAskingNear = prefersNear;
-    // An added bank may never have had a replica, and then has no distance.
     List<Integer> banks =
-        prefersNear
-            ? caller
-                .getRuntime()
-                .getDistances()
-                .sortByDistance(caller, order.stream().filter(seats::contains).toList())
-            : order;
+        prefersNear ? caller.getRuntime().getDistances().sortByDistance(caller, order) : order;
     for (int attempt = 0; attempt < banks.size(); attempt++, cursor++) {
       int bank = banks.get(Math.floorMod(cursor, banks.size()));
       if (seats.contains(bank)

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 
 /**
@@ -23,7 +24,7 @@ final class ReplicaDistances {
   private static final long MINIMUM_GROUP_SPAN_MILLIS = 25;
 
   /** A {@link LinkShaper} can place the gateways of one runtime in the regions of their banks. */
-  private record Link(int gatewayBank, ReplicaIdentity replica) {}
+  private record Link(int gatewayBank, @Nullable ReplicaIdentity replica) {}
 
   private record Schedule(int epoch, long nextMillis, long intervalMillis) {}
 

@@ -52,7 +52,7 @@ final class SubmitStream {
       Caller caller, int bank, Consumer<Wire.SubmitResponse> onResponse, Consumer<Status> onClose) {
     ClientRuntime runtime = caller.getRuntime();
     this.bank = bank;
-    replica = runtime.findReplica(bank);
+    replica = runtime.getReplica(bank);
 
     call =
         new ShapedCall<>(
