@@ -55,7 +55,7 @@ public final class ProofExtractor {
       BlockId id = branch.getId(next);
       Block block = id == null ? null : readBlock(id);
       if (id != null && block == null && next == height) {
-        fetcher.requestBlocks(List.of(id), conflicting.signers());
+        fetcher.requestLateBlocks(List.of(id), conflicting.signers());
         return false;
       }
       Certificate justify = block == null ? null : block.justify();

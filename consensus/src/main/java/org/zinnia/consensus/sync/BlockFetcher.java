@@ -199,11 +199,18 @@ public final class BlockFetcher implements BlockSource {
    * requested.
    */
   public int requestBlocks(List<BlockId> ids, BankSet holders) {
+    lateBudget.exemptBlocks(ids);
+    return requestLateBlocks(ids, holders);
+  }
+
+  /** The same for blocks that a closed epoch's keys may have invented. */
+  public int requestLateBlocks(List<BlockId> ids, BankSet holders) {
     return transfers.requestBlocks(ids, holders, BlockTransfers.Form.ANY);
   }
 
-  /** The same, but without signatures during a recovery. */
+  /** Like {@link #requestBlocks}, but without signatures during a recovery. */
   public int requestContent(List<BlockId> ids, BankSet holders) {
+    lateBudget.exemptBlocks(ids);
     return transfers.requestBlocks(
         ids, holders, isRecovering() ? BlockTransfers.Form.CONTENT : BlockTransfers.Form.ANY);
   }

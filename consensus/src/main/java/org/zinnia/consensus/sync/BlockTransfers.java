@@ -1,7 +1,6 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,7 +60,7 @@ final class BlockTransfers {
   private final BlockFetcher fetcher;
   private final SourceSelector selector;
   private final RequestTable<BlockId, List<BlockId>> requests;
-  private final Map<BlockId, Form> requestedForms = new HashMap<>();
+  private final Set<BlockId> requestedIds = new HashSet<>();
   private final Set<BlockId> unverifiedIds = new HashSet<>();
   private int unverifiedResponseCount;
 
@@ -78,11 +77,11 @@ final class BlockTransfers {
   }
 
   boolean isRequested(BlockId id) {
-    return requestedForms.containsKey(id) || unverifiedIds.contains(id);
+    return requestedIds.contains(id) || unverifiedIds.contains(id);
   }
 
   void runTimers() {
-    requests.expireRequests(ids -> ids.forEach(requestedForms::remove));
+    requests.expireRequests(ids -> ids.forEach(requestedIds::remove));
     repeatSlowRequests();
   }
 
@@ -97,7 +96,7 @@ final class BlockTransfers {
         index = group.endIndex;
       } else if (!(form == Form.CONTENT
           ? requestContent(ids, group, holders)
-          : requestWholeGroup(group, holders, form))) {
+          : requestWholeGroup(group, holders))) {
         break;
       } else if (isRequested(group.ids.getFirst())) {
         index = group.endIndex;
@@ -128,10 +127,10 @@ final class BlockTransfers {
     return new Group(group, index, weight);
   }
 
-  private boolean requestWholeGroup(Group group, BankSet holders, Form form) {
+  private boolean requestWholeGroup(Group group, BankSet holders) {
     Message request = new SyncMessage.BlockRequest(Instance.MAIN, group.ids);
     boolean isSent = requests.send(group.ids.getFirst(), group.ids, group.weight, holders, request);
-    return recordRequest(isSent, group, form);
+    return recordRequest(isSent, group);
   }
 
   /** Requests {@code first}, or a later group if the free holder is slower than the others. */
@@ -149,12 +148,12 @@ final class BlockTransfers {
         !group.ids.isEmpty()
             && requests.send(
                 group.ids.getFirst(), group.ids, group.weight, holders, assignment.peer(), request);
-    return recordRequest(isSent, group, Form.CONTENT);
+    return recordRequest(isSent, group);
   }
 
-  private boolean recordRequest(boolean isSent, Group group, Form form) {
+  private boolean recordRequest(boolean isSent, Group group) {
     if (isSent) {
-      group.ids.forEach(id -> requestedForms.put(id, form));
+      requestedIds.addAll(group.ids);
     }
     return isSent;
   }
@@ -195,12 +194,12 @@ final class BlockTransfers {
       entryCount += delivery.block.getEntryPayload().outcomes().length;
       if (isUseful(id, delivery.block)
           && (askedIds.contains(id)
-              || (fetcher.hasFetchedHeader(id) && !requestedForms.containsKey(id)))
+              || (fetcher.hasFetchedHeader(id) && !requestedIds.contains(id)))
           && entryCount <= MAXIMUM_RESPONSE_ENTRY_COUNT) {
         accepted.put(id, delivery);
       }
     }
-    askedIds.forEach(requestedForms::remove);
+    askedIds.forEach(requestedIds::remove);
     askedIds.stream()
         .filter(id -> !accepted.containsKey(id))
         .findFirst()
@@ -247,8 +246,7 @@ final class BlockTransfers {
    * open, or supply them to the backfill, which has no budget.
    */
   private boolean mayBeContentOnly(BlockId id, Block block) {
-    return block.header().epoch() < fetcher.getWholeEpoch()
-        && (!fetcher.hasLateHeader(id) || requestedForms.get(id) == Form.CONTENT);
+    return block.header().epoch() < fetcher.getWholeEpoch() && !fetcher.hasLateHeader(id);
   }
 
   private boolean isArriving(BlockId id) {

@@ -123,7 +123,7 @@ public final class BranchDownload {
       BankSet sources = isCatchUp ? BankSet.EMPTY : holders;
       if (isLate()) {
         fetcher.lateBudget.assignBlocks(tipId, window);
-        fetcher.requestBlocks(window, sources);
+        fetcher.requestLateBlocks(window, sources);
       } else {
         fetcher.requestContent(window, sources);
       }

@@ -59,10 +59,17 @@ final class LateFetchBudget {
   }
 
   /**
-   * Returns whether the block is not stored, and a closed epoch's certificate led to its header.
+   * Returns whether the block is not stored, and only a closed epoch's certificate leads to it.
    */
   boolean isCharged(BlockId id) {
     return unstoredBlockAccounts.containsKey(id);
+  }
+
+  /** The replica needs the blocks {@code ids} whatever a closed epoch's certificate says. */
+  void exemptBlocks(List<BlockId> ids) {
+    if (!unstoredBlockAccounts.isEmpty()) {
+      ids.forEach(unstoredBlockAccounts::remove);
+    }
   }
 
   void renewBudget() {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,8 +48,9 @@ class ContentTransferTest {
 
   private final ScriptedCluster script = TwinFork.createCluster();
   private final TwinFork fork = TwinFork.startFork(script);
-  private final BlockId displacedId = saveTransfer(TwinFork.DISPLACED, 0, 30);
-  private final BlockId winningId = saveTransfer(TwinFork.WINNER, 1, 40);
+  private final Receipt displacedReceipt = saveTransfer(TwinFork.DISPLACED, 0, 30);
+  private final BlockId displacedId = getBlockId(displacedReceipt);
+  private final BlockId winningId = getBlockId(saveTransfer(TwinFork.WINNER, 1, 40));
 
   @Test
   void recoversWithoutWholeBlocksAndBackfillsThemAfterARestart() {
@@ -135,6 +137,33 @@ class ContentTransferTest {
 
     assertThat(getDisk(1).getBlock(winningId).isContentOnly()).isTrue();
     assertBothTransfersAreApplied();
+  }
+
+  /** The download for the receipt's certificate, of a closed epoch, gets the header first. */
+  @Test
+  void acceptsTheContentOfADisplacedBlockWhoseReceiptIsPresented() {
+    fork.healFork();
+    dropWholeBlocks();
+    script.runUntilWritable(HONEST, 1);
+    List<BlockId> ids = StoredBlocks.listDisplacedBlocks(script.cluster);
+    ids.forEach(getDisk(1)::corruptBlock);
+    BlockId certifiedId = displacedReceipt.blockProof().certificate().getBlockId();
+    assertThat(ids.getFirst()).isNotEqualTo(certifiedId);
+    var hasHeader = new AtomicBoolean();
+    script.dropMessages(
+        (_, receiver, message) -> {
+          if (receiver.getBank() == 1 && message instanceof SyncMessage.HeaderResponse response) {
+            hasHeader.compareAndSet(false, response.tip().equals(certifiedId));
+            return !hasHeader.get();
+          }
+          return false;
+        });
+    script.restartBanks(BankSet.of(1));
+    script.cluster.presentReceipt(script.getHost(1), displacedReceipt);
+
+    script.runUntil(() -> getDisk(1).hasBlock(displacedId));
+
+    assertThat(getDisk(1).getBlock(displacedId).isContentOnly()).isTrue();
   }
 
   @Test
@@ -363,12 +392,12 @@ class ContentTransferTest {
     }
   }
 
-  private BlockId saveTransfer(int replica, int payerBank, long amount) {
-    Receipt receipt =
-        Entries.saveEntry(
-            script,
-            replica,
-            Entries.createTransfer(Ids.createGatewayId(payerBank, 1), 0, 2, amount));
+  private Receipt saveTransfer(int replica, int payerBank, long amount) {
+    return Entries.saveEntry(
+        script, replica, Entries.createTransfer(Ids.createGatewayId(payerBank, 1), 0, 2, amount));
+  }
+
+  private static BlockId getBlockId(Receipt receipt) {
     return receipt.blockProof().header().computeId();
   }
 
