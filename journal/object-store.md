@@ -45,3 +45,16 @@ Four replicas then ran on 2.5 GB on one machine, at a load average near 40 on 32
 | Backfill from three peers | 100 MB/s, their budget | 55 MB/s |
 
 The p99 of transfers rose from 189 to 418 ms while one of the four replicas was away or backfilling. The full 200 GB has not been run.
+## Review
+
+| Fault | Fix |
+|---|---|
+| After a change of `archive_url`, the check at the start passed, and new segments went to the new bucket. The log was then split between two, and the old one looked unused. | Each move first reads the oldest or the newest archived segment. One lost object does not stop the moves. |
+| One report can cite an abandoned block of any age. The core thread took an archived sequence file for a missing index, and scanned the winner from that block, through the store. | The index answers that it is pending, and is read in the background. |
+| A timeout during a rebuild, for a block from the segment before, counted as damage. The store failed, and the next start needed the bucket. | The rebuild is postponed. It is also repeated after 3 s, not at the next seal. |
+| Pages that the disk failed to read once were uploaded as zeros, and the original was deleted. | A second read must agree, as for a directory. |
+| A read-back without an answer caused another upload, and each is a locked version. | Only a missing or wrong object does. |
+| One timeout ended a backup or an audit. The cluster test had hidden that by repeating the commands. | These commands repeat the call. |
+
+Suspected wrongly: an endless response header (the HTTP library limits it), and an interrupt that outlives a timeout.
+A recovery that needs an archived sequence file still waits while the store is unavailable. A scan of the winner from peers would take longer.

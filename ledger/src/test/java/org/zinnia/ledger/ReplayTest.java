@@ -132,6 +132,22 @@ class ReplayTest {
   }
 
   @Test
+  void waitsForAnArchivedEntryIndexInsteadOfScanningTheWinner() {
+    var displaced = chain.displaceEntries(createPayment(0, 150, 7), createPayment(1, 50, 7));
+    IntStream.range(0, 50).forEach(_ -> chain.executeEntries());
+    chain.executeEntries(createPayment(0, 20, 7));
+    chain.isEntryIndexPending = true;
+    assertThatThrownBy(() -> chain.replaySegments(displaced))
+        .isInstanceOf(MissingBlockException.class);
+
+    chain.isEntryIndexPending = false;
+
+    assertThat(chain.finishReplay())
+        .containsExactly(SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
+    assertThat(Set.copyOf(chain.committedReadHeights)).hasSize(1);
+  }
+
+  @Test
   void keepsRejectionsAndCancellationsAlthoughFundsExist() {
     var displaced = chain.displaceEntries(createPayment(0, 150), createEntry(GATEWAY, 1, CANCEL));
     chain.executeEntries(createRefund(0, 100));

@@ -43,6 +43,7 @@ final class TestChain implements BlockSource {
   final List<Long> committedReadHeights = new ArrayList<>();
   RuleVersion rules = RuleVersion.CURRENT;
   boolean hasEntryIndex = true;
+  boolean isEntryIndexPending;
   boolean drawsControls = true;
   long timeMillis;
   BankChanges bankChanges;
@@ -208,6 +209,9 @@ final class TestChain implements BlockSource {
 
   @Override
   public long findEntryHeight(int gatewayId, long sequence) {
+    if (isEntryIndexPending) {
+      return PENDING_HEIGHT;
+    }
     var heights = new ArrayList<Long>();
     for (FullBlock block : chain) {
       block.visitResults(

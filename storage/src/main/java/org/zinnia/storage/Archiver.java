@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.storage.archive.Archive;
+import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.index.IndexTable;
 import org.zinnia.storage.index.SequenceFiles;
@@ -44,6 +45,30 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
     List<Path> paths =
         sequences.selectFilesToArchive(oldest, (long) retainedSegmentCount * segmentBytes);
     return paths.isEmpty() ? null : paths.getFirst();
+  }
+
+  /**
+   * Throws if the object store supplies neither the oldest nor the newest segment that has moved.
+   * After a change of its address, further moves would split the log between two stores.
+   */
+  void requireArchivedSegments() throws IOException {
+    if (segments.isInObjectStore(0)) {
+      try {
+        readFirstByte(0);
+      } catch (ArchiveUnavailableException _) {
+        try {
+          readFirstByte(segments.listLocalSegments().first() - 1);
+        } catch (ArchiveUnavailableException exception) {
+          throw new IOException(
+              "archive_url does not supply the segments that were moved: " + exception.getMessage(),
+              exception);
+        }
+      }
+    }
+  }
+
+  private void readFirstByte(int segment) throws IOException {
+    segments.archive().tryReadRange(segments.getLocalPath(segment), 0, new byte[1], 1);
   }
 
   /**

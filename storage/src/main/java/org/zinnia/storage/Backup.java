@@ -204,7 +204,8 @@ public final class Backup {
 
   private static SegmentFiles createSegmentFiles(
       DataDirectory directory, @Nullable ArchiveLocation archive) {
-    return new SegmentFiles(new Archive(DISK, archive), directory.getLogDirectory());
+    return new SegmentFiles(
+        new Archive(DISK, ArchiveLocation.addRetries(archive)), directory.getLogDirectory());
   }
 
   private static void verifyManifest(DataDirectory backup) throws IOException {

@@ -95,8 +95,8 @@ public final class FileChainStore implements ChainStore, Closeable {
   public static FileChainStore openReadOnly(Path dataDirectory, @Nullable ArchiveLocation archive)
       throws IOException {
     DataDirectory directory = new DataDirectory(dataDirectory);
-    return openStore(
-        directory, directory.readChainId(), StoreOptions.DEFAULTS.withArchive(archive), false);
+    StoreOptions options = StoreOptions.DEFAULTS.withArchive(ArchiveLocation.addRetries(archive));
+    return openStore(directory, directory.readChainId(), options, false);
   }
 
   private static FileChainStore openStore(
@@ -366,14 +366,15 @@ public final class FileChainStore implements ChainStore, Closeable {
     return chain.findHistoryNode(level, index);
   }
 
-  /** For a thread that may not wait for the object store, its part of the index is not there. */
+  /** A thread that may not wait for the object store can get {@link #PENDING_HEIGHT}. */
   @Override
   public long findEntryHeight(int gatewayId, long sequence) {
     try {
       return chain.findEntryHeight(gatewayId, sequence);
     } catch (UncheckedIOException exception) {
       if (exception.getCause() instanceof ArchiveUnavailableException.WaitForbiddenException) {
-        return -1;
+        blocks.prefetchEntryHeight(gatewayId, sequence);
+        return PENDING_HEIGHT;
       }
       throw exception;
     }
@@ -466,10 +467,11 @@ public final class FileChainStore implements ChainStore, Closeable {
     return movedCount;
   }
 
-  /** Throws unless the object store, if there is one, holds or accepts a copy of a small file. */
+  /** Throws unless the object store, if there is one, has the log and accepts a small file. */
   public void checkObjectStore() throws IOException {
     if (segments.archive().isObjectStore()) {
       try {
+        archiver.requireArchivedSegments();
         var _ = segments.archive().prepareMove(directory.getFormatFile());
       } catch (IOException exception) {
         getMetrics().archiveFailureCount.increment();
@@ -533,6 +535,7 @@ public final class FileChainStore implements ChainStore, Closeable {
       if (path == null) {
         return false;
       }
+      archiver.requireArchivedSegments();
       FailureLatch.FileTask move = segments.archive().prepareMove(path);
       synchronized (this) {
         if (isClosed) {

@@ -3,8 +3,12 @@ package org.zinnia.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.protocol.chain.BlockId;
@@ -27,12 +31,16 @@ import org.zinnia.storage.log.SegmentScanner;
  */
 final class IndexMaintenance implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexMaintenance.class);
+  private static final long REBUILD_RETRY_SECONDS = 3;
 
   private final DataDirectory directory;
   private final Digest chainId;
   private final SegmentFiles segments;
   private final MergeTree tree;
   private final FailureLatch failures;
+  private final Executor delayedExecutor =
+      CompletableFuture.delayedExecutor(REBUILD_RETRY_SECONDS, TimeUnit.SECONDS, Runnable::run);
+  private final AtomicBoolean isRetryScheduled = new AtomicBoolean();
   private final ExecutorService executor = StoreWriter.createExecutor("storage-merge");
   private volatile boolean isClosing;
 
@@ -101,9 +109,21 @@ final class IndexMaintenance implements Closeable {
       return true;
     } catch (ArchiveUnavailableException exception) {
       LOGGER.warn("postponing the rebuild of {}: {}", table.getPath(), exception.getMessage());
+      scheduleRetry();
       return false;
     } finally {
       directory.deleteRebuildDirectory();
+    }
+  }
+
+  /** The next seal would start a run too, but it can be days away. */
+  private void scheduleRetry() {
+    if (isRetryScheduled.compareAndSet(false, true)) {
+      delayedExecutor.execute(
+          () -> {
+            isRetryScheduled.set(false);
+            scheduleRun();
+          });
     }
   }
 
@@ -118,8 +138,16 @@ final class IndexMaintenance implements Closeable {
           return false;
         }
         SegmentScanner scanner = recovery.replaySegment(segment, true, chainId);
+        List<BlockId> unreadIds =
+            chain.listUnindexedBlocks().stream()
+                .filter(id -> !unindexedBlocks.contains(id))
+                .toList();
+        if (unreadIds.stream().anyMatch(blocks::isInMissingArchive)) {
+          throw new ArchiveUnavailableException(
+              "segment " + segment + " commits a block that the archive does not supply");
+        }
         // The later tables were written without knowledge of this damage.
-        if (!scanner.isAtEndMarker() || !unindexedBlocks.containsAll(chain.listUnindexedBlocks())) {
+        if (!scanner.isAtEndMarker() || !unreadIds.isEmpty()) {
           throw new IOException(
               "cannot rebuild an index table, because "
                   + segments.findPath(segment)

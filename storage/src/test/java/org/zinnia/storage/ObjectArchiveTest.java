@@ -2,6 +2,7 @@ package org.zinnia.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 import static org.zinnia.storage.TestData.CHAIN_ID;
 import static org.zinnia.storage.TestData.GATEWAY_ID;
 import static org.zinnia.storage.TestData.assertChain;
@@ -26,12 +27,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.StoreRead;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.file.DurableFiles;
+import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.archive.ArchiveWaits;
 import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FaultInjector;
 
 /** The log has 70 segments with one block each, so the index of the first 64 is a sequence file. */
 @Timeout(120)
@@ -165,6 +170,58 @@ class ObjectArchiveTest {
   }
 
   @Test
+  void keepsASegmentThatTheDiskFailedToReadOnce() throws IOException {
+    FaultInjector injector =
+        new FaultInjector() {
+          @Override
+          public void checkOperation(FileOperation operation, Path path) {}
+
+          @Override
+          public void checkRead(Path path, long offset, int length) throws IOException {
+            if (path.equals(getSegmentPath(data, 0)) && objects.requestCount.get() == 0) {
+              throw new IOException("injected read error");
+            }
+          }
+        };
+    var options = StoreOptions.DEFAULTS.withArchive(bucket).withFaultInjector(injector);
+    try (var store = FileChainStore.open(data, CHAIN_ID, options)) {
+      assertThatThrownBy(() -> store.archiveSegments(1)).hasMessageContaining("two reads");
+
+      assertThat(store.archiveSegments(1)).isPositive();
+      assertChain(store, BLOCK_COUNT - 1);
+    }
+  }
+
+  @Test
+  void uploadsNoSecondVersionAfterAReadWithoutAnAnswer() throws IOException {
+    try (var store = openStore(bucket)) {
+      store.checkObjectStore();
+      failRequest(1);
+
+      assertThatThrownBy(store::checkObjectStore).hasMessage("timeout");
+    }
+    assertThat(objects.versionsByName.values()).singleElement().asInstanceOf(LIST).hasSize(1);
+  }
+
+  @Test
+  void movesNothingToAStoreThatLacksTheEarlierSegments() throws IOException {
+    try (var store = openStore(bucket)) {
+      store.archiveSegments(10);
+    }
+    var otherObjects = new MemoryObjectStore();
+    try (var store = openStore(new ArchiveLocation.Bucket(otherObjects))) {
+      assertThatThrownBy(store::checkObjectStore).hasMessageContaining("does not supply");
+      assertThatThrownBy(() -> store.archiveSegments(1)).hasMessageContaining("does not supply");
+      assertThat(otherObjects.versionsByName).isEmpty();
+    }
+
+    objects.versionsByName.keySet().removeIf(name -> name.startsWith("0000000000.log"));
+    try (var store = openStore(bucket)) {
+      assertThat(store.archiveSegments(1)).as("moves after the loss of one object").isPositive();
+    }
+  }
+
+  @Test
   void neitherReadsOnTheCoreThreadNorClosesWaitForASilentStore() throws Exception {
     try (var store = openStore(bucket)) {
       store.archiveSegments(5);
@@ -192,23 +249,29 @@ class ObjectArchiveTest {
   }
 
   @Test
-  void givesTheCoreThreadAnArchivedBlockOnALaterCall() throws Exception {
+  void givesTheCoreThreadAnArchivedBlockAndHeightOnALaterCall() throws Exception {
     archiveLog(bucket);
     try (var store = openStore(bucket)) {
       ArchiveWaits.forbidWaits();
-      assertThat(store.findEntryHeight(GATEWAY_ID, 5)).isEqualTo(-1);
       assertArchiveMissing(store.readEntryHeight(GATEWAY_ID, 5));
+      assertThat(store.findEntryHeight(GATEWAY_ID, 5)).isEqualTo(BlockSource.PENDING_HEIGHT);
       assertThat(store.getBlock(FIRST_ID)).isNull();
-      while (store.getBlock(FIRST_ID) == null) {
+      while (store.getBlock(FIRST_ID) == null || store.findEntryHeight(GATEWAY_ID, 5) != 5) {
         Thread.sleep(10);
       }
     }
   }
 
   @Test
-  void backsUpFromTheStoreAndRestoresToAnother() throws IOException {
+  void auditsAndBacksUpDespiteATimeoutAndRestoresToAnotherStore() throws IOException {
     archiveLog(bucket);
+    failRequest(10);
+    try (var store = FileChainStore.openReadOnly(data, bucket)) {
+      assertChain(store, BLOCK_COUNT - 1);
+      assertThat(objects.requestCount).hasValueGreaterThan(10);
+    }
     Path backup = directory.resolve("backup");
+    failRequest(10);
     Backup.create(data, bucket, backup);
     Backup.verify(backup);
     deleteDirectory(data);
@@ -242,6 +305,50 @@ class ObjectArchiveTest {
       assertThat(store.getMetrics().getCorruptionCount()).isOne();
       assertChain(store, BLOCK_COUNT - 1);
     }
+  }
+
+  /** The first request is for segment 1, and the second for its block in segment 0. */
+  @Test
+  void repeatsARebuildThatTheStoreInterrupts() throws Exception {
+    data = directory.resolve("straddling");
+    try (var store = openStore(bucket)) {
+      for (int height = 0; height < 3; height++) {
+        FullBlock block = createBlock(height);
+        store.putBlock(computeId(block), block);
+        if (height == 0) {
+          store.sealSegment();
+        }
+        store.commitBlock(computeId(block), block);
+      }
+      store.sealSegment();
+      commitBlocks(store, 1);
+      store.sealSegment();
+    }
+    var archive = new Archive(new Disk(FaultInjector.NONE), bucket);
+    archive.prepareMove(getSegmentPath(data, 0)).run();
+    archive.prepareMove(getSegmentPath(data, 1)).run();
+
+    try (var store = openStore(bucket)) {
+      failRequest(2);
+      flipBit(data.resolve("index/0000000001-0000000001.index"), 10);
+      while (store.readEntryHeight(GATEWAY_ID, 0) instanceof StoreRead.Unavailable) {
+        assertThat(store.getFailure()).isNull();
+        Thread.sleep(10);
+      }
+      assertThat(objects.requestCount).hasValueGreaterThan(2);
+      assertChain(store, 3);
+    }
+  }
+
+  /** {@code number} counts the requests from now on. */
+  private void failRequest(int number) {
+    objects.requestCount.set(0);
+    objects.beforeRequest =
+        () -> {
+          if (objects.requestCount.get() == number) {
+            throw new IOException("timeout");
+          }
+        };
   }
 
   /** With segments of one byte, no sequence file is retained. */

@@ -193,8 +193,7 @@ final class BlockTransfers {
       BlockId id = delivery.block.header().computeId();
       entryCount += delivery.block.getEntryPayload().outcomes().length;
       if (isUseful(id, delivery.block)
-          && (askedIds.contains(id)
-              || (fetcher.hasFetchedHeader(id) && !requestedIds.contains(id)))
+          && (askedIds.contains(id) || (fetcher.hasFetchedHeader(id) && !requestedIds.contains(id)))
           && entryCount <= MAXIMUM_RESPONSE_ENTRY_COUNT) {
         accepted.put(id, delivery);
       }

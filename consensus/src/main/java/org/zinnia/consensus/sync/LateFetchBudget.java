@@ -58,9 +58,7 @@ final class LateFetchBudget {
     ids.forEach(id -> unstoredBlockAccounts.replace(id, account));
   }
 
-  /**
-   * Returns whether the block is not stored, and only a closed epoch's certificate leads to it.
-   */
+  /** Returns whether the block is not stored, and only a closed epoch's certificate leads to it. */
   boolean isCharged(BlockId id) {
     return unstoredBlockAccounts.containsKey(id);
   }

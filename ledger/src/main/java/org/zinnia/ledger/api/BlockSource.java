@@ -14,6 +14,9 @@ public interface BlockSource {
   /** How many blocks ahead of its position a sequential reader calls {@link #prefetchBlock}. */
   int PREFETCH_DISTANCE = 8;
 
+  /** That part of the entry index is being fetched from an archive, so a later call may know. */
+  long PENDING_HEIGHT = -2;
+
   /** Returns a block of any branch. */
   @Nullable FullBlock getBlock(BlockId id);
 
@@ -29,7 +32,7 @@ public interface BlockSource {
 
   /**
    * Returns the height of the committed block that consumed this sequence number, or -1 if there is
-   * none or it is not indexed.
+   * none or it is not indexed, or {@link #PENDING_HEIGHT}.
    */
   default long findEntryHeight(int gatewayId, long sequence) {
     return -1;

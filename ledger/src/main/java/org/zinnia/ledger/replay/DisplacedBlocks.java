@@ -129,8 +129,13 @@ final class DisplacedBlocks {
     return readCommittedBlock(height);
   }
 
+  /** Throws while the index is being fetched, because a scan would read far more of the archive. */
   long findEntryHeight(int gatewayId, long sequence) {
-    return source.findEntryHeight(gatewayId, sequence);
+    long height = source.findEntryHeight(gatewayId, sequence);
+    if (height == BlockSource.PENDING_HEIGHT) {
+      throw new MissingBlockException("entry index of the chain", winnerHeight, null);
+    }
+    return height;
   }
 
   FullBlock readCommittedBlock(long height) {

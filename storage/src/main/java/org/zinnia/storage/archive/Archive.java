@@ -6,6 +6,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -210,8 +211,15 @@ public final class Archive implements Closeable {
   }
 
   private ObjectReference uploadFile(Path path) throws IOException {
-    return Objects.requireNonNull(objects)
-        .uploadObject(path.getFileName().toString(), readFile(path).bytes());
+    Disk.FileContent content = readFile(path);
+    ObjectReference reference =
+        Objects.requireNonNull(objects)
+            .uploadObject(path.getFileName().toString(), content.bytes());
+    // Zeros may replace only the pages that stay unreadable.
+    if (!content.isComplete() && !Arrays.equals(content.bytes(), readFile(path).bytes())) {
+      throw new IOException("two reads of " + path + " have returned different content");
+    }
+    return reference;
   }
 
   private void saveReference(Path localPath, ObjectReference reference) throws IOException {

@@ -47,7 +47,8 @@ final class VerifiedObjects {
     try {
       // An earlier attempt can have stored it, and a write-once store may refuse a second upload.
       return verifyObject(reference);
-    } catch (IOException _) {
+    } catch (ObjectStore.MissingObjectException _) {
+      // Only after an answer: each upload adds a version that retention keeps.
       requireOpen();
       store.putObject(reference.name(), content);
       return verifyObject(reference);

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -210,6 +211,12 @@ public final class BlockIndex implements Closeable {
           Math.max(location.length(), location.header().resultCount() * Entry.LENGTH),
           () -> readBlock(id, location));
     }
+  }
+
+  /** Caches in the background the archived index pages that the search for an entry needs. */
+  public void prefetchEntryHeight(int gatewayId, long sequence) {
+    prefetcher.startArchiveRead(
+        Map.entry(gatewayId, sequence), () -> chain.findEntryHeight(gatewayId, sequence));
   }
 
   @Override

@@ -46,7 +46,7 @@ final class BlockPrefetcher implements Closeable {
                         task.run();
                       }));
 
-  private final Set<BlockId> archiveReads = new HashSet<>();
+  private final Set<Object> archiveReads = new HashSet<>();
 
   void startRead(BlockId id, int length, Supplier<@Nullable FullBlock> reader) {
     if (reads.getValue(id) == null) {
@@ -58,16 +58,16 @@ final class BlockPrefetcher implements Closeable {
     }
   }
 
-  /** Runs {@code read} on a thread that nobody waits for, unless too many are running. */
-  synchronized void startArchiveRead(BlockId id, Runnable read) {
-    if (archiveReads.size() < MAXIMUM_ARCHIVE_READ_COUNT && archiveReads.add(id)) {
+  /** Runs {@code read} on its own thread, unless one with {@code key} or too many are running. */
+  synchronized void startArchiveRead(Object key, Runnable read) {
+    if (archiveReads.size() < MAXIMUM_ARCHIVE_READ_COUNT && archiveReads.add(key)) {
       CompletableFuture.runAsync(read, Thread.ofVirtual().name("storage-archive-read")::start)
-          .whenComplete((_, _) -> finishArchiveRead(id));
+          .whenComplete((_, _) -> finishArchiveRead(key));
     }
   }
 
-  private synchronized void finishArchiveRead(BlockId id) {
-    archiveReads.remove(id);
+  private synchronized void finishArchiveRead(Object key) {
+    archiveReads.remove(key);
   }
 
   /** Runs optional reads. They are skipped if the queue is full or the store is closed. */
