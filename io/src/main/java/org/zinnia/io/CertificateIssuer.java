@@ -30,6 +30,7 @@ final class CertificateIssuer {
   static X509Certificate issueCertificate(KeyPair keyPair, String identityUri) {
     GeneralName[] names = {
       new GeneralName(GeneralName.dNSName, TlsIdentity.SERVER_NAME),
+      new GeneralName(GeneralName.dNSName, TlsIdentity.SUBMIT_SERVER_NAME),
       new GeneralName(GeneralName.uniformResourceIdentifier, identityUri)
     };
     X500Name subject = new X500Name("CN=" + TlsIdentity.SERVER_NAME);

@@ -29,6 +29,9 @@ public final class TlsIdentity {
   /** The DNS name in every certificate, for TLS libraries that insist on checking one. */
   public static final String SERVER_NAME = "zinnia-replica";
 
+  /** The second DNS name, with which a gateway asks for a single-stream connection. */
+  public static final String SUBMIT_SERVER_NAME = "submit." + SERVER_NAME;
+
   private final PrivateKey certificateKey;
   private final X509Certificate certificate;
 

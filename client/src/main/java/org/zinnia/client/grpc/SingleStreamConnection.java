@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.io.TlsIdentity;
 
 /**
  * Either end of an HTTP/2 connection that carries one gRPC call. The bytes are those of any gRPC
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDecoder {
   /** The TLS server name with which a client announces that it makes one SubmitTransfers call. */
-  public static final String SERVER_NAME = "submit.zinnia-replica";
+  public static final String SERVER_NAME = TlsIdentity.SUBMIT_SERVER_NAME;
 
   protected static final String CONTENT_TYPE = "application/grpc";
   protected static final String STATUS_HEADER = "grpc-status";
@@ -161,6 +163,17 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
     frameWriter.writeHeaders(
         getContext(), streamId, headers, 0, endsStream, getContext().newPromise());
     flushMessages();
+  }
+
+  /** Makes the peer use a new connection for its next call. The open stream continues. */
+  protected final void sendGoAway() {
+    frameWriter.writeGoAway(
+        getContext(),
+        streamId,
+        Http2Error.NO_ERROR.code(),
+        Unpooled.EMPTY_BUFFER,
+        getContext().newPromise());
+    getContext().flush();
   }
 
   protected final boolean hasUnsent() {

@@ -39,6 +39,17 @@ class TlsIdentityTest {
     assertThat(handler.engine().getSession().getProtocol()).isEqualTo("TLSv1.3");
   }
 
+  /** The gRPC libraries of other languages check the name that they send. */
+  @Test
+  void namesBothServerNamesInTheCertificate() throws Exception {
+    var certificate =
+        IdentityCertificates.createCertificate(
+            KeyPairGenerator.getInstance("EC").generateKeyPair(), serverKey, new byte[0]);
+
+    assertThat(certificate.getSubjectAlternativeNames().stream().map(name -> "" + name.get(1)))
+        .contains("zinnia-replica", "submit.zinnia-replica");
+  }
+
   @Test
   void failsIfEitherEndHasAnUnexpectedKey() {
     assertThatThrownBy(() -> runHandshake(clientKey.getPublicKey(), _ -> true))

@@ -365,6 +365,26 @@ class GatewayServerTest {
   }
 
   @Test
+  void servesSeveralCallsOfOneChannelUnderTheSubmitServerName() throws Exception {
+    try (var stream = openStream(0, SingleStreamConnection.SERVER_NAME)) {
+      stream.submitEntry(signEntry(0, 0, new Operation.Cancel()));
+      var stub = RawStream.createStub(stream.channel, cluster.network, 0, gateways.getGateway(0));
+
+      var compressedCall = stub.withCompression("gzip").submitTransfers();
+
+      assertThatThrownBy(compressedCall::read)
+          .hasMessageContaining("UNIMPLEMENTED")
+          .hasMessageContaining("grpc-encoding");
+      assertThat(stream.submitEntry(signEntry(0, 1, new Operation.Cancel())).getBlocksCount())
+          .isOne();
+      stream.call.cancel("the next call replaces it", null);
+      var nextCall = stub.submitTransfers();
+      nextCall.write(Wire.SubmitRequest.getDefaultInstance());
+      assertThat(nextCall.read()).isNotNull();
+    }
+  }
+
+  @Test
   void refusesBeyondItsLimitAndRefusesPendingEntriesWhenItLosesTheQuorum() throws Exception {
     var entries =
         IntStream.range(0, Limits.MAXIMUM_REQUEST_ENTRY_COUNT)

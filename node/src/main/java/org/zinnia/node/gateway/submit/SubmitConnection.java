@@ -27,6 +27,7 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
 
   private static final String PATH =
       "/" + GatewayServiceGrpc.getSubmitTransfersMethod().getFullMethodName();
+  private static final String IDENTITY_ENCODING = "identity";
   private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
   private static final Escaper MESSAGE_ESCAPER = new PercentEscaper("-_.,:;=", false);
 
@@ -88,9 +89,21 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
       return;
     }
     hasHeaders = true;
-    sendHeaders(new DefaultHttp2Headers().status("200").add("content-type", CONTENT_TYPE), false);
+    sendHeaders(
+        new DefaultHttp2Headers()
+            .status("200")
+            .add("content-type", CONTENT_TYPE)
+            .add("grpc-accept-encoding", IDENTITY_ENCODING),
+        false);
+    sendGoAway();
     if (!PATH.equals(String.valueOf(headers.path()))) {
       closeStream(Status.UNIMPLEMENTED.withDescription(SERVER_NAME + " serves only " + PATH));
+      return;
+    }
+    if (!IDENTITY_ENCODING.contentEquals(headers.get("grpc-encoding", IDENTITY_ENCODING))) {
+      closeStream(
+          Status.UNIMPLEMENTED.withDescription(
+              SERVER_NAME + " accepts only the grpc-encoding " + IDENTITY_ENCODING));
       return;
     }
     CharSequence authorization = headers.get(AccessToken.HEADER.name());
