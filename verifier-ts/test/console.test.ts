@@ -89,6 +89,14 @@ test("the console shows loading, and warns while finality is delayed", {
   assert.match(await page.innerText("#banner.warning"), /FINALITY DELAYED\s+by 42 s/);
 });
 
+test("the console shows a command in the next action as code", { skip }, async (context) => {
+  const { page, api } = await openConsole(context);
+
+  api.responses["/v1/status"].next_action = "Run `zinnia trust export`, and restart.";
+
+  assert.equal(await page.innerText("#banner code"), "zinnia trust export");
+});
+
 test("the console keeps the focus when it rebuilds the incident", { skip }, async (context) => {
   const { page, api } = await openConsole(context);
   await page.getByText("Download the evidence").focus();

@@ -152,7 +152,7 @@ function createDecidedDiagram(incident) {
   );
 }
 
-function createUndecidedDiagram(proof, status) {
+function createUndecidedDiagram(proof, status, isOpen) {
   const branches = [proof.first, proof.second].map((statement, index) => ({
     className: "undecided",
     heading: index === 0 ? "One signed branch" : "The other signed branch",
@@ -166,7 +166,7 @@ function createUndecidedDiagram(proof, status) {
       TIP_X + 60,
       TOP_Y + ROW_HEIGHT / 2 - 4,
       "start",
-      "Not decided yet",
+      isOpen ? "Not decided yet" : "Not known to this replica",
       "The reports determine the choice.",
     ),
   );
@@ -178,5 +178,5 @@ export function createBranchDiagram(incident, status) {
     return incident.decision.displaced.length > 0 ? createDecidedDiagram(incident) : null;
   }
   const proof = incident.proofs.find(({ second }) => second.kind !== "REPORT");
-  return proof ? createUndecidedDiagram(proof, status) : null;
+  return proof ? createUndecidedDiagram(proof, status, incident.state === "OPEN") : null;
 }

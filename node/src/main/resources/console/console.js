@@ -32,6 +32,11 @@ const SEVERITY_BY_STATE = {
 let lastAnswerMillis = null;
 let recentForkId = null;
 
+/** The status puts commands between backticks. */
+function formatCommands(text) {
+  return text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+}
+
 function renderBanner(severity, state, duration, reason, nextAction, forkId = null) {
   document.getElementById("banner").className = `banner ${severity}`;
   document.title = `${state} · Zinnia`;
@@ -47,7 +52,7 @@ function renderBanner(severity, state, duration, reason, nextAction, forkId = nu
         createElement("a", { href: `#incident-${forkId}` }, `Incident ${forkId} was a fork`),
         ": follow the runbook's steps after an incident. ",
       ],
-      forkId !== null && nextAction === "None." ? null : nextAction,
+      forkId !== null && nextAction === "None." ? null : formatCommands(nextAction),
     ),
   ]);
 }
@@ -121,7 +126,7 @@ async function refreshIncident({ status, members, nowMillis }) {
   renderStatus(status, members, nowMillis);
   const selected =
     incidents.find(({ id }) => location.hash === `#incident-${id}`) ??
-    incidents.findLast(({ state }) => state === "OPEN") ??
+    incidents.findLast(({ state }) => state !== "CLOSED") ??
     recentFork ??
     incidents.at(-1);
   const incident = selected ? await fetchJson(`v1/incidents/${selected.id}`) : null;

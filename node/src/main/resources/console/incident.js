@@ -241,7 +241,7 @@ function createEffect(incident, ownBank, members) {
   if (!summary) {
     return createPanel(
       "Displaced entries",
-      createNote(`Not available yet: ${incident.summary_status}.`),
+      createNote(`Not available: ${incident.summary_status}.`),
     );
   }
   const ownAmounts = summary.net_changes

@@ -14,7 +14,7 @@ const PLOTS = [
     title: "Commit latency",
     unit: "ms",
     fields: ["latency_mean_ms", "latency_max_ms"],
-    note: "proposal to commit, mean and maximum",
+    note: "mean and maximum",
   },
   { title: "Checkpoint age", unit: "s", fields: ["checkpoint_age_s"] },
 ];

@@ -91,6 +91,9 @@ class ForkTest {
         3,
         "incident export 0 @own.bundle --config @bank2/node.toml",
         "has stopped following the log: ask any other bank");
+    JsonNode incident = banks.runJson(0, "incident show 0 --config @bank2/node.toml");
+    assertThat(incident.get("state").asString()).isEqualTo("UNKNOWN");
+    assertThat(incident.get("summary_status").asString()).contains("ask another bank");
   }
 
   private void spendTwice(TestConsortium banks) throws IOException {

@@ -213,7 +213,7 @@ final class StatusTracker {
       return new Diagnosis(
           ReplicaState.EXCLUDED,
           "This replica's key signed two contradictory statements.",
-          "Treat the key and this machine as compromised. Start an observer with a new key and propose its readmission.");
+          "Treat the key and this machine as compromised. Prepare a new machine with new keys, and propose its readmission.");
     }
     String divergence = parts.executor.getDivergence();
     if (divergence != null) {

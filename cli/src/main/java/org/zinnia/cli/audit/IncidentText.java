@@ -81,7 +81,7 @@ final class IncidentText {
       lines.add(formatCounts(summary));
       lines.addAll(formatNetChanges(summary, getBankName));
     } else {
-      lines.add("No dispositions yet: " + incident.path("summary_status").asString() + ".");
+      lines.add("No dispositions: " + incident.path("summary_status").asString() + ".");
     }
     return lines;
   }

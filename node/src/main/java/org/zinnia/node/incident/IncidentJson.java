@@ -33,20 +33,24 @@ import tools.jackson.databind.node.ObjectNode;
 record IncidentJson(
     int epoch, ChainHead head, ReplicaStatus status, ChainStore store, Timeline timeline) {
 
+  private enum State {
+    OPEN,
+    CLOSED,
+    /** The other replicas send an excluded one nothing, so it does not see the end. */
+    UNKNOWN
+  }
+
   ObjectNode describeOverview() {
     EpochHistory history = head.history();
     Decision decision = findDecision();
     List<Proof> proofs = listProofs();
-    boolean isOpen =
-        decision == null
-            || (status.recovery() != null && TimelineRecorder.findRecoveringEpoch(status) == epoch);
     Timeline.Event start = timeline.findEvent(Timeline.Kind.FROZEN);
     Timeline.Event end = timeline.findEvent(Timeline.Kind.WRITES_RESUMED);
     ObjectNode json =
         JsonNodeFactory.instance
             .objectNode()
             .put("id", epoch)
-            .put("state", isOpen ? "OPEN" : "CLOSED")
+            .put("state", findState().name())
             .put("cause", describeCause(decision, proofs))
             .put("started", start == null ? null : formatTime(start))
             .put("resumed", end == null ? null : formatTime(end))
@@ -82,7 +86,21 @@ record IncidentJson(
       json.put("write_pause_s", computePauseSeconds(result.summary()));
     }
     return json.put("summary_computing", result.isComputing())
-        .put("summary_status", result.reason());
+        .put(
+            "summary_status",
+            findState() == State.UNKNOWN
+                ? "this replica is excluded and has stopped following the log, so ask another bank"
+                : result.reason());
+  }
+
+  private State findState() {
+    boolean isOpen =
+        findDecision() == null
+            || (status.recovery() != null && TimelineRecorder.findRecoveringEpoch(status) == epoch);
+    if (!isOpen) {
+      return State.CLOSED;
+    }
+    return status.state() == ReplicaState.EXCLUDED ? State.UNKNOWN : State.OPEN;
   }
 
   /**

@@ -115,7 +115,7 @@ final class TimelineRecorder implements ReplicaListener {
           recordEvent(
               epoch,
               Timeline.Kind.REPLAY_STARTED,
-              "Displaced blocks to replay: " + recovery.blocksRemaining() + ".");
+              "Displaced entries execute before any new one.");
       case REPORTING, RECONCILING -> {}
     }
   }
