@@ -2,6 +2,11 @@ package org.zinnia.cli.base;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -13,6 +18,12 @@ import org.zinnia.protocol.entry.Currency;
 /** Parses what people type. Each method throws {@link InvalidDataException} with the cause. */
 public final class Inputs {
   private static final Pattern PUBLIC_KEY = Pattern.compile("[0-9a-fA-F]{64}");
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .appendPattern("[XXX][X]")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
 
   private Inputs() {}
 
@@ -31,6 +42,21 @@ public final class Inputs {
     InvalidDataException.require(
         LibraryVerifier.INSTANCE.isValidKey(key), "%s is not an Ed25519 public key", text);
     return key;
+  }
+
+  /**
+   * Accepts a space in place of the T, and offsets such as +01:00, +0100 and +01. A time without an
+   * offset is refused, because it would be another instant on another host.
+   */
+  public static Instant parseTime(String name, String text) {
+    try {
+      Instant time = TIME_FORMAT.parse(text.replaceFirst(" ", "T"), Instant::from);
+      return Instant.ofEpochMilli(time.toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException exception) {
+      throw new InvalidDataException(
+          "%s \"%s\" is not a time with an offset, such as 2027-01-07T18:00+01:00 or 2027-01-07T17:00:00Z"
+              .formatted(name, text));
+    }
   }
 
   /** An account never changes its currency, so a misspelled code is refused. */

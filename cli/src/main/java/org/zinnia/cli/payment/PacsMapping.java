@@ -30,9 +30,11 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
         method.equals("CLRG"),
         "SttlmMtd is %s, so %s; only a message with CLRG settles in the log",
         method,
-        method.equals("COVE")
-            ? "this message only announces a payment that its pacs.009 cover settles"
-            : "the agents settle this message on their own accounts");
+        switch (method) {
+          case "COVE" -> "this message only announces a payment that its pacs.009 cover settles";
+          case "INDA", "INGA" -> "the agents settle this message on their own accounts";
+          default -> "it is not an ISO 20022 settlement method";
+        });
   }
 
   Payment createPayment(XmlFields transaction) {

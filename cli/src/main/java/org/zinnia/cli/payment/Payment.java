@@ -1,11 +1,11 @@
 package org.zinnia.cli.payment;
 
 import java.nio.charset.StandardCharsets;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
+import java.time.Instant;
 import java.util.Currency;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Operation;
 
@@ -53,12 +53,9 @@ public record Payment(
   /** Refuses a time without an offset, and a date alone, which could mean its start or its end. */
   public static Operation.Transfer addDeadline(
       Operation.Transfer transfer, String name, String text) {
+    Instant deadline = Inputs.parseTime(name, text);
     try {
-      return transfer.withDeadline(OffsetDateTime.parse(text.replaceFirst(" ", "T")).toInstant());
-    } catch (DateTimeParseException | ArithmeticException exception) {
-      throw new InvalidDataException(
-          "%s \"%s\" is not a time with an offset, such as 2027-01-07T18:00+01:00 or 2027-01-07T17:00:00Z"
-              .formatted(name, text));
+      return transfer.withDeadline(deadline);
     } catch (IllegalArgumentException exception) {
       throw new InvalidDataException("%s \"%s\": %s".formatted(name, text, exception.getMessage()));
     }

@@ -1,13 +1,10 @@
 package org.zinnia.cli.transfer;
 
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeParseException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -31,17 +28,12 @@ final class TimeRange {
       description = "The exclusive end.")
   @Nullable Instant to;
 
-  /** Refuses a time without an offset, which would select other blocks on another host. */
   static final class TimeConverter implements ITypeConverter<Instant> {
     @Override
     public Instant convert(String text) {
       try {
-        Instant time =
-            text.contains("T")
-                ? OffsetDateTime.parse(text).toInstant()
-                : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
-        return Instant.ofEpochMilli(time.toEpochMilli());
-      } catch (DateTimeParseException | ArithmeticException exception) {
+        return Inputs.parseTime("time", text.contains(":") ? text : text + "T00:00Z");
+      } catch (InvalidDataException exception) {
         throw new TypeConversionException(
             "'"
                 + text

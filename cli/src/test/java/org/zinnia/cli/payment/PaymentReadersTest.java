@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +56,34 @@ class PaymentReadersTest {
     assertThat(readCsv(HEADER + "a,1,BANKDEFFXXX,2," + amount + "," + currency, ',', false))
         .extracting(PaymentReadersTest::describeTransfer)
         .containsExactly("0:1 4:2 " + expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-07T18:00+01:00",
+        "2027-01-07T18:00:00+0100",
+        "2027-01-07T22:30:00+0530",
+        "2027-01-07 18:00:00.000+01",
+        "2027-01-07T17:00Z"
+      })
+  void readsADeadlineInEachOffsetFormat(String text) throws IOException {
+    assertThat(readDeadline(text)).isEqualTo(Instant.parse("2027-01-07T17:00:00Z").toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"2027-01-07 18:00", "2027-01-07", "2027-02-30T18:00Z", "2027-01-07T18:00+130"})
+  void refusesAnAmbiguousOrInvalidDeadline(String text) {
+    assertThatThrownBy(() -> readDeadline(text))
+        .hasMessageContaining("row 2: not_after \"" + text + "\" is not a time with an offset");
+  }
+
+  private long readDeadline(String text) throws IOException {
+    return readCsv("not_after," + HEADER + text + ",a,1,BANKDEFF,2,1,EUR", ',', false)
+        .getFirst()
+        .transfer()
+        .notAfterMillis();
   }
 
   @Test
@@ -176,6 +205,7 @@ class PaymentReadersTest {
           CLRG                 | COVE                   | only announces
           CLRG                 | INGA                   | on their own accounts
           CLRG                 | INDA                   | on their own accounts
+          CLRG                 | clrg                   | not an ISO 20022 settlement method
           INVOICE-17           | A&#13;B                | control character
           UTF-8                | utf-16                 | encoding that its first line declares
           <Document            | <AppHdr/><Document     | second root element
