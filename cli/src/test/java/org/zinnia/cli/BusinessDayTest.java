@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xml.sax.SAXException;
 import tools.jackson.databind.JsonNode;
 
@@ -115,6 +116,17 @@ class BusinessDayTest {
           .newValidator()
           .validate(new StreamSource(new StringReader(xml)));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--format text", "--format csv", "--format camt.053", "--json"})
+  void namesTheReplicaThatTheBalancesTrust(String formatOption) {
+    CommandRun run =
+        CommandRun.execute(
+            directory, "account statement 0:0 --replica 2 " + formatOption + formatCaller(0));
+
+    assertThat(formatOption.endsWith("csv") ? run.errorOutput() : run.output())
+        .contains("computed back", "trust the replica of bank 2 not to omit a transfer");
   }
 
   @Test

@@ -47,7 +47,7 @@ public final class CallerOptions {
   /** A read that needs all its answers from one replica. */
   @FunctionalInterface
   public interface ReplicaRead<T> {
-    T readFrom(QueryClient client) throws IOException, InterruptedException;
+    T readFrom(QueryClient client, int replicaBank) throws IOException, InterruptedException;
   }
 
   public int getGatewayId() {
@@ -78,7 +78,7 @@ public final class CallerOptions {
     List<String> failures = new ArrayList<>();
     for (int bank : listReplicas(runtime)) {
       try {
-        return read.readFrom(client.atBank(bank));
+        return read.readFrom(client.atBank(bank), bank);
       } catch (UnavailableException | CommandException exception) {
         failures.add(exception.getMessage());
       }

@@ -27,12 +27,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "statement",
     description = {
       "List the final debits and credits of one account, or of all accounts of the caller's bank.",
-      "Each transfer and the balances at the last checkpoint are verified. One replica supplies the list."
+      "Each listed transfer is verified. The balances are computed back from the proven ones of the last checkpoint, and trust one replica not to omit a transfer."
     },
     footer =
         "  zinnia account statement --from 2027-01-07 --to 2027-01-08 --format camt.053 --genesis genesis.json --gateway 0:1 --key gateway.key")
@@ -56,6 +57,8 @@ final class AccountStatementCommand extends BaseCommand {
   }
 
   private record Checkpoint(Iterable<AccountProof> accounts, long height, boolean isStale) {}
+
+  private record Listing(StatementSpool spool, int replicaBank) {}
 
   @Parameters(
       paramLabel = "BANK:INDEX",
@@ -105,17 +108,21 @@ final class AccountStatementCommand extends BaseCommand {
                 + closingHeight
                 + ").");
       }
-      try (StatementSpool spool =
+      Listing listing =
           caller.readFromOneReplica(
               runtime,
-              replica ->
-                  readTransfers(runtime, replica, checkpoint, openingHeight, closingHeight))) {
+              (replica, bank) ->
+                  new Listing(readTransfers(runtime, replica, checkpoint, openingHeight, closingHeight), bank));
+      try (StatementSpool spool = listing.spool) {
         StatementFormats statements =
             new StatementFormats(
-                spool.getAccounts(), openingHeight, closingHeight, checkpoint.isStale);
+                spool.getAccounts(), openingHeight, closingHeight, checkpoint.height, listing.replicaBank, checkpoint.isStale);
         switch (format) {
           case TEXT -> printStatements(statements);
-          case CSV -> printFile(statements::writeCsv);
+          case CSV -> {
+            printFile(statements::writeCsv);
+            printProgress(statements.describeBasis());
+          }
           case CAMT_053 -> {
             Instant openingTime =
                 range.from == null ? fetchTime(runtime, client, openingHeight) : range.from;
@@ -222,10 +229,10 @@ final class AccountStatementCommand extends BaseCommand {
   }
 
   private void printStatements(StatementFormats statements) {
-    printResult(
+    ObjectNode json =
         account == null
             ? createObject().putPOJO("statements", statements.streamJson())
-            : statements.streamJson().findFirst().orElseThrow(),
-        statements.formatText());
+            : statements.streamJson().findFirst().orElseThrow();
+    printResult(json.put("basis", statements.describeBasis()), statements.formatText());
   }
 }

@@ -20,11 +20,17 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The statements of the blocks above {@code openingHeight}. Each line is formatted on demand. */
+/**
+ * The statements of the blocks above {@code openingHeight}. Each line is formatted on demand.
+ *
+ * @param replicaBank the bank whose replica listed the transfers
+ */
 record StatementFormats(
     Collection<StatementSpool.Account> accounts,
     long openingHeight,
     long closingHeight,
+    long checkpointHeight,
+    int replicaBank,
     boolean isStale) {
   private static final String ROW_FORMAT = "%10s  %-24s  %-14s  %16s  %16s  %s";
   private static final List<String> COLUMNS =
@@ -44,6 +50,14 @@ record StatementFormats(
           "gateway_index",
           "sequence");
 
+  /** Says what is proven and what is trusted. */
+  String describeBasis() {
+    return ("Each listed transfer is verified. The opening and closing balances are computed back"
+            + " from the proven balances of the checkpoint at height %d, and trust the replica of"
+            + " bank %d not to omit a transfer.")
+        .formatted(checkpointHeight, replicaBank);
+  }
+
   /** Each result can be serialized once. */
   Stream<ObjectNode> streamJson() {
     return accounts.stream()
@@ -57,7 +71,7 @@ record StatementFormats(
   Iterable<String> formatText() {
     String heading =
         ROW_FORMAT.formatted("height", "time", "counterparty", "amount", "balance", "reference");
-    return Iterables.concat(
+    Iterable<Iterable<String>> tables =
         Iterables.transform(
             accounts,
             account ->
@@ -65,7 +79,8 @@ record StatementFormats(
                     FieldTable.formatFields(describeAccount(account)),
                     List.of(heading),
                     Iterables.transform(account, StatementFormats::formatLine),
-                    accounts.size() > 1 ? List.of("") : List.<String>of())));
+                    List.of("")));
+    return Iterables.concat(Iterables.concat(tables), List.of(describeBasis()));
   }
 
   void writeCsv(Writer output) {
@@ -97,7 +112,7 @@ record StatementFormats(
   void writeCamt(Writer output, Instant openingTime, Instant closingTime) throws IOException {
     InvalidDataException.require(
         !accounts.isEmpty(), "the bank has no account, and camt.053 needs one");
-    CamtWriter writer = new CamtWriter(output, CamtWriter.MessageType.STATEMENT);
+    CamtWriter writer = new CamtWriter(output, CamtWriter.MessageType.STATEMENT, describeBasis());
     for (StatementSpool.Account account : accounts) {
       writer.startAccount(
           account.id,

@@ -54,12 +54,13 @@ abstract class SubmissionCommand extends ResultCommand {
     SubmissionResult result = submission.getCurrentResult();
     int exitCode = reportResult(runtime, createFields(submission, result), result, successKind);
     if (exitCode == ExitCodes.UNAVAILABLE) {
+      String lastError = client.getStatus().lastError();
       printProgress(
           result.receipt() == null
-              ? "No receipt within %d s. %s The entry may still execute. Repeat the command with the same idempotency key, or run 'zinnia transfer cancel %d'."
+              ? "No receipt within %d s%s. The entry may still execute. Repeat the command with the same idempotency key, or run 'zinnia transfer cancel %d'."
                   .formatted(
                       wait.getTimeout().toSeconds(),
-                      client.getStatus().lastError(),
+                      lastError.isEmpty() ? "" : " (" + lastError + ")",
                       submission.getSequence())
               : NOT_FINAL_ADVICE);
     }

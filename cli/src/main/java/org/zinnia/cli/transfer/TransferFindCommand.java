@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -74,7 +75,7 @@ final class TransferFindCommand extends BaseCommand {
     Instant start =
         range.from != null
             ? range.from
-            : Objects.requireNonNullElseGet(range.to, Instant::now).minus(DEFAULT_RANGE);
+            : Objects.requireNonNullElseGet(range.to, () -> Instant.now().truncatedTo(ChronoUnit.SECONDS)).minus(DEFAULT_RANGE);
     try (ClientRuntime runtime = caller.createRuntime()) {
       QueryClient client = caller.createQueryClient(runtime);
       long startHeight = TimeRange.findStartHeight(client, start);
@@ -82,7 +83,7 @@ final class TransferFindCommand extends BaseCommand {
       List<Receipt> receipts =
           caller.readFromOneReplica(
               runtime,
-              replica -> findReceipts(runtime, replica, expectedReference, startHeight, endHeight));
+              (replica, _) -> findReceipts(runtime, replica, expectedReference, startHeight, endHeight));
       if (receipts.isEmpty()) {
         throw new CommandException(
             ExitCodes.UNAVAILABLE,

@@ -55,8 +55,16 @@ public final class CamtWriter {
   private String currencyCode = "";
   private int decimalCount;
 
-  /** Every value is an id, a number or a constant, so none needs escaping. */
   public CamtWriter(Writer output, MessageType type) throws IOException {
+    this(output, type, null);
+  }
+
+  /**
+   * Every value is an id, a number or a constant, so none needs escaping.
+   *
+   * @param note text for the group header, of at most 500 characters and without markup
+   */
+  public CamtWriter(Writer output, MessageType type, @Nullable String note) throws IOException {
     this.output = output;
     this.type = type;
     output.write("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
@@ -66,7 +74,8 @@ public final class CamtWriter {
         formatElement(
             "GrpHdr",
             formatElement("MsgId", formatHex(UUID.randomUUID())),
-            formatElement("CreDtTm", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString())));
+            formatElement("CreDtTm", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString()),
+ note == null ? "" : formatElement("AddtlInf", note)));
   }
 
   /** Returns the decimals of ISO 4217, or 0 if it defines no minor unit for {@code currency}. */
