@@ -112,11 +112,18 @@ final class AccountStatementCommand extends BaseCommand {
           caller.readFromOneReplica(
               runtime,
               (replica, bank) ->
-                  new Listing(readTransfers(runtime, replica, checkpoint, openingHeight, closingHeight), bank));
+                  new Listing(
+                      readTransfers(runtime, replica, checkpoint, openingHeight, closingHeight),
+                      bank));
       try (StatementSpool spool = listing.spool) {
         StatementFormats statements =
             new StatementFormats(
-                spool.getAccounts(), openingHeight, closingHeight, checkpoint.height, listing.replicaBank, checkpoint.isStale);
+                spool.getAccounts(),
+                openingHeight,
+                closingHeight,
+                checkpoint.height,
+                listing.replicaBank,
+                checkpoint.isStale);
         switch (format) {
           case TEXT -> printStatements(statements);
           case CSV -> {

@@ -75,7 +75,9 @@ final class TransferFindCommand extends BaseCommand {
     Instant start =
         range.from != null
             ? range.from
-            : Objects.requireNonNullElseGet(range.to, () -> Instant.now().truncatedTo(ChronoUnit.SECONDS)).minus(DEFAULT_RANGE);
+            : Objects.requireNonNullElseGet(
+                    range.to, () -> Instant.now().truncatedTo(ChronoUnit.SECONDS))
+                .minus(DEFAULT_RANGE);
     try (ClientRuntime runtime = caller.createRuntime()) {
       QueryClient client = caller.createQueryClient(runtime);
       long startHeight = TimeRange.findStartHeight(client, start);
@@ -83,7 +85,8 @@ final class TransferFindCommand extends BaseCommand {
       List<Receipt> receipts =
           caller.readFromOneReplica(
               runtime,
-              (replica, _) -> findReceipts(runtime, replica, expectedReference, startHeight, endHeight));
+              (replica, _) ->
+                  findReceipts(runtime, replica, expectedReference, startHeight, endHeight));
       if (receipts.isEmpty()) {
         throw new CommandException(
             ExitCodes.UNAVAILABLE,

@@ -54,7 +54,8 @@ final class TransferReversalsCommand extends BaseCommand {
     try (ClientRuntime runtime = caller.createRuntime()) {
       int epoch = new QueryClient(runtime, null).listEpochs().getEpoch();
       Files.createDirectories(directory);
-      Listing listing = caller.readFromOneReplica(runtime, (client, _) -> writeProofs(client, runtime));
+      Listing listing =
+          caller.readFromOneReplica(runtime, (client, _) -> writeProofs(client, runtime));
       ObjectNode json = createObject().put("epoch", epoch);
       listing.proofFiles.forEach(json.putArray("files")::add);
       ObjectNode counts = listing.payments.describeCounts();

@@ -113,9 +113,7 @@ final class TimelineRecorder implements ReplicaListener {
               recovery.signers().size() + " replicas have reported their branches.");
       case REPLAYING ->
           recordEvent(
-              epoch,
-              Timeline.Kind.REPLAY_STARTED,
-              "Displaced entries execute before any new one.");
+              epoch, Timeline.Kind.REPLAY_STARTED, "Displaced entries execute before any new one.");
       case REPORTING, RECONCILING -> {}
     }
   }

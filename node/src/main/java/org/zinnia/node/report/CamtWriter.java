@@ -75,7 +75,7 @@ public final class CamtWriter {
             "GrpHdr",
             formatElement("MsgId", formatHex(UUID.randomUUID())),
             formatElement("CreDtTm", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString()),
- note == null ? "" : formatElement("AddtlInf", note)));
+            note == null ? "" : formatElement("AddtlInf", note)));
   }
 
   /** Returns the decimals of ISO 4217, or 0 if it defines no minor unit for {@code currency}. */

@@ -95,11 +95,12 @@ public final class ClusterInitializer {
           keys.deriveKey(TestKeys.Role.REPLICA, replica),
           createNodeOptions(replica, nodeOptions));
     }
+    writeClientKeys(cluster);
     Files.write(cluster.getSpecificationFile(), specification.formatJson());
   }
 
   /** Writes each bank's admin key and the key of its first gateway, for use with {@code zinnia}. */
-  public void writeClientKeys(ClusterDirectory cluster) throws IOException {
+  private void writeClientKeys(ClusterDirectory cluster) throws IOException {
     Path directory = Files.createDirectories(cluster.getKeyDirectory());
     for (int bank = 0; bank < shape.replicaCount(); bank++) {
       KeyFiles.write(

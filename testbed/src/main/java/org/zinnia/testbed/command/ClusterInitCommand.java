@@ -123,18 +123,16 @@ final class ClusterInitCommand extends BaseCommand {
             firstPort,
             keySeed);
     ClusterDirectory cluster = clusterOption.getCluster();
-    ClusterInitializer initializer = new ClusterInitializer(specification);
     Map<String, Object> options = nodeOptions.getValues();
     Path credentialsFile = cluster.directory().resolve("archive-credentials");
     if (archiveUrl != null) {
       options.put("archive_url", archiveUrl);
       options.put("archive_credentials_file", credentialsFile.toString());
     }
-    initializer.createFiles(cluster, options);
+    new ClusterInitializer(specification).createFiles(cluster, options);
     if (archiveUrl != null) {
       TestObjectStore.writeCredentials(credentialsFile);
     }
-    initializer.writeClientKeys(cluster);
     if (hosts.isEmpty() || host != null) {
       HistoryGenerator.generateHistory(
           cluster, specification.findReplicas(host), this::printProgress);
