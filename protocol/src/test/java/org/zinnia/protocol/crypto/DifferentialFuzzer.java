@@ -22,6 +22,7 @@ public final class DifferentialFuzzer {
     var verifier = FixedKeyVerifier.create();
     if (verifier.warmUp(Duration.ofSeconds(30))) {
       assertThat(VectorFieldTest.countWrongProducts(3, 2)).isZero();
+      assertThat(VectorFieldTest.countWrongProducts(2, 3)).isZero();
     }
     var verifiers = List.of(verifier, FixedKeyVerifier.create(TableSize.SMALL));
     int count =

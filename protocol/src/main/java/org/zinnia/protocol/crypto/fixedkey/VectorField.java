@@ -4,6 +4,7 @@ import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.L2D;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.ROL;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.zinnia.protocol.crypto.curve.Field.LIMB_BITS;
 import static org.zinnia.protocol.crypto.curve.Field.LIMB_COUNT;
@@ -11,6 +12,7 @@ import static org.zinnia.protocol.crypto.curve.Field.LIMB_MASK;
 
 import java.util.stream.LongStream;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 import org.zinnia.protocol.crypto.curve.Field;
@@ -53,16 +55,22 @@ final class VectorField {
   static final int LANES = SPECIES.length();
   static final int ELEMENT_SIZE = LIMB_COUNT * LANES;
 
-  private static final double BIAS = 0x1.8p112;
+  /**
+   * Of the x86 instruction sets, only AVX-512 multiplies longs, converts them to doubles and shifts
+   * them with their sign. C2 emulates each of these with several instructions.
+   */
+  private static final boolean HAS_LONG_OPERATIONS = SPECIES.vectorBitSize() >= 512;
+
+  /** Without those operations, each limb's double is scaled by 2^-54, which changes no rounding. */
+  private static final double BIAS = HAS_LONG_OPERATIONS ? 0x1.8p112 : 0x1.8p4;
+
   private static final long BIAS_BITS = Double.doubleToRawLongBits(BIAS);
 
-  /** Of the x86 instruction sets, only AVX-512 converts vectors of longs to doubles. */
-  private static final boolean HAS_CONVERSION = SPECIES.vectorBitSize() >= 512;
+  /** The two highest bits of this value are 0, and consecutive doubles differ by 4 * 2^-54. */
+  private static final double ORIGIN = 1.5;
 
-  /** Consecutive doubles near this value differ by 4. */
-  private static final double ORIGIN = 0x1.8p54;
-
-  private static final long ORIGIN_BITS = Double.doubleToRawLongBits(ORIGIN);
+  private static final long ORIGIN_OFFSET = Double.doubleToRawLongBits(ORIGIN) << 2;
+  private static final long LOW_HALF = 0xffff_ffffL;
 
   /** The even positions of two concatenated vectors, followed by the odd positions. */
   private static final long[] UNZIP_INDEXES =
@@ -70,7 +78,7 @@ final class VectorField {
 
   private VectorField() {}
 
-  /** The doubles a, b and c approximate the limbs f, g and w = 19 * g. */
+  /** The doubles a, b and c approximate the limbs f, g and 19 * g. */
   static void multiply(long[] r, int out, int f, int g) {
     LongVector f0 = LongVector.fromArray(SPECIES, r, f);
     LongVector f1 = LongVector.fromArray(SPECIES, r, f + LANES);
@@ -84,7 +92,7 @@ final class VectorField {
     LongVector g4 = LongVector.fromArray(SPECIES, r, g + 4 * LANES);
 
     DoubleVector a0, a1, a2, a3, a4, b0, b1, b2, b3, b4;
-    if (HAS_CONVERSION) {
+    if (HAS_LONG_OPERATIONS) {
       a0 = (DoubleVector) f0.convert(L2D, 0);
       a1 = (DoubleVector) f1.convert(L2D, 0);
       a2 = (DoubleVector) f2.convert(L2D, 0);
@@ -97,16 +105,16 @@ final class VectorField {
       b4 = (DoubleVector) g4.convert(L2D, 0);
     } else {
       // The limb without its two lowest bits is added to the fraction of ORIGIN.
-      a0 = f0.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
-      a1 = f1.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
-      a2 = f2.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
-      a3 = f3.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
-      a4 = f4.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
-      b0 = g0.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
-      b1 = g1.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
-      b2 = g2.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
-      b3 = g3.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
-      b4 = g4.lanewise(ASHR, 2).add(ORIGIN_BITS).reinterpretAsDoubles().sub(ORIGIN);
+      a0 = f0.add(ORIGIN_OFFSET).lanewise(LSHR, 2).reinterpretAsDoubles().sub(ORIGIN);
+      a1 = f1.add(ORIGIN_OFFSET).lanewise(LSHR, 2).reinterpretAsDoubles().sub(ORIGIN);
+      a2 = f2.add(ORIGIN_OFFSET).lanewise(LSHR, 2).reinterpretAsDoubles().sub(ORIGIN);
+      a3 = f3.add(ORIGIN_OFFSET).lanewise(LSHR, 2).reinterpretAsDoubles().sub(ORIGIN);
+      a4 = f4.add(ORIGIN_OFFSET).lanewise(LSHR, 2).reinterpretAsDoubles().sub(ORIGIN);
+      b0 = g0.add(ORIGIN_OFFSET).lanewise(LSHR, 2).reinterpretAsDoubles().sub(ORIGIN);
+      b1 = g1.add(ORIGIN_OFFSET).lanewise(LSHR, 2).reinterpretAsDoubles().sub(ORIGIN);
+      b2 = g2.add(ORIGIN_OFFSET).lanewise(LSHR, 2).reinterpretAsDoubles().sub(ORIGIN);
+      b3 = g3.add(ORIGIN_OFFSET).lanewise(LSHR, 2).reinterpretAsDoubles().sub(ORIGIN);
+      b4 = g4.add(ORIGIN_OFFSET).lanewise(LSHR, 2).reinterpretAsDoubles().sub(ORIGIN);
     }
     DoubleVector c1 = b1.mul(19);
     DoubleVector c2 = b2.mul(19);
@@ -124,15 +132,98 @@ final class VectorField {
     LongVector high3 = estimate3.reinterpretAsLongs().sub(BIAS_BITS);
     LongVector high4 = estimate4.reinterpretAsLongs().sub(BIAS_BITS);
 
-    LongVector w1 = g1.mul(19);
-    LongVector w2 = g2.mul(19);
-    LongVector w3 = g3.mul(19);
-    LongVector w4 = g4.mul(19);
-    LongVector low0 = f0.mul(g0).add(f1.mul(w4)).add(f2.mul(w3)).add(f3.mul(w2)).add(f4.mul(w1));
-    LongVector low1 = f0.mul(g1).add(f1.mul(g0)).add(f2.mul(w4)).add(f3.mul(w3)).add(f4.mul(w2));
-    LongVector low2 = f0.mul(g2).add(f1.mul(g1)).add(f2.mul(g0)).add(f3.mul(w4)).add(f4.mul(w3));
-    LongVector low3 = f0.mul(g3).add(f1.mul(g2)).add(f2.mul(g1)).add(f3.mul(g0)).add(f4.mul(w4));
-    LongVector low4 = f0.mul(g4).add(f1.mul(g3)).add(f2.mul(g2)).add(f3.mul(g1)).add(f4.mul(g0));
+    LongVector low0, low1, low2, low3, low4;
+    if (HAS_LONG_OPERATIONS) {
+      LongVector w1 = g1.mul(19);
+      LongVector w2 = g2.mul(19);
+      LongVector w3 = g3.mul(19);
+      LongVector w4 = g4.mul(19);
+      low0 = f0.mul(g0).add(f1.mul(w4)).add(f2.mul(w3)).add(f3.mul(w2)).add(f4.mul(w1));
+      low1 = f0.mul(g1).add(f1.mul(g0)).add(f2.mul(w4)).add(f3.mul(w3)).add(f4.mul(w2));
+      low2 = f0.mul(g2).add(f1.mul(g1)).add(f2.mul(g0)).add(f3.mul(w4)).add(f4.mul(w3));
+      low3 = f0.mul(g3).add(f1.mul(g2)).add(f2.mul(g1)).add(f3.mul(g0)).add(f4.mul(w4));
+      low4 = f0.mul(g4).add(f1.mul(g3)).add(f2.mul(g2)).add(f3.mul(g1)).add(f4.mul(g0));
+    } else {
+      // Modulo 2^64, f * g is the product of the low halves p and q, plus 2^32 times the two mixed
+      // products. One multiplication of the ints m and n gives both of those.
+      LongVector p0 = f0.and(LOW_HALF);
+      LongVector p1 = f1.and(LOW_HALF);
+      LongVector p2 = f2.and(LOW_HALF);
+      LongVector p3 = f3.and(LOW_HALF);
+      LongVector p4 = f4.and(LOW_HALF);
+      LongVector q0 = g0.and(LOW_HALF);
+      LongVector q1 = g1.and(LOW_HALF);
+      LongVector q2 = g2.and(LOW_HALF);
+      LongVector q3 = g3.and(LOW_HALF);
+      LongVector q4 = g4.and(LOW_HALF);
+      LongVector upper0 = p1.mul(q4).add(p2.mul(q3)).add(p3.mul(q2)).add(p4.mul(q1));
+      LongVector upper1 = p2.mul(q4).add(p3.mul(q3)).add(p4.mul(q2));
+      LongVector upper2 = p3.mul(q4).add(p4.mul(q3));
+      LongVector upper3 = p4.mul(q4);
+      low0 = p0.mul(q0);
+      low1 = p0.mul(q1).add(p1.mul(q0));
+      low2 = p0.mul(q2).add(p1.mul(q1)).add(p2.mul(q0));
+      low3 = p0.mul(q3).add(p1.mul(q2)).add(p2.mul(q1)).add(p3.mul(q0));
+      low4 = p0.mul(q4).add(p1.mul(q3)).add(p2.mul(q2)).add(p3.mul(q1)).add(p4.mul(q0));
+      low0 = low0.add(upper0).add(upper0.add(upper0)).add(upper0.lanewise(LSHL, 4));
+      low1 = low1.add(upper1).add(upper1.add(upper1)).add(upper1.lanewise(LSHL, 4));
+      low2 = low2.add(upper2).add(upper2.add(upper2)).add(upper2.lanewise(LSHL, 4));
+      low3 = low3.add(upper3).add(upper3.add(upper3)).add(upper3.lanewise(LSHL, 4));
+      IntVector m0 = f0.reinterpretAsInts();
+      IntVector m1 = f1.reinterpretAsInts();
+      IntVector m2 = f2.reinterpretAsInts();
+      IntVector m3 = f3.reinterpretAsInts();
+      IntVector m4 = f4.reinterpretAsInts();
+      IntVector n0 = g0.lanewise(ROL, 32).reinterpretAsInts();
+      IntVector n1 = g1.lanewise(ROL, 32).reinterpretAsInts();
+      IntVector n2 = g2.lanewise(ROL, 32).reinterpretAsInts();
+      IntVector n3 = g3.lanewise(ROL, 32).reinterpretAsInts();
+      IntVector n4 = g4.lanewise(ROL, 32).reinterpretAsInts();
+      LongVector mixed0 =
+          m1.mul(n4)
+              .add(m2.mul(n3))
+              .add(m3.mul(n2))
+              .add(m4.mul(n1))
+              .mul(19)
+              .add(m0.mul(n0))
+              .reinterpretAsLongs();
+      LongVector mixed1 =
+          m2.mul(n4)
+              .add(m3.mul(n3))
+              .add(m4.mul(n2))
+              .mul(19)
+              .add(m0.mul(n1))
+              .add(m1.mul(n0))
+              .reinterpretAsLongs();
+      LongVector mixed2 =
+          m3.mul(n4)
+              .add(m4.mul(n3))
+              .mul(19)
+              .add(m0.mul(n2))
+              .add(m1.mul(n1))
+              .add(m2.mul(n0))
+              .reinterpretAsLongs();
+      LongVector mixed3 =
+          m4.mul(n4)
+              .mul(19)
+              .add(m0.mul(n3))
+              .add(m1.mul(n2))
+              .add(m2.mul(n1))
+              .add(m3.mul(n0))
+              .reinterpretAsLongs();
+      LongVector mixed4 =
+          m0.mul(n4)
+              .add(m1.mul(n3))
+              .add(m2.mul(n2))
+              .add(m3.mul(n1))
+              .add(m4.mul(n0))
+              .reinterpretAsLongs();
+      low0 = low0.add(mixed0.lanewise(LSHL, 32)).add(mixed0.and(~LOW_HALF));
+      low1 = low1.add(mixed1.lanewise(LSHL, 32)).add(mixed1.and(~LOW_HALF));
+      low2 = low2.add(mixed2.lanewise(LSHL, 32)).add(mixed2.and(~LOW_HALF));
+      low3 = low3.add(mixed3.lanewise(LSHL, 32)).add(mixed3.and(~LOW_HALF));
+      low4 = low4.add(mixed4.lanewise(LSHL, 32)).add(mixed4.and(~LOW_HALF));
+    }
 
     LongVector sum0 = low0.sub(high0.lanewise(LSHL, 60)).add(high4.mul(19 << 9));
     LongVector sum1 = low1.sub(high1.lanewise(LSHL, 60)).add(high0.lanewise(LSHL, 9));
