@@ -166,6 +166,7 @@ final class ReplayAudit implements BlockSource {
                   !lacksAuthority(saved, current)
                       || hasWithdrawal(
                           saved.content.gatewayId(),
+                          current,
                           segment.forkHeight(),
                           decision.findAttestedHeight());
             };
@@ -203,9 +204,10 @@ final class ReplayAudit implements BlockSource {
 
   /**
    * Returns whether a revocation, a key rotation, a limit or a suspension between the two heights
-   * concerns the gateway.
+   * concerns the gateway, and can cause {@code current}.
    */
-  private boolean hasWithdrawal(int gatewayId, long forkHeight, long attestedHeight) {
+  private boolean hasWithdrawal(
+      int gatewayId, @Nullable Result current, long forkHeight, long attestedHeight) {
     int bank = Ids.getGatewayBank(gatewayId);
     return hasApplied(
         forkHeight,
@@ -214,9 +216,13 @@ final class ReplayAudit implements BlockSource {
             switch (content.operation()) {
               case Operation.RotateAdminKey _ -> content.gatewayId() == Ids.createAdminId(bank);
               case Operation.RevokeGateway revocation -> revocation.gatewayId() == gatewayId;
-              case Operation.LimitGateway limit -> limit.gatewayId() == gatewayId;
+              case Operation.LimitGateway limit ->
+                  limit.gatewayId() == gatewayId
+                      && current != null
+                      && current.outcome != Outcome.REJECTED_GATEWAY_REVOKED;
               case Operation.ApproveSuspension approval ->
-                  approval.isSuspended()
+                  current == null
+                      && approval.isSuspended()
                       && approval.bank() == bank
                       && Ids.getGatewayIndex(gatewayId) != 0;
               default -> false;
