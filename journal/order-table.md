@@ -34,7 +34,7 @@ A batch commits with a conditional update of the cursor's row. The loser closes 
 A table of event ids removes the repeats of a feed that goes back for an omission.
 
 A checkpoint is up to 5 s behind a live feed. Stopping the feed at a checkpoint would pause the bookings for that long, and would work only on the host that books.
-Instead, the table has each event's height and amount, and a reconciliation subtracts the later ones from the present balances, under the cursor's lock.
+Instead, the table has each event's height and amount, and a reconciliation subtracts the later ones from the present balances, in one snapshot.
 
 Wrong guesses:
 
@@ -64,6 +64,26 @@ The other pauses were not diagnosed. Finality stops during a fork, and an instan
 
 Before it took deadlines, the example had 218 lines, against 236 for the first service, which was written more densely: without imports, comments and white space they had 4,984 and 8,361 characters.
 The first one also booked saved events. It had no accounts, no way to enter an order, and reconciled at most 512 accounts.
+
+## A second service, and a review
+
+A second service was written from `docs/gateway.md` and the archive's Javadoc, without the source, on PostgreSQL 15. Two banks ran two instances each on seven replicas, through kills, pauses,
+a wiped replica, two forks and a readmission. All 2,788 orders ended once, and both reconciliations were empty. The guesses were the packages, the accessors of a listing and a reconciliation,
+and that retries are silent without an SLF4J provider.
+
+| Fault | Change |
+|---|---|
+| In a pause of 12 s the other instance finished no order. The documentation left the timeout to the operator, and PostgreSQL's default is none. | The library sets it for each transaction that locks its rows. In the next run it ended three transactions, and the other instance continued in 8 of 9 pauses of 9 s; the ninth overlapped a fork. A reconciliation takes no lock now. |
+| A failover of the database ended the session, and with it the only record of the orders in flight. Added again in another order, one could be paid twice. | Each row has a nonce, and a relay checks that of the last order that it sent. It stores a loss in the gateway's row, because a restart would forget it. Key and operation are not enough: the last order can get the same number again. |
+| Lost orders that executed after a relay's start were noticed only by a conflict, in the same burst as the second payment. | After 2 s without orders the relay asks its replica first, as a journal does. |
+| A running relay did not stop for a revoked key. | It surveys the replicas after 10 s without an outcome. A refusal does not count while the key's device fails. |
+| One replica could omit the ends of an account listing. | Other replicas prove their first and last page, at the same or a later checkpoint. Proving the adjacent chunks would reveal another bank's balances. |
+| The example lost the bookings of an account that was opened later. | It inserts the row. |
+| Distances were asked for a member that has never had a replica. After two failovers every search threw, at all gateways. | Such a bank has an unknown distance, and a call to it fails like any other. |
+| A later fragment of a registry could pass for the first, if the bank registered its admin key for a gateway. Found by reading; the test vector has such bytes, not a whole registry. | The key must have height 0. That is no proof that no alignment exists: a bank that chooses its admin key and its limits for this may find one. Only a position in the fragment closes it, which changes stored state roots. |
+
+**Separate journal directories stay unsafe for two live hosts.** Letting the winner of one number own the gateway fails because a cancel has no nonce, and two hosts with the same first order both win.
+Sending one entry at a time is safe without a fork, at about two payments a second by calculation.
 
 ## Proof of an unused number
 

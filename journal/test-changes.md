@@ -230,3 +230,7 @@ must hold within 180 s of the waiver. `EpochChangeCaseTest` scripts the case.
 
 `LeadHandoverTest` required a `Timeout` message from the stopping leader. If two others time out first, the leader's own vote completes the certificate, and it sends only a `NewView`. The test now also accepts
 a `NewView` whose certificate has the leader's vote. A second reader found that any `NewView` would be too weak, and that `findRekeyedCulprits` did not check that a key had changed; both are corrected.
+
+## A relay that runs through a restore
+
+In `OrderRelayTest.stopsBeforeARestoredDatabasePaysAgain`, a relay that keeps running now stops for the loss that it has stored, before it looks up order 4. Only that case's expected message changed; the next sequence number and the payments are checked as before.

@@ -128,8 +128,10 @@ final class OrderSession implements AutoCloseable {
         .thenComposeAsync(id -> SequenceSurvey.surveyQuorum(caller, id, 0), caller.getLoop());
   }
 
-  private static void requireAcceptedKey(Future<SequenceSurvey.Result> result) {
+  /** The replicas also refuse a token that the key's device could not sign, which is temporary. */
+  private void requireAcceptedKey(Future<SequenceSurvey.Result> result) {
     if (result.state() == Future.State.FAILED
+        && caller.getKeyError() == null
         && result.exceptionNow() instanceof InvalidDataException refusal) {
       throw refusal;
     }
@@ -138,10 +140,12 @@ final class OrderSession implements AutoCloseable {
   /** The client retries after any refusal, so only a survey shows that the key is revoked. */
   private void pollKeyCheck() {
     long nowMillis = runtime.getNowMillis();
-    if (keyCheck != null) {
+    if (keyCheck != null && keyCheck.isDone()) {
       requireAcceptedKey(keyCheck);
+      keyCheck = null;
     }
-    if (!sentOrders.isEmpty()
+    if (keyCheck == null
+        && !sentOrders.isEmpty()
         && nowMillis >= Math.max(nextKeyCheckMillis, lastCurrentMillis + KEY_CHECK_MILLIS)) {
       nextKeyCheckMillis = nowMillis + KEY_CHECK_MILLIS;
       keyCheck = startSurvey();

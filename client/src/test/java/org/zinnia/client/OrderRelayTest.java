@@ -20,6 +20,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.KeyUnavailableException;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
@@ -33,6 +37,24 @@ class OrderRelayTest {
   private final List<Host> hosts = new ArrayList<>();
   private OrderTable table;
   private int remainingFailureCount;
+  private boolean isDeviceDown;
+
+  private final class DeviceKey implements SigningKey {
+    private final SigningKey key = MockChain.createCredentials().key();
+
+    @Override
+    public PublicKey getPublicKey() {
+      return key.getPublicKey();
+    }
+
+    @Override
+    public Signature sign(byte[] message) {
+      if (isDeviceDown) {
+        throw new KeyUnavailableException("the device is down", new IOException());
+      }
+      return key.sign(message);
+    }
+  }
 
   private final class Host {
     final SimulatedProcess process = new SimulatedProcess(cluster);
@@ -42,7 +64,7 @@ class OrderRelayTest {
       relay =
           new OrderRelay(
               process.runtime,
-              MockChain.createCredentials(),
+              new Credentials(MockChain.GATEWAY_ID, new DeviceKey()),
               directory.resolve("epochs" + hosts.size()),
               database.pool,
               (connection, order, _) -> {
@@ -302,6 +324,23 @@ class OrderRelayTest {
 
     assertThatThrownBy(() -> runHosts(20_000, host)).isInstanceOf(InvalidDataException.class);
     assertThat(cluster.replicas.get(0).entryCount).hasPositiveValue();
+  }
+
+  @Test
+  void retriesThroughAnOutageOfTheKeysDevice() throws Exception {
+    var host = new Host();
+    runHosts(1_000, host);
+    isDeviceDown = true;
+    cluster.replicas.forEach(replica -> replica.refusesCredentials = true);
+    addOrders(1);
+    runHosts(20_000, host);
+    assertThatThrownBy(() -> runHosts(1_000, new Host())).isInstanceOf(UnavailableException.class);
+
+    isDeviceDown = false;
+    cluster.replicas.forEach(replica -> replica.refusesCredentials = false);
+    finishOrders(host);
+
+    assertPaidOnce(1);
   }
 
   @Test
