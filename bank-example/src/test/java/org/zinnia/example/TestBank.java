@@ -1,6 +1,7 @@
 package org.zinnia.example;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,20 +46,15 @@ final class TestBank implements AutoCloseable {
     service = new CoreBankingService(runtime, credentials, directory, database);
   }
 
-  static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (true) {
-      String cause = "the condition is false";
-      try {
-        if (condition.call()) {
-          return;
-        }
-      } catch (UnavailableException exception) {
-        cause = exception.getMessage();
-      }
-      assertThat(System.nanoTime() - deadlineNanos).as("after %s, %s", TIMEOUT, cause).isNegative();
-      Thread.sleep(50);
-    }
+  static void waitUntil(Callable<Boolean> condition) {
+    await()
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(50))
+        .atMost(TIMEOUT)
+        .ignoreException(UnavailableException.class)
+        .until(condition);
   }
 
   void createBooks() throws Exception {

@@ -1,6 +1,7 @@
 package org.zinnia.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -221,13 +221,13 @@ final class TestConsortium implements AutoCloseable {
   }
 
   static void waitUntil(BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      assertThat(System.nanoTime() - deadlineNanos)
-          .as("the condition is false after %s", TIMEOUT)
-          .isNegative();
-      LockSupport.parkNanos(20_000_000);
-    }
+    await()
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(20))
+        .atMost(TIMEOUT)
+        .until(condition::getAsBoolean);
   }
 
   @Override

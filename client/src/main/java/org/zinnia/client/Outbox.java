@@ -157,13 +157,6 @@ final class Outbox {
     }
   }
 
-  /** Only a checkpoint or a later epoch's certificate shows that a block survived the recovery. */
-  static boolean supersedesReceipt(Receipt receipt, @Nullable Receipt displaced) {
-    return displaced == null
-        || receipt.getEpoch() > displaced.getEpoch()
-        || receipt.blockProof().isFinal();
-  }
-
   /** A receipt stays in memory until it is final, and each of its objects costs collection time. */
   private static Receipt shareContent(Receipt receipt, EntryContent content) {
     return receipt.content().equals(content)

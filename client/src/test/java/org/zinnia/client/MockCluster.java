@@ -1,11 +1,14 @@
 package org.zinnia.client;
 
+import static org.awaitility.Awaitility.await;
+
 import io.grpc.BindableService;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,10 +47,14 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
     this.replicaCount = replicaCount;
   }
 
-  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(10);
-    }
+  static void waitUntil(BooleanSupplier condition) {
+    await()
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(10))
+        .forever()
+        .until(condition::getAsBoolean);
   }
 
   @Override

@@ -106,7 +106,7 @@ public final class Replica {
     } catch (InvalidDataException exception) {
       context.rejectPeerData(peer, message.getClass().getSimpleName(), exception);
       if (!message.isBulk()) {
-        peer.chargeSignatureChecks(message.encode().length);
+        peer.chargeSignatureChecks(message.encode().length, context.getTimeMillis());
       }
     }
     epochs.applyPendingChanges();

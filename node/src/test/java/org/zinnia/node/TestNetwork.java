@@ -1,8 +1,9 @@
 package org.zinnia.node;
 
+import static org.awaitility.Awaitility.await;
+
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,12 +86,12 @@ public record TestNetwork(List<Bank> banks, Genesis genesis) {
   }
 
   public static void waitUntil(String description, BooleanSupplier condition) {
-    long deadline = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadline > 0) {
-        throw new AssertionError("timeout while waiting for " + description);
-      }
-      LockSupport.parkNanos(10_000_000);
-    }
+    await(description)
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(TIMEOUT)
+        .until(condition::getAsBoolean);
   }
 }

@@ -1,5 +1,7 @@
 package org.zinnia.transport;
 
+import static org.awaitility.Awaitility.await;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -18,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.zinnia.io.NettyTransport;
@@ -90,13 +91,13 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {
-    long deadline = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadline > 0) {
-        throw new AssertionError("timeout while waiting for " + description);
-      }
-      LockSupport.parkNanos(5_000_000);
-    }
+    await(description)
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(5))
+        .atMost(TIMEOUT)
+        .until(condition::getAsBoolean);
   }
 
   void sendMessages(TestEndpoint peer, Lane lane, List<ByteBuffer> messages) {

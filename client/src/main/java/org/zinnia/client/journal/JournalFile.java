@@ -11,13 +11,12 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.file.DirectoryLock;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.hash.Digest;
 
@@ -33,11 +32,6 @@ final class JournalFile implements Closeable {
 
   private static final int MAXIMUM_TABLE_COUNT = 1 << 20;
 
-  /**
-   * On POSIX, closing any descriptor of a file drops the process's lock, so none is opened twice.
-   */
-  private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
-
   record Header(long nextSequence, long knownSequence, List<RecordTable.Descriptor> tables) {}
 
   interface Visitor {
@@ -50,14 +44,15 @@ final class JournalFile implements Closeable {
   private final Path path;
   private final Digest chainId;
   private final int gatewayId;
-  private @Nullable FileChannel lockFile;
+  private final DirectoryLock lock;
   private @Nullable FileChannel file;
   private long compactedLength;
 
   /** 0 until the header is read. */
   private int storedVersion;
 
-  private JournalFile(Path directory, Digest chainId, int gatewayId) {
+  private JournalFile(Path directory, Digest chainId, int gatewayId) throws IOException {
+    lock = DirectoryLock.acquireLock(directory, "lock", "client");
     this.directory = directory;
     this.path = directory.resolve("journal");
     this.chainId = chainId;
@@ -66,23 +61,7 @@ final class JournalFile implements Closeable {
 
   /** Creates {@code directory} if needed, and locks it. */
   static JournalFile lock(Path directory, Digest chainId, int gatewayId) throws IOException {
-    Path realDirectory = Files.createDirectories(directory).toRealPath();
-    if (!OPEN_DIRECTORIES.add(realDirectory)) {
-      throw new IOException("it is locked by another client in this process");
-    }
-    JournalFile journalFile = new JournalFile(realDirectory, chainId, gatewayId);
-    try {
-      journalFile.lockFile =
-          FileChannel.open(
-              realDirectory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      if (journalFile.lockFile.tryLock() == null) {
-        throw new IOException("it is locked by another process");
-      }
-      return journalFile;
-    } catch (IOException | RuntimeException exception) {
-      journalFile.close();
-      throw exception;
-    }
+    return new JournalFile(Files.createDirectories(directory).toRealPath(), chainId, gatewayId);
   }
 
   /**
@@ -156,11 +135,9 @@ final class JournalFile implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (FileChannel unusedLock = lockFile;
+    try (lock;
         FileChannel unusedFile = file) {
       file = null;
-    } finally {
-      OPEN_DIRECTORIES.remove(directory);
     }
   }
 

@@ -1,6 +1,6 @@
 package org.zinnia.consensus.context;
 
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,9 +26,9 @@ public final class Peer {
 
   private final PublicKey key;
   private final Map<Integer, Vote> newestVotes = new TreeMap<>();
-
-  /** For each budget, when its rate will have paid for all charges. */
-  private final long[] debtEndMicros = new long[Budget.values().length];
+  private final Map<Budget, TokenBucket> buckets = new EnumMap<>(Budget.class);
+  private final TokenBucket rejectionBucket =
+      new TokenBucket(1_000 * REJECTION_BURST * REJECTION_INTERVAL_MILLIS);
 
   private Heartbeat.@Nullable State state;
   private int statusEpoch = Integer.MAX_VALUE;
@@ -39,11 +39,9 @@ public final class Peer {
   private boolean isQuarantined;
   private long lastMessageMillis;
   private long lastIgnoredMillis = Long.MIN_VALUE / 2;
-  private long rejectionDebtEndMillis = Long.MIN_VALUE / 2;
 
   Peer(PublicKey key) {
     this.key = key;
-    Arrays.fill(debtEndMicros, Long.MIN_VALUE / 2);
   }
 
   public PublicKey getKey() {
@@ -101,20 +99,19 @@ public final class Peer {
 
   /** Charges an invalid message to the peer's verification budget. */
   public void recordRejection(long nowMillis) {
-    rejectionDebtEndMillis =
-        Math.max(rejectionDebtEndMillis, nowMillis) + REJECTION_INTERVAL_MILLIS;
+    rejectionBucket.chargeCost(1_000 * REJECTION_INTERVAL_MILLIS, nowMillis);
   }
 
   /** Adds to the last rejection the cost of a message of {@code length} bytes. */
-  public void chargeSignatureChecks(int length) {
-    rejectionDebtEndMillis +=
+  public void chargeSignatureChecks(int length, long nowMillis) {
+    long costMillis =
         Math.min(MAXIMUM_MESSAGE_COST_MILLIS, SIGNATURE_COST_MILLIS * (length / Signature.LENGTH));
+    rejectionBucket.chargeCost(1_000 * costMillis, nowMillis);
   }
 
   /** Notes a message and returns whether to handle it: not from a culprit or beyond the budget. */
   public boolean admitMessage(long nowMillis) {
-    if (isQuarantined
-        || rejectionDebtEndMillis - nowMillis > REJECTION_BURST * REJECTION_INTERVAL_MILLIS) {
+    if (isQuarantined || rejectionBucket.getLevelMicros(nowMillis) < 0) {
       lastIgnoredMillis = isQuarantined ? lastIgnoredMillis : nowMillis;
       return false;
     }
@@ -123,13 +120,15 @@ public final class Peer {
   }
 
   public boolean hasBudget(Budget budget, long nowMillis) {
-    return debtEndMicros[budget.ordinal()] - 1_000 * nowMillis < budget.burstMicros;
+    return getBucket(budget).getLevelMicros(nowMillis) > 0;
   }
 
   public void chargeBudget(Budget budget, long unitCount, long nowMillis) {
-    debtEndMicros[budget.ordinal()] =
-        Math.max(debtEndMicros[budget.ordinal()], 1_000 * nowMillis)
-            + unitCount * 1_000_000 / budget.unitsPerSecond;
+    getBucket(budget).chargeCost(unitCount * 1_000_000 / budget.unitsPerSecond, nowMillis);
+  }
+
+  private TokenBucket getBucket(Budget budget) {
+    return buckets.computeIfAbsent(budget, key -> new TokenBucket(key.burstMicros));
   }
 
   boolean isConnected() {

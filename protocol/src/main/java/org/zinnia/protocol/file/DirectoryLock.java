@@ -10,8 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** An exclusive lock on a directory. The operating system releases it when the process exits. */
 public final class DirectoryLock implements Closeable {
-  static final String FILE_NAME = "LOCK";
-
   // Closing any descriptor of a file releases the process's POSIX lock on it, so a second attempt
   // within this process must fail before it opens the file.
   private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
@@ -24,8 +22,15 @@ public final class DirectoryLock implements Closeable {
     this.channel = channel;
   }
 
+  /** Locks a directory of a replica. */
   public static DirectoryLock acquireLock(Path directory) throws IOException {
-    Path path = directory.toRealPath().resolve(FILE_NAME);
+    return acquireLock(directory, "LOCK", "replica process");
+  }
+
+  /** {@code ownerName} describes the other holder in the error message. */
+  public static DirectoryLock acquireLock(Path directory, String fileName, String ownerName)
+      throws IOException {
+    Path path = directory.toRealPath().resolve(fileName);
     if (LOCKED_FILES.add(path)) {
       boolean isLocked = false;
       try {
@@ -43,9 +48,7 @@ public final class DirectoryLock implements Closeable {
       }
     }
     throw new IOException(
-        "directory "
-            + directory
-            + " is locked by another replica process; stop that process first");
+        "directory %s is locked by another %s; stop it first".formatted(directory, ownerName));
   }
 
   @Override

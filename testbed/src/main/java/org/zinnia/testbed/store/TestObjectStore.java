@@ -35,7 +35,6 @@ import software.amazon.awssdk.services.s3.model.ObjectLockRetentionMode;
  */
 public final class TestObjectStore implements Closeable {
   public static final String PROGRAM = "weed";
-  public static final int PORT_COUNT = 8;
   public static final String ACCESS_KEY_ID = "zinnia-test-key";
   public static final String SECRET_ACCESS_KEY = "zinnia-test-secret";
   public static final AwsRequestOverrideConfiguration CALL_OPTIONS =
