@@ -38,6 +38,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.storage.archive.ArchiveWaits;
 import org.zinnia.transport.api.LinkLoad;
 import org.zinnia.transport.api.PeerConnection;
 
@@ -61,6 +62,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final EventLoop thread;
   private final ScheduledThreadPoolExecutor lookupThread =
       GatewayThreads.createScheduler("zinnia-gateway-lookup", 1);
+  private final ScheduledThreadPoolExecutor archiveLookupThread =
+      GatewayThreads.createScheduler("zinnia-gateway-archive", 1);
   private final Queue<QueuedRequest> requests = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
@@ -101,8 +104,14 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     sessions = new SessionTable(views);
     finalProofs = new FinalProofSender(sessions);
     responder = new Responder(host, pending, sessions, finalProofs);
+    // One gateway's old receipts must not make all resubmissions wait for the object store.
+    lookupThread.execute(ArchiveWaits::forbidWaits);
+    ReceiptLookup archiveLookup =
+        new ReceiptLookup(
+            host, chain, responder, backlog, archiveLookupThread, this::executeAfterPoll, null);
     lookup =
-        new ReceiptLookup(host, chain, responder, backlog, lookupThread, this::executeAfterPoll);
+        new ReceiptLookup(
+            host, chain, responder, backlog, lookupThread, this::executeAfterPoll, archiveLookup);
     batcher =
         new Batcher(host, pending, sessions, responder, lookup, redirector, this::executeTask);
     ReplicaStatus status = host.getStatus();
@@ -220,6 +229,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   public void close() {
     GatewayThreads.stopLoops(thread.parent());
     GatewayThreads.stopScheduler(lookupThread);
+    GatewayThreads.stopScheduler(archiveLookupThread);
   }
 
   /**

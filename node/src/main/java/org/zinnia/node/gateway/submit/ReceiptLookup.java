@@ -10,12 +10,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.history.receipt.BlockResults;
+import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
@@ -55,6 +57,10 @@ public final class ReceiptLookup {
   private final Executor lookupThread;
   private final Executor intakeThread;
   private final BacklogPhase backlog;
+
+  /** Takes the entries for which this lookup's thread may not wait for the object store. */
+  private final @Nullable ReceiptLookup archiveLookup;
+
   private final Lane resubmissions = new Lane();
   private final Lane lookups = new Lane();
   private final AtomicInteger flushCount = new AtomicInteger();
@@ -70,13 +76,15 @@ public final class ReceiptLookup {
       Responder responder,
       BacklogPhase backlog,
       Executor lookupThread,
-      Executor intakeThread) {
+      Executor intakeThread,
+      @Nullable ReceiptLookup archiveLookup) {
     this.host = host;
     this.chain = chain;
     this.responder = responder;
     this.backlog = backlog;
     this.lookupThread = lookupThread;
     this.intakeThread = intakeThread;
+    this.archiveLookup = archiveLookup;
   }
 
   private static Wire.EntryResult.Builder encodeResult(BlockResults block, int leafIndex) {
@@ -164,7 +172,9 @@ public final class ReceiptLookup {
     for (PendingEntry entry : entries) {
       long height =
           entry.sequence < 0 ? -1 : store.findEntryHeight(entry.gatewayId, entry.sequence);
-      if (height < 0) {
+      if (height == BlockSource.PENDING_HEIGHT && archiveLookup != null) {
+        archiveLookup.queueResubmissions(List.of(entry));
+      } else if (height < 0) {
         boolean isUnused =
             entry.sequence < 0
                 || chain.createReader(host.getHead()).isUnused(entry.gatewayId, entry.sequence);
@@ -180,6 +190,10 @@ public final class ReceiptLookup {
         isLongSweep
             ? chain.getResults().scanCommittedBlock(height)
             : chain.getResults().readCommittedBlock(height);
+    if (block == null && archiveLookup != null) {
+      archiveLookup.queueResubmissions(entries);
+      return;
+    }
     BlockProof proof =
         block == null
             ? null

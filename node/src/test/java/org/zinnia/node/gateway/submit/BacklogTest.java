@@ -20,12 +20,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
@@ -162,7 +166,8 @@ class BacklogTest {
     var sessions = new SessionTable(new ReplicaViews(host));
     var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
     var lookup =
-        new ReceiptLookup(host, new ChainAccess(host), responder, phase, tasks::add, tasks::add);
+        new ReceiptLookup(
+            host, new ChainAccess(host), responder, phase, tasks::add, tasks::add, null);
     var resubmitted = new PendingEntry(session, 0, PendingEntry.Stage.BATCHED, 0);
     var displaced = new PendingEntry(session, 1, PendingEntry.Stage.LOOKUP, 0);
     List.of(resubmitted, displaced).forEach(pending::addEntry);
@@ -180,6 +185,46 @@ class BacklogTest {
     assertThat(pending.listEntries(_ -> true)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"findEntryHeight", "getBlock"})
+  void leavesAnEntryInTheObjectStoreToTheArchiveThread(String archivedRead) {
+    ChainStore store =
+        replaceResult(
+            ChainStore.class,
+            host.getStore(),
+            archivedRead,
+            archivedRead.equals("getBlock") ? null : BlockSource.PENDING_HEIGHT);
+    ReplicaHost nonblockingHost = replaceResult(ReplicaHost.class, host, "getStore", store);
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    Queue<Runnable> archiveTasks = new ArrayDeque<>();
+    var pending = new PendingTable();
+    var sessions = new SessionTable(new ReplicaViews(host));
+    var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
+    var archiveLookup =
+        new ReceiptLookup(
+            host, new ChainAccess(host), responder, backlog, archiveTasks::add, tasks::add, null);
+    var lookup =
+        new ReceiptLookup(
+            nonblockingHost,
+            new ChainAccess(nonblockingHost),
+            responder,
+            backlog,
+            tasks::add,
+            tasks::add,
+            archiveLookup);
+    var entry = new PendingEntry(session, 0, PendingEntry.Stage.BATCHED, 0);
+    pending.addEntry(entry);
+
+    lookup.queueResubmissions(List.of(entry));
+    runTasks(tasks);
+    assertThat(responder.takeUncommittedEntries()).isEmpty();
+    assertThat(pending.isPending(entry)).isTrue();
+
+    runTasks(archiveTasks);
+    runTasks(tasks);
+    assertThat(pending.isPending(entry)).isFalse();
+  }
+
   @Test
   void pausesLookupsWhileTheIntakeThreadIsBehind() {
     Queue<Runnable> lookupTasks = new ArrayDeque<>();
@@ -194,7 +239,8 @@ class BacklogTest {
             responder,
             new BacklogPhase(),
             lookupTasks::add,
-            intakeTasks::add);
+            intakeTasks::add,
+            null);
     for (int sequence = 0; sequence < 10; sequence++) {
       var entry = new PendingEntry(session, sequence, PendingEntry.Stage.LOOKUP, 0);
       pending.addEntry(entry);
@@ -314,6 +360,15 @@ class BacklogTest {
         0,
         null,
         0);
+  }
+
+  private static <T> T replaceResult(Class<T> type, T target, String methodName, Object result) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) ->
+                method.getName().equals(methodName) ? result : method.invoke(target, arguments)));
   }
 
   private static final class RecordingStream implements ResponseStream {
