@@ -131,9 +131,12 @@ final class GovernanceScenario {
 
   /**
    * One replica gets a change with all planned seats, and must then refuse any further fresh seat.
+   * Another replica accepts the second change before the first arrives. Either set of fresh seats
+   * can then sign, so this exceeds the plan's bounds unless all seats are honest.
    */
   private void submitTooManyFreshSeats(List<SeatChange> freshSeats, List<SeatChange> excessSeats) {
-    Host host = cluster.getHosts().getLast();
+    List<Host> hosts = cluster.getHosts();
+    Host host = hosts.getLast();
     int limit = freshSeats.size();
     for (List<SeatChange> seats :
         List.of(freshSeats, excessSeats.subList(0, Math.min(limit, excessSeats.size())))) {
@@ -143,8 +146,9 @@ final class GovernanceScenario {
       } catch (InvalidDataException refusal) {
         cluster.getTrace().recordEvent(host, "refused a change: " + refusal.getMessage());
       }
+      host = malicious.isEmpty() ? hosts.get(hosts.size() - 2) : host;
     }
-    simulation.runFor(random.nextInt(5_000));
+    simulation.runFor(random.nextInt(1_000, 5_000));
   }
 
   /**

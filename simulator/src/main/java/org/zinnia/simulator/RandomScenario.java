@@ -141,6 +141,11 @@ public final class RandomScenario {
       if (choice < 2 || runTimedAttack()) {
         runWithinFaultBound();
       }
+    } else if (malicious.size() <= Thresholds.getMaximumFreshSeats(getCommittee().getSize())
+        && random.nextInt(12) == 0) {
+      // Only more seats than the fault bound can make a replica join their timeouts.
+      simulation.runUntilCommitted(3);
+      attackEpochChange();
     } else {
       runForkAndRecovery();
       if (random.nextInt(3) == 0
@@ -177,8 +182,7 @@ public final class RandomScenario {
         new AdversaryCommand.Misbehave(
             mode, isFullSize ? AdversaryCommand.Misbehave.DEFAULT_FLOOD_RATE : FLOOD_RATE);
     if (mode == MisbehaviorMode.RECOVERY_TIMEOUTS) {
-      recordAttack(mode.getName());
-      timed.attackEpochChange(command);
+      attackEpochChange();
       return false;
     }
     if (mode.needsLeadership() || random.nextBoolean()) {
@@ -209,6 +213,12 @@ public final class RandomScenario {
       simulation.setMisbehavior(malicious, new AdversaryCommand.Misbehave(mode, FLOOD_RATE));
     }
     return !timed.hasEpochEnded();
+  }
+
+  private void attackEpochChange() {
+    MisbehaviorMode mode = MisbehaviorMode.RECOVERY_TIMEOUTS;
+    recordAttack(mode.getName());
+    new TimedAttack(simulation).attackEpochChange(new AdversaryCommand.Misbehave(mode, FLOOD_RATE));
   }
 
   private void runWithinFaultBound() {

@@ -100,8 +100,13 @@ final class TwinAttacks {
     if (isDamaged) {
       damageDisk(moved, damage);
     }
-    simulation.runFor(random.nextInt(random.nextBoolean() ? 8_000 : 50_000));
-    if (isDamaged || random.nextBoolean()) {
+    // After a long stop, the branch with fewer entries ends far above the winner.
+    boolean isLongStop = !isDamaged && random.nextBoolean();
+    simulation.runFor(
+        isLongStop
+            ? random.nextInt(50_000, 100_000)
+            : random.nextInt(random.nextBoolean() ? 8_000 : 50_000));
+    if (isDamaged || (!isLongStop && random.nextInt(4) > 0)) {
       moveReplica(moved, stopped, running, !isDamaged);
     }
     stopped.listHosts().forEach(Host::startReplica);
