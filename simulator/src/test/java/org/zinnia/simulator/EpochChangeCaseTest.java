@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -248,21 +249,36 @@ class EpochChangeCaseTest {
             IntStream.of(0, 5)
                 .allMatch(bank -> simulation.getStatus(bank).checkpointHeight() > forkHeight),
         30_000);
+    var checkpointIds =
+        IntStream.of(0, 5).mapToObj(bank -> findCheckpointId(simulation.getHost(bank))).toList();
     twins.forEach(Host::crashReplica);
     simulation.healNetwork();
 
-    for (var host : simulation.getCluster().getHonestHosts()) {
-      simulation.runUntil(
-          () ->
-              host.getReplica().getStatus().epoch() == 1 && !host.getReplica().getHead().isStale(),
-          60_000);
-      var checkpoint = host.getReplica().getHead().checkpoint();
-      assertThat(
-              checkpoint == null
-                  || Branch.isCommitted(host.getDisk(), checkpoint.checkpoint().getBlockId()))
-          .as("the checkpoint of %s is on its chain", host)
-          .isTrue();
-    }
+    // A proof that arrives after the decision closes epoch 1 too.
+    var hosts = simulation.getCluster().getHonestHosts();
+    simulation.runUntil(
+        () -> {
+          assertThat(hosts)
+              .as("each checkpoint is on the chain of its replica")
+              .allMatch(host -> isCommitted(host, findCheckpointId(host)));
+          return hosts.stream()
+              .map(host -> host.getReplica().getHead())
+              .allMatch(head -> head.history().getEpoch() > 0 && !head.isStale());
+        },
+        60_000);
+    assertThat(checkpointIds).anyMatch(id -> !isCommitted(simulation.getHost(0), id));
     assertThat(simulation.finishRun()).isNotNull();
+  }
+
+  /** Returns the genesis block's id if {@code host} has no checkpoint. */
+  private static BlockId findCheckpointId(Host host) {
+    var head = host.getReplica().getHead();
+    return head.checkpoint() == null
+        ? head.history().getStartHeader(0).computeId()
+        : head.checkpoint().checkpoint().getBlockId();
+  }
+
+  private static boolean isCommitted(Host host, BlockId id) {
+    return id.height() == 0 || Branch.isCommitted(host.getDisk(), id);
   }
 }
