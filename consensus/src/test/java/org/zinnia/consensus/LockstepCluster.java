@@ -1,5 +1,7 @@
 package org.zinnia.consensus;
 
+import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.chain.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -89,7 +91,7 @@ final class LockstepCluster {
     }
   }
 
-  /** Replaces each message in transit by the result of {@code mapper}. */
+  /** Replaces each message in transit by the result of {@code mapper}; null drops it. */
   void setMessageMapper(UnaryOperator<Message> mapper) {
     messageMapper = mapper;
   }
@@ -110,6 +112,10 @@ final class LockstepCluster {
     Batch batch = Batch.of(epoch, host.bank, List.of(entry));
     host.replica.getGatewayKeys().checkSignatures(batch);
     assertThat(host.replica.submitBatch(batch)).isTrue();
+  }
+
+  Vote signVote(int bank, Statement statement) {
+    return Vote.sign(history.getChainId(), statement, bank, createKey("replica", bank));
   }
 
   /** Runs the cluster until {@code condition} holds for every host of {@code group}. */
@@ -174,6 +180,10 @@ final class LockstepCluster {
       return replica.getStatus();
     }
 
+    void sendToAll(Message message) {
+      send(links.stream().map(peer -> peer.transportKey).toList(), message);
+    }
+
     void deleteSignerState() {
       signerState = null;
     }
@@ -201,10 +211,11 @@ final class LockstepCluster {
 
     @Override
     public void send(List<PublicKey> peers, Message message) {
-      for (Host peer : links) {
-        if (peers.contains(peer.transportKey)) {
+Message mapped = messageMapper.apply(message);
+for (Host peer : links) {
+if (mapped != null && peers.contains(peer.transportKey)) {
           ByteBuffer frame =
-              MessageCodec.writeMessage(new ByteWriter(), messageMapper.apply(message)).toBuffer();
+              MessageCodec.writeMessage(new ByteWriter(), mapped).toBuffer();
           peer.scheduleEvent(
               () -> {
                 if (links.contains(peer)) {
@@ -252,7 +263,7 @@ final class LockstepCluster {
       }
     }
 
-    private void removeLink(Host peer) {
+    void removeLink(Host peer) {
       if (links.remove(peer)) {
         replica.onPeerDisconnected(peer.transportKey);
         peer.removeLink(this);

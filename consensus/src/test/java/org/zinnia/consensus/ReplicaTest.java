@@ -1,5 +1,11 @@
 package org.zinnia.consensus;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.Certificate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -78,12 +84,13 @@ class ReplicaTest {
     waitForBalance(allHosts, 112);
   }
 
-  @Test
-  void signsWithoutItsSignerStateOnlyAfterEnoughPeersHaveAnswered() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void signsAfterARestartOnlyWhenEnoughPeersHaveAnswered(boolean losesSignerState) {
     cluster.connectOnly(allHosts);
     settleTransfer(allHosts, 5, 105);
     Host restarted = allHosts.getFirst();
-    restarted.deleteSignerState();
+    if (losesSignerState) {restarted.deleteSignerState();}
     restarted.restartReplica();
 
     cluster.connectOnly(cluster.getHosts(0, 1, 2));
@@ -95,16 +102,70 @@ class ReplicaTest {
   }
 
   @Test
-  void fetchesTheBlocksThatItMissed() {
+  void fetchesTheBlocksThatItMissedAlthoughItsFirstRequestsAreLost() {
     List<Host> quorum = cluster.getHosts(0, 1, 2, 3, 4);
     cluster.connectOnly(quorum);
     BlockId id = settleTransfer(quorum, 5, 105);
     cluster.runFor(2_000);
-
+    cluster.setMessageMapper(message -> message instanceof SyncMessage ? null : message);
     cluster.connectOnly(allHosts);
+    cluster.runFor(1_000);
+    assertThat(readPayeeBalance(allHosts.getLast())).isEqualTo(100);
+
+    cluster.setMessageMapper(UnaryOperator.identity());
     waitForBalance(allHosts, 105);
 
     waitForBlock(allHosts, id);
+  }
+
+  @Test
+  void startsAlthoughItsFirstGossipIsLost() {
+    cluster.setMessageMapper(message -> message instanceof GossipMessage ? null : message);
+    cluster.connectOnly(allHosts);
+    cluster.runFor(1_000);
+
+    cluster.setMessageMapper(UnaryOperator.identity());
+
+    settleTransfer(allHosts, 5, 105);
+  }
+
+  @Test
+  void fetchesABatchFromAnotherHolderThanItsOrigin() {
+    cluster.connectOnly(allHosts);
+    settleTransfer(allHosts, 5, 105);
+    int leader = allHosts.getFirst().getStatus().leader();
+    List<Host> followers = allHosts.stream().filter(host -> host.bank != leader).toList();
+    followers.getFirst().removeLink(followers.getLast());
+    cluster.setMessageMapper(message -> message instanceof SyncMessage ? null : message);
+
+    settleTransfer(followers, 7, 112);
+  }
+
+  @Test
+  void provesTwoVotesOfOneSeatForOneRank() {
+    cluster.connectOnly(allHosts);
+    BlockId id = settleTransfer(allHosts, 5, 105);
+    Host faulty = allHosts.getLast();
+    Statement real = Statement.forBlock(StatementKind.PREPARE, faulty.store.requireHeader(id));
+    var conflicting = new Statement(real.kind(), real.epoch(), real.instance(), real.rank(), id.hashHistoryLeaf(), real.justifyRank(), real.isLastInView(), real.dataDigest());
+
+    faulty.sendToAll(new VoteMessage(cluster.signVote(faulty.bank, conflicting)));
+
+    cluster.waitUntil(cluster.getHosts(0, 1, 2, 3, 4, 5), host -> host.getStatus().provenFaulty().equals(BankSet.of(faulty.bank)));
+  }
+
+  @Test
+  void refusesWritesOnceACertificateOfAnotherBranchIsPresented() {
+    forkWithTwins();
+    cluster.runFor(1_000);
+    Certificate foreign = Objects.requireNonNull(allHosts.get(2).getReplica().getHead().commitCertificate());
+    cluster.runFor(2_000);
+    Host receiver = allHosts.getFirst();
+    assertThat(receiver.getStatus().isWritable()).isTrue();
+
+    receiver.getReplica().submitCertificate(foreign);
+
+    cluster.waitUntil(List.of(receiver), host -> host.getStatus().state() == ReplicaState.CONFLICT);
   }
 
   @Test
@@ -121,14 +182,8 @@ class ReplicaTest {
 
   @Test
   void excludesTheTwinsOfAForkAndKeepsTheTransfersOfBothBranches() {
-    List.of(4, 5, 6).forEach(cluster::addHost);
-    List<Host> firstSide = cluster.getHosts(0, 1, 4, 5, 6);
-    List<Host> secondSide = cluster.getHosts(2, 3, 7, 8, 9);
+forkWithTwins();
     List<Host> honestHosts = cluster.getHosts(0, 1, 2, 3);
-    cluster.connectOnly(firstSide);
-    cluster.connectOnly(secondSide);
-    settleTransfer(firstSide, 5, 105);
-    settleTransfer(secondSide, 7, 107);
 
     cluster.connectOnly(honestHosts);
     cluster.waitUntil(
@@ -139,6 +194,17 @@ class ReplicaTest {
         .allMatch(host -> host.getStatus().committee().getSize() == 4);
     settleTransfer(honestHosts, 1, 113);
   }
+
+  /** Banks 4 to 6 run twice, and commit one transfer with banks 0 and 1, and another with 2 and 3. */
+  private void forkWithTwins() {
+    List.of(4, 5, 6).forEach(cluster::addHost);
+    List<Host> firstSide = cluster.getHosts(0, 1, 4, 5, 6);
+    List<Host> secondSide = cluster.getHosts(2, 3, 7, 8, 9);
+    cluster.connectOnly(firstSide);
+    cluster.connectOnly(secondSide);
+    settleTransfer(firstSide, 5, 105);
+    settleTransfer(secondSide, 7, 107);
+}
 
   /** Submits to the first host, and returns a block that all have committed with the transfer. */
   private BlockId settleTransfer(List<Host> group, long amount, long expectedBalance) {
