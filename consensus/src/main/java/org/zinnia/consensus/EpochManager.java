@@ -2,6 +2,7 @@ package org.zinnia.consensus;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.chain.MainChain;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
@@ -28,7 +29,8 @@ import org.zinnia.protocol.epoch.EpochRecord;
  * the next.
  */
 final class EpochManager {
-  private static final String FREEZE_DOCUMENT = "freeze";
+  private static final StoredDocument<Freeze> FREEZE_DOCUMENT =
+      StoredDocument.of("freeze", Freeze::read);
 
   /**
    * {@code conflict} is a commit certificate that conflicts with the committed chain, if that was
@@ -60,9 +62,9 @@ final class EpochManager {
     context = parts.context;
     monitor = new VoteMonitor(parts.proofs);
     main = createMainConsensus();
-    Freeze stored = context.loadDocument(FREEZE_DOCUMENT, Freeze::read);
-    if (stored != null && stored.epoch == context.getEpoch()) {
-      parts.conflictingCommit = stored.conflict;
+    Freeze stored = FREEZE_DOCUMENT.loadValue(context.getStore());
+    if (stored != null && stored.epoch == context.getEpoch() && stored.conflict != null) {
+      parts.changes.reportConflict(stored.conflict);
     }
     if (context.getEpoch() > 0) {
       // The records can come from the trust anchor, and the store can lack their proofs.
@@ -148,12 +150,12 @@ final class EpochManager {
             <= 2 * context.getHistory().getCommittee(closedEpoch).getSize(),
         "epoch record has %d proofs",
         record.getAllProofs().size());
-    if (!context.acceptRecord(record)) {
+    if (!context.getEpochs().acceptRecord(record)) {
       return;
     }
     saveTrustState();
     if (!isCurrent) {
-      parts.areRulesChanged = true;
+      parts.changes.reportRuleChange();
       return;
     }
     context.getPeers().broadcast(new GossipMessage.EpochRecordMessage(record));
@@ -163,7 +165,7 @@ final class EpochManager {
     }
     change = null;
     conflict = null;
-    parts.conflictingCommit = null;
+    parts.changes.beginEpoch();
     parts.governance.dropClosedDocuments();
     record.getAllProofs().forEach(parts.proofs::addProof);
     parts.batchPool.clear();
@@ -174,7 +176,6 @@ final class EpochManager {
     parts.frozenSeats.beginEpoch();
     parts.rejoin.beginEpoch();
     parts.lastCommitMillis = context.getTimeMillis();
-    parts.areRulesChanged = true;
     monitor = new VoteMonitor(parts.proofs);
     main = createMainConsensus();
     applyPendingChanges();
@@ -182,17 +183,16 @@ final class EpochManager {
 
   /** Acts on new proofs, governance documents and conflicts. Call this between events. */
   void applyPendingChanges() {
-    Certificate newConflict = conflict == null ? parts.conflictingCommit : null;
+    Certificate newConflict = conflict == null ? parts.changes.getConflict() : null;
     boolean maySign =
         parts.rejoin.isSynced()
             && !isHalted
             && !parts.rejoin.isCloneDetected()
             && parts.executor.getDivergence() == null;
-    if (!parts.areRulesChanged && newConflict == null && maySign == areKeysEnabled) {
+    if (!parts.changes.takeRuleChange() && newConflict == null && maySign == areKeysEnabled) {
       return;
     }
-    parts.areRulesChanged = false;
-    parts.isHeadChanged = true;
+    parts.changes.reportHeadChange();
     areKeysEnabled = maySign;
     provenSeats = parts.proofs.getProvenSeats();
     context
@@ -201,7 +201,7 @@ final class EpochManager {
             context.getHistory(), parts.governance.getChanges(), parts.proofs.getProvenKeys());
     if (newConflict != null) {
       conflict = newConflict;
-      context.saveDocument(FREEZE_DOCUMENT, new Freeze(context.getEpoch(), newConflict));
+      FREEZE_DOCUMENT.saveValue(context.getStore(), new Freeze(context.getEpoch(), newConflict));
       parts.detector.examineCertificate(newConflict);
     }
     if (change != null) {

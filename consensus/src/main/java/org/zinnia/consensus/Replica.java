@@ -340,8 +340,7 @@ public final class Replica {
   private void publishChanges(boolean isTick) {
     boolean isStaleChanged = head.isStale() != statusTracker.isStale();
     boolean isEpochChanged = head.history().getEpoch() != context.getEpoch();
-    if (parts.isHeadChanged || isStaleChanged) {
-      parts.isHeadChanged = false;
+    if (parts.changes.takeHeadChange() || isStaleChanged) {
       head = createHead();
       context.getListener().onHeadChanged(head);
     }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ReplicaSetup;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.consensus.batch.Dissemination;
 import org.zinnia.consensus.chain.AbandonedBlockPruner;
@@ -60,11 +61,7 @@ final class ReplicaParts {
   final Backfill backfill;
   final SyncServer syncServer;
   final AbandonedBlockPruner pruner;
-
-  // The parts only set these. The replica acts on them between events, so no part is re-entered.
-  boolean isHeadChanged = true;
-  boolean areRulesChanged = true;
-  @Nullable Certificate conflictingCommit;
+  final PendingChanges changes = new PendingChanges();
   long lastCommitMillis;
 
   @SuppressWarnings("NullAway.Init") // The callbacks run only after construction.
@@ -92,7 +89,7 @@ final class ReplicaParts {
             executor,
             committer,
             Ancestry.ofCommittedChain(fetcher),
-            () -> isHeadChanged = true);
+            changes::reportHeadChange);
     finalizer =
         new Finalizer(
             context,
@@ -101,13 +98,11 @@ final class ReplicaParts {
             committer,
             checkpointer,
             Ancestry.ofCommittedChain(fetcher),
-            () -> isHeadChanged = true);
+            changes::reportHeadChange);
     snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);
-    governance = new Governance(context, () -> areRulesChanged = true);
-    proofs = new ProofPool(context, this::isMemberKey, () -> areRulesChanged = true);
-    detector =
-        new ForkDetector(
-            context, committer, fetcher, proofs, certificate -> conflictingCommit = certificate);
+    governance = new Governance(context, changes::reportRuleChange);
+    proofs = new ProofPool(context, this::isMemberKey, changes::reportRuleChange);
+    detector = new ForkDetector(context, committer, fetcher, proofs, changes::reportConflict);
     displacedCommits = new DisplacedCommits(context, committer, fetcher);
     retainedCommits =
         new RetainedCommits(
@@ -116,8 +111,7 @@ final class ReplicaParts {
     backfill = new Backfill(context, fetcher);
     syncServer = new SyncServer(context);
     pruner = new AbandonedBlockPruner(context, signer);
-    Certificate storedCommit =
-        context.loadDocument(Committer.CERTIFICATE_DOCUMENT, Certificate::read);
+    Certificate storedCommit = StoredDocument.COMMIT_CERTIFICATE.loadValue(setup.store());
     restoreChain();
     finalizer.restoreCertificate();
     retainAttestedCommit();
@@ -206,12 +200,12 @@ final class ReplicaParts {
 
     @Override
     public void onCommitCertified() {
-      isHeadChanged = true;
+      changes.reportHeadChange();
     }
 
     @Override
     public void onConflict(Certificate committed) {
-      conflictingCommit = committed;
+      changes.reportConflict(committed);
       retainedCommits.retainCertificate(committed);
     }
 

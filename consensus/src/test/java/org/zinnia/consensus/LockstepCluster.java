@@ -1,7 +1,5 @@
 package org.zinnia.consensus;
 
-import org.zinnia.protocol.chain.Vote;
-import org.zinnia.protocol.chain.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -24,6 +22,8 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
@@ -211,11 +211,10 @@ final class LockstepCluster {
 
     @Override
     public void send(List<PublicKey> peers, Message message) {
-Message mapped = messageMapper.apply(message);
-for (Host peer : links) {
-if (mapped != null && peers.contains(peer.transportKey)) {
-          ByteBuffer frame =
-              MessageCodec.writeMessage(new ByteWriter(), mapped).toBuffer();
+      Message mapped = messageMapper.apply(message);
+      for (Host peer : links) {
+        if (mapped != null && peers.contains(peer.transportKey)) {
+          ByteBuffer frame = MessageCodec.writeMessage(new ByteWriter(), mapped).toBuffer();
           peer.scheduleEvent(
               () -> {
                 if (links.contains(peer)) {

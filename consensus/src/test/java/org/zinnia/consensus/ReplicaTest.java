@@ -1,21 +1,21 @@
 package org.zinnia.consensus;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.consensus.message.SyncMessage;
-import org.zinnia.consensus.message.GossipMessage;
-import org.zinnia.protocol.chain.Statement;
-import org.zinnia.protocol.chain.Certificate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.LockstepCluster.Host;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.OrderingMessage.VoteMessage;
+import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
@@ -85,12 +85,14 @@ class ReplicaTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void signsAfterARestartOnlyWhenEnoughPeersHaveAnswered(boolean losesSignerState) {
+  @ValueSource(booleans = {false, true})
+  void signsAfterARestartOnlyWhenEnoughPeersHaveAnswered(boolean losesSignerState) {
     cluster.connectOnly(allHosts);
     settleTransfer(allHosts, 5, 105);
     Host restarted = allHosts.getFirst();
-    if (losesSignerState) {restarted.deleteSignerState();}
+    if (losesSignerState) {
+      restarted.deleteSignerState();
+    }
     restarted.restartReplica();
 
     cluster.connectOnly(cluster.getHosts(0, 1, 2));
@@ -147,18 +149,30 @@ void signsAfterARestartOnlyWhenEnoughPeersHaveAnswered(boolean losesSignerState)
     BlockId id = settleTransfer(allHosts, 5, 105);
     Host faulty = allHosts.getLast();
     Statement real = Statement.forBlock(StatementKind.PREPARE, faulty.store.requireHeader(id));
-    var conflicting = new Statement(real.kind(), real.epoch(), real.instance(), real.rank(), id.hashHistoryLeaf(), real.justifyRank(), real.isLastInView(), real.dataDigest());
+    var conflicting =
+        new Statement(
+            real.kind(),
+            real.epoch(),
+            real.instance(),
+            real.rank(),
+            id.hashHistoryLeaf(),
+            real.justifyRank(),
+            real.isLastInView(),
+            real.dataDigest());
 
     faulty.sendToAll(new VoteMessage(cluster.signVote(faulty.bank, conflicting)));
 
-    cluster.waitUntil(cluster.getHosts(0, 1, 2, 3, 4, 5), host -> host.getStatus().provenFaulty().equals(BankSet.of(faulty.bank)));
+    cluster.waitUntil(
+        cluster.getHosts(0, 1, 2, 3, 4, 5),
+        host -> host.getStatus().provenFaulty().equals(BankSet.of(faulty.bank)));
   }
 
   @Test
   void refusesWritesOnceACertificateOfAnotherBranchIsPresented() {
     forkWithTwins();
     cluster.runFor(1_000);
-    Certificate foreign = Objects.requireNonNull(allHosts.get(2).getReplica().getHead().commitCertificate());
+    Certificate foreign =
+        Objects.requireNonNull(allHosts.get(2).getReplica().getHead().commitCertificate());
     cluster.runFor(2_000);
     Host receiver = allHosts.getFirst();
     assertThat(receiver.getStatus().isWritable()).isTrue();
@@ -182,7 +196,7 @@ void signsAfterARestartOnlyWhenEnoughPeersHaveAnswered(boolean losesSignerState)
 
   @Test
   void excludesTheTwinsOfAForkAndKeepsTheTransfersOfBothBranches() {
-forkWithTwins();
+    forkWithTwins();
     List<Host> honestHosts = cluster.getHosts(0, 1, 2, 3);
 
     cluster.connectOnly(honestHosts);
@@ -195,7 +209,9 @@ forkWithTwins();
     settleTransfer(honestHosts, 1, 113);
   }
 
-  /** Banks 4 to 6 run twice, and commit one transfer with banks 0 and 1, and another with 2 and 3. */
+  /**
+   * Banks 4 to 6 run twice, and commit one transfer with banks 0 and 1, and another with 2 and 3.
+   */
   private void forkWithTwins() {
     List.of(4, 5, 6).forEach(cluster::addHost);
     List<Host> firstSide = cluster.getHosts(0, 1, 4, 5, 6);
@@ -204,7 +220,7 @@ forkWithTwins();
     cluster.connectOnly(secondSide);
     settleTransfer(firstSide, 5, 105);
     settleTransfer(secondSide, 7, 107);
-}
+  }
 
   /** Submits to the first host, and returns a block that all have committed with the transfer. */
   private BlockId settleTransfer(List<Host> group, long amount, long expectedBalance) {

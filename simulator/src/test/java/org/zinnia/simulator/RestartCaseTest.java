@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaState;
-import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.committee.BankSet;
@@ -162,11 +162,11 @@ class RestartCaseTest {
     simulation.runUntil(
         () -> simulation.getStatus(0).checkpointHeight() > checkpointHeight, 10_000);
     var certifiedTip = simulation.getStatus(0).committedTip();
-    byte[] certificate = host.getDisk().getDocument(Committer.CERTIFICATE_DOCUMENT);
+    byte[] certificate = host.getDisk().getDocument(StoredDocument.COMMIT_CERTIFICATE.name());
     simulation.runUntilCommitted(3);
     host.crashReplica();
     assertThat(host.getDisk().getCommittedTip().height()).isGreaterThan(certifiedTip.height());
-    host.getDisk().putDocument(Committer.CERTIFICATE_DOCUMENT, certificate);
+    host.getDisk().putDocument(StoredDocument.COMMIT_CERTIFICATE.name(), certificate);
     host.startReplica();
 
     assertThat(simulation.getStatus(0).committedTip()).isEqualTo(certifiedTip);

@@ -3,7 +3,7 @@ package org.zinnia.cli.operations;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.api.EpochStore;
 import org.zinnia.consensus.sync.SignatureGap;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.block.FullBlock;
@@ -27,7 +27,7 @@ record BackupCoverage(
     try (FileChainStore store = FileChainStore.openReadOnly(directory)) {
       BlockId tip = store.getCommittedTip();
       long incompleteBranchCount =
-          ReplicaContext.loadEpochRecords(store).stream()
+          EpochStore.loadRecords(store).stream()
               .flatMap(record -> record.decision().displaced().stream())
               .filter(segment -> !isStored(store, segment))
               .count();

@@ -10,6 +10,7 @@ import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
@@ -35,7 +36,6 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  * if needed, and then the highest commit certificate. Each call does a bounded amount of work.
  */
 public final class Committer {
-  public static final String CERTIFICATE_DOCUMENT = "commit-certificate";
   private static final int STEP_ENTRY_COUNT = 65_536;
 
   /** A block costs as much as this many entries. */
@@ -108,7 +108,7 @@ public final class Committer {
    */
   public @Nullable CertifiedSnapshot restoreChain(
       long checkpointHeight, Consumer<ExecutedBlock> onCheckpointBlock) {
-    Certificate stored = context.loadDocument(CERTIFICATE_DOCUMENT, Certificate::read);
+    Certificate stored = StoredDocument.COMMIT_CERTIFICATE.loadValue(context.getStore());
     CertifiedSnapshot saved = store.loadSnapshot();
     BlockId savedId = saved == null ? null : saved.checkpoint().getBlockId();
     BlockHeader savedHeader =
@@ -319,7 +319,7 @@ public final class Committer {
       listener.onConflict(committed.certificate());
     } else if (certificate == null || certificate.getRank().height() < id.height()) {
       certificate = committed;
-      context.saveDocument(CERTIFICATE_DOCUMENT, committed.certificate());
+      StoredDocument.COMMIT_CERTIFICATE.saveValue(context.getStore(), committed.certificate());
       listener.onCommitCertified();
     }
     return true;

@@ -1,12 +1,10 @@
 package org.zinnia.consensus.context;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.Environment;
+import org.zinnia.consensus.api.EpochStore;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaSetup;
@@ -16,8 +14,6 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.VerifiedCertificate;
-import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -27,13 +23,11 @@ import org.zinnia.protocol.hash.Digest;
 
 /** The host's ports, the known epochs and the peer table. */
 public final class ReplicaContext {
-  private static final String EPOCH_DOCUMENT_PREFIX = "epoch-";
-
   private final ReplicaSetup setup;
   private final PeerTable peers;
   private final RoundTripProbe roundTrips = new RoundTripProbe(this);
   private final CommitteeClock clock = new CommitteeClock(this);
-  private TrustState trust;
+  private final EpochStore epochs;
   private boolean isDeclineRequested;
   private boolean isBacklogged;
   private long pacingMillis;
@@ -41,52 +35,15 @@ public final class ReplicaContext {
   public ReplicaContext(ReplicaSetup setup) {
     this.setup = setup;
     peers = new PeerTable(setup.environment(), setup.config(), setup.transportKey());
-    trust = setup.trust();
-    List<EpochRecord> stored = loadEpochRecords(setup.store());
-    for (EpochRecord record : stored) {
-      int epoch = record.getClosedEpoch();
-      InvalidDataException.require(
-          epoch >= getEpoch() || record.hasSameDecision(getHistory().getRecords().get(epoch)),
-          "the data directory follows another successor of epoch %d than the trusted one. Keep it as evidence, and run `zinnia node rejoin` with an empty one",
-          epoch);
-      trust = trust.acceptRecord(record);
-    }
-    getHistory().getRecords().stream().skip(stored.size()).forEach(this::saveRecord);
+    epochs = new EpochStore(setup.store(), setup.trust());
   }
 
-  /** Returns the stored records from epoch 0 on, without verifying them. */
-  public static List<EpochRecord> loadEpochRecords(ChainStore store) {
-    List<EpochRecord> records = new ArrayList<>();
-    EpochRecord record;
-    while ((record = loadEpochRecord(store, records.size())) != null) {
-      records.add(record);
-    }
-    return records;
-  }
-
-  private static @Nullable EpochRecord loadEpochRecord(ChainStore store, int closedEpoch) {
-    return store.decodeDocument(EPOCH_DOCUMENT_PREFIX + closedEpoch, EpochRecord::read);
-  }
-
-  /**
-   * Verifies and stores the record that closes the current epoch, or a second successor of an
-   * earlier one. Returns false if the record adds nothing.
-   */
-  public boolean acceptRecord(EpochRecord record) {
-    TrustState previous = trust;
-    trust = previous.acceptRecord(record);
-    if (getEpoch() > previous.getHistory().getEpoch()) {
-      saveRecord(record);
-    }
-    return !trust.equals(previous);
-  }
-
-  private void saveRecord(EpochRecord record) {
-    saveDocument(EPOCH_DOCUMENT_PREFIX + record.getClosedEpoch(), record);
+  public EpochStore getEpochs() {
+    return epochs;
   }
 
   public TrustState getTrust() {
-    return trust;
+    return epochs.getTrust();
   }
 
   /** Verifies a main-chain certificate under the committee of its epoch. */
@@ -116,14 +73,6 @@ public final class ReplicaContext {
     }
     peer.chargeBudget(budget, unitCount, nowMillis);
     return true;
-  }
-
-  public void saveDocument(String name, Encodable value) {
-    getStore().putDocument(name, value.encode());
-  }
-
-  public <T> @Nullable T loadDocument(String name, Function<ByteReader, T> decoder) {
-    return getStore().decodeDocument(name, decoder);
   }
 
   public ReplicaConfig getConfig() {
@@ -203,7 +152,7 @@ public final class ReplicaContext {
   }
 
   public EpochHistory getHistory() {
-    return trust.getHistory();
+    return getTrust().getHistory();
   }
 
   public int getEpoch() {

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.protocol.chain.Certificate;
@@ -25,7 +26,8 @@ import org.zinnia.protocol.evidence.Proof;
  * own epoch.
  */
 public final class ProofPool {
-  private static final String DOCUMENT = "proofs";
+  private static final StoredDocument<List<Proof>> DOCUMENT =
+      StoredDocument.ofList("proofs", Integer.MAX_VALUE, Proof::read);
 
   private final ReplicaContext context;
   private final Predicate<PublicKey> isMemberKey;
@@ -46,10 +48,7 @@ public final class ProofPool {
 
   /** Returns the stored proofs, without verifying them. */
   public static List<Proof> loadProofs(ChainStore store) {
-    List<Proof> stored =
-        store.decodeDocument(
-            DOCUMENT, reader -> reader.readList("proofs", Integer.MAX_VALUE, Proof::read));
-    return Objects.requireNonNullElse(stored, List.of());
+    return Objects.requireNonNullElse(DOCUMENT.loadValue(store), List.of());
   }
 
   public List<Proof> getProofs() {
@@ -98,7 +97,7 @@ public final class ProofPool {
     }
     proof.verify(context.getVerifier());
     retainProof(proof);
-    context.saveDocument(DOCUMENT, writer -> writer.writeList(proofs));
+    DOCUMENT.saveValue(context.getStore(), proofs);
     // Sent before the quarantine, so that the operator of a stolen key learns of it too.
     context.getPeers().broadcast(new GossipMessage.ProofMessage(proof));
     onProofAdded.run();

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -20,11 +21,14 @@ import org.zinnia.protocol.chain.Statement;
  * block, or its epoch is closed and its blocks are recorded as displaced.
  */
 public final class RetainedCommits {
-  private static final String DOCUMENT = "retained-commits";
   private static final int FORMAT_VERSION = 1;
 
   /** Each of the causes adds at most three. */
   private static final int MAXIMUM_COUNT = 64;
+
+  private static final StoredDocument<List<Certificate>> DOCUMENT =
+      StoredDocument.ofList("retained-commits", MAXIMUM_COUNT, Certificate::read)
+          .withVersion(FORMAT_VERSION);
 
   private final ReplicaContext context;
   private final Committer committer;
@@ -49,13 +53,7 @@ public final class RetainedCommits {
     this.fetcher = fetcher;
     this.detector = detector;
     this.pollDisplaced = pollDisplaced;
-    List<Certificate> stored =
-        context.loadDocument(
-            DOCUMENT,
-            reader -> {
-              reader.readVersion(DOCUMENT, FORMAT_VERSION);
-              return reader.readList("certificates", MAXIMUM_COUNT, Certificate::read);
-            });
+    List<Certificate> stored = DOCUMENT.loadValue(context.getStore());
     Objects.requireNonNullElse(stored, List.<Certificate>of())
         .forEach(certificate -> certificates.put(certificate.statement(), certificate));
   }
@@ -99,8 +97,6 @@ public final class RetainedCommits {
   }
 
   private void saveCertificates() {
-    context.saveDocument(
-        DOCUMENT,
-        writer -> writer.writeByte(FORMAT_VERSION).writeList(List.copyOf(certificates.values())));
+    DOCUMENT.saveValue(context.getStore(), List.copyOf(certificates.values()));
   }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.chain.ExecutedBlock;
 import org.zinnia.consensus.chain.Executor;
@@ -32,8 +33,6 @@ import org.zinnia.protocol.committee.BankSet;
  * computed that state itself, or if a quorum of the current seats names it.
  */
 public final class Checkpointer {
-  public static final String CERTIFICATE_DOCUMENT = "checkpoint-certificate";
-
   /** Uncertified snapshots hold memory, so only the newest few and the attested one are kept. */
   private static final int CANDIDATE_COUNT = 3;
 
@@ -75,7 +74,7 @@ public final class Checkpointer {
     // While checkpoints are stalled, no later block can stand in for the certified one.
     hasher =
         new StateHasher(context.getEnvironment(), this::isHighestCheckpoint, this::addCandidate);
-    highestCertificate = context.loadDocument(CERTIFICATE_DOCUMENT, Certificate::read);
+    highestCertificate = StoredDocument.CHECKPOINT_CERTIFICATE.loadValue(context.getStore());
     rounds = createRounds();
   }
 
@@ -151,7 +150,7 @@ public final class Checkpointer {
     setCheckpoint(state);
     raiseCertificate(state.checkpoint());
     candidates.headMap(state.snapshot().getHeight(), true).clear();
-    context.saveDocument(CERTIFICATE_DOCUMENT, state.checkpoint());
+    StoredDocument.CHECKPOINT_CERTIFICATE.saveValue(context.getStore(), state.checkpoint());
     context.getStore().offerSnapshot(state.checkpoint(), state.snapshot());
     onCheckpointChanged.run();
   }

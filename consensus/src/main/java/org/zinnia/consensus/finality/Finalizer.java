@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.chain.ExecutedBlock;
 import org.zinnia.consensus.chain.Executor;
@@ -27,8 +28,6 @@ import org.zinnia.protocol.hash.Digest;
  * a state root. A certificate covers the block's ancestors, so a later block repairs a lost vote.
  */
 public final class Finalizer {
-  public static final String CERTIFICATE_DOCUMENT = "final-certificate";
-
   /** A replica that is catching up attests only its newest blocks. */
   private static final int UNATTESTED_BLOCK_COUNT = 64;
 
@@ -81,7 +80,7 @@ public final class Finalizer {
 
   /** Loads the stored certificate. Call this once the committed chain is restored. */
   public void restoreCertificate() {
-    Certificate stored = context.loadDocument(CERTIFICATE_DOCUMENT, Certificate::read);
+    Certificate stored = StoredDocument.FINAL_CERTIFICATE.loadValue(context.getStore());
     certificate = stored != null && isCommitted(stored) ? stored : null;
   }
 
@@ -170,7 +169,7 @@ public final class Finalizer {
   public void runTimers() {
     if (certificate != null && !isCertificateSaved) {
       isCertificateSaved = true;
-      context.saveDocument(CERTIFICATE_DOCUMENT, certificate);
+      StoredDocument.FINAL_CERTIFICATE.saveValue(context.getStore(), certificate);
     }
   }
 

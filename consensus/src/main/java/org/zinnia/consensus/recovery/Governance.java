@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
@@ -29,11 +30,15 @@ import org.zinnia.protocol.hash.Digest;
  */
 public final class Governance {
   private static final int MAXIMUM_WAIVER_COUNT = 16;
-  private static final String CHANGES_DOCUMENT = "committee-changes";
-  private static final String WAIVERS_DOCUMENT = "waivers";
+  private static final StoredDocument<List<CommitteeChange>> CHANGES_DOCUMENT =
+      StoredDocument.ofList(
+          "committee-changes", EpochRecord.MAXIMUM_CHANGE_COUNT, CommitteeChange::read);
+  private static final StoredDocument<List<Waiver>> WAIVERS_DOCUMENT =
+      StoredDocument.ofList("waivers", MAXIMUM_WAIVER_COUNT, Waiver::read);
 
   /** The one waiver that an earlier version stored. */
-  private static final String SINGLE_WAIVER_DOCUMENT = "waiver";
+  private static final StoredDocument<Waiver> SINGLE_WAIVER_DOCUMENT =
+      StoredDocument.of("waiver", Waiver::read);
 
   private final ReplicaContext context;
   private final Runnable onDocumentAdded;
@@ -44,22 +49,11 @@ public final class Governance {
   public Governance(ReplicaContext context, Runnable onDocumentAdded) {
     this.context = context;
     this.onDocumentAdded = onDocumentAdded;
-    changes =
-        Objects.requireNonNullElse(
-            context.loadDocument(
-                CHANGES_DOCUMENT,
-                reader ->
-                    reader.readList(
-                        "changes", EpochRecord.MAXIMUM_CHANGE_COUNT, CommitteeChange::read)),
-            List.of());
+    changes = Objects.requireNonNullElse(CHANGES_DOCUMENT.loadValue(context.getStore()), List.of());
     waivers =
         Objects.requireNonNullElseGet(
-            context.loadDocument(
-                WAIVERS_DOCUMENT,
-                reader -> reader.readList("waivers", MAXIMUM_WAIVER_COUNT, Waiver::read)),
-            () ->
-                Stream.ofNullable(context.loadDocument(SINGLE_WAIVER_DOCUMENT, Waiver::read))
-                    .toList());
+            WAIVERS_DOCUMENT.loadValue(context.getStore()),
+            () -> Stream.ofNullable(SINGLE_WAIVER_DOCUMENT.loadValue(context.getStore())).toList());
     dropClosedDocuments();
   }
 
@@ -165,7 +159,7 @@ public final class Governance {
         Stream.concat(changes.stream(), Stream.of(change))
             .sorted(Comparator.comparingInt(CommitteeChange::number))
             .toList();
-    context.saveDocument(CHANGES_DOCUMENT, writer -> writer.writeList(changes));
+    CHANGES_DOCUMENT.saveValue(context.getStore(), changes);
     announceDocument(new GossipMessage.CommitteeChangeMessage(change));
   }
 
@@ -182,7 +176,7 @@ public final class Governance {
         waiver.epoch(),
         waivers.size());
     waivers = Stream.concat(waivers.stream(), Stream.of(waiver)).toList();
-    context.saveDocument(WAIVERS_DOCUMENT, writer -> writer.writeList(waivers));
+    WAIVERS_DOCUMENT.saveValue(context.getStore(), waivers);
     announceDocument(new GossipMessage.WaiverMessage(waiver));
   }
 

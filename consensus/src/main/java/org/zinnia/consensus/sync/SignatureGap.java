@@ -5,15 +5,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 
 /** The stored height from which blocks may be content-only, until a backfill has found none. */
 public final class SignatureGap {
-  private static final String DOCUMENT_NAME = "signature-gap";
   private static final int FORMAT_VERSION = 1;
+  private static final StoredDocument<Long> DOCUMENT =
+      new StoredDocument<>("signature-gap", ByteReader::readLong, ByteWriter::writeLong)
+          .withVersion(FORMAT_VERSION);
   private static final long CLOSED = Long.MAX_VALUE;
 
   private final ChainStore store;
@@ -23,13 +27,7 @@ public final class SignatureGap {
 
   public SignatureGap(ChainStore store) {
     this.store = store;
-    Long stored =
-        store.decodeDocument(
-            DOCUMENT_NAME,
-            reader -> {
-              reader.readVersion(DOCUMENT_NAME, FORMAT_VERSION);
-              return reader.readLong();
-            });
+    Long stored = DOCUMENT.loadValue(store);
     lowestHeight = stored == null ? CLOSED : stored;
   }
 
@@ -78,7 +76,6 @@ public final class SignatureGap {
 
   private void saveHeight(long height) {
     lowestHeight = height;
-    store.putDocument(
-        DOCUMENT_NAME, new ByteWriter().writeByte(FORMAT_VERSION).writeLong(height).toBytes());
+    DOCUMENT.saveValue(store, height);
   }
 }

@@ -10,11 +10,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
-import org.zinnia.consensus.chain.Committer;
-import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.api.EpochStore;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.evidence.ProofPool;
-import org.zinnia.consensus.finality.Checkpointer;
-import org.zinnia.consensus.finality.Finalizer;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.signature.GatewayKeys;
@@ -59,7 +57,7 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
           dataDirectory,
           store.getChainId().toHex(),
           anchor.getChainId().toHex());
-      List<EpochRecord> records = ReplicaContext.loadEpochRecords(store);
+      List<EpochRecord> records = EpochStore.loadRecords(store);
       EpochHistory newest = anchor.mergeRecords(records);
       return new StoredChain(store, newest.getPrefix(records.size()), newest);
     } catch (RuntimeException exception) {
@@ -120,15 +118,15 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
   }
 
   @Nullable Certificate findCommitCertificate() {
-    return findCertificate(Committer.CERTIFICATE_DOCUMENT);
+    return findCertificate(StoredDocument.COMMIT_CERTIFICATE);
   }
 
   @Nullable Certificate findFinalCertificate() {
-    return findCertificate(Finalizer.CERTIFICATE_DOCUMENT);
+    return findCertificate(StoredDocument.FINAL_CERTIFICATE);
   }
 
   @Nullable Certificate findCheckpointCertificate() {
-    return findCertificate(Checkpointer.CERTIFICATE_DOCUMENT);
+    return findCertificate(StoredDocument.CHECKPOINT_CERTIFICATE);
   }
 
   List<Proof> listProofs() {
@@ -208,8 +206,8 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
   }
 
   /** Returns null unless the certificate's block is on the committed chain. */
-  private @Nullable Certificate findCertificate(String documentName) {
-    Certificate certificate = store.decodeDocument(documentName, Certificate::read);
+  private @Nullable Certificate findCertificate(StoredDocument<Certificate> document) {
+    Certificate certificate = document.loadValue(store);
     return certificate != null && Branch.isCommitted(store, certificate.getBlockId())
         ? certificate
         : null;

@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
-import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.api.EpochStore;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
@@ -68,9 +68,7 @@ final class SignerOwner {
       byte[] state, NodeStorage storage, EpochHistory knownHistory) {
     Certificate entry = ByteReader.decode(state, SignerState::read).main().viewEntry();
     EpochHistory history =
-        knownHistory
-            .getPrefix(0)
-            .mergeRecords(ReplicaContext.loadEpochRecords(storage.chainStore()));
+        knownHistory.getPrefix(0).mergeRecords(EpochStore.loadRecords(storage.chainStore()));
     return entry == null
         || entry.statement().epoch() > history.getEpoch()
         || !history

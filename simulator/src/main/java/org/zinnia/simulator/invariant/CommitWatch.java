@@ -2,7 +2,7 @@ package org.zinnia.simulator.invariant;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
-import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.simulator.world.ClusterOptions;
@@ -29,7 +29,7 @@ final class CommitWatch {
     this.options = options;
     this.host = host;
     this.blocks = blocks;
-    current = host.getDisk().decodeDocument(Committer.CERTIFICATE_DOCUMENT, Certificate::read);
+    current = StoredDocument.COMMIT_CERTIFICATE.loadValue(host.getDisk());
   }
 
   void onHeadChanged(ChainHead head) {

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaStatus;
-import org.zinnia.consensus.chain.Committer;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.engine.BlockSlot;
 import org.zinnia.consensus.message.Message;
@@ -353,7 +353,8 @@ class ContentTransferTest {
     StoredBlocks.listDisplacedBlocks(script.cluster)
         .forEach(id -> store.putBlock(id, disk.getBlock(id)));
     store.putDocument(
-        Committer.CERTIFICATE_DOCUMENT, disk.getDocument(Committer.CERTIFICATE_DOCUMENT));
+        StoredDocument.COMMIT_CERTIFICATE.name(),
+        disk.getDocument(StoredDocument.COMMIT_CERTIFICATE.name()));
     return new StoredChain(store, history, history);
   }
 

@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.EpochStore;
 import org.zinnia.consensus.api.LateCertificates;
-import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.block.FullBlock;
@@ -95,7 +95,7 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
             && links.getFirst().id().height() == 0;
     return new ChainExport(
         hasIntactHistory ? links.subList((int) historyHeight, links.size()) : links,
-        ReplicaContext.loadEpochRecords(store),
+        EpochStore.loadRecords(store),
         ProofPool.loadProofs(store));
   }
 

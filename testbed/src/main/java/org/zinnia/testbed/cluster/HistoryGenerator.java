@@ -11,8 +11,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.FileTrees;
-import org.zinnia.consensus.chain.Committer;
-import org.zinnia.consensus.finality.Checkpointer;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.consensus.signer.VotingState;
 import org.zinnia.ledger.Ledger;
@@ -104,9 +103,8 @@ public final class HistoryGenerator {
           .boxed()
           .gather(Gatherers.mapConcurrent(CONCURRENT_BLOCK_COUNT, blocks::signContent))
           .forEachOrdered(content -> appendBlock(store, content));
-      store.putDocument(Committer.CERTIFICATE_DOCUMENT, signTip(StatementKind.COMMIT).encode());
-      store.putDocument(
-          Checkpointer.CERTIFICATE_DOCUMENT, signCheckpoint(ledger.takeSnapshot()).encode());
+      StoredDocument.COMMIT_CERTIFICATE.saveValue(store, signTip(StatementKind.COMMIT));
+      StoredDocument.CHECKPOINT_CERTIFICATE.saveValue(store, signCheckpoint(ledger.takeSnapshot()));
       store.sealSegment();
     }
     Certificate lock = signTip(StatementKind.PREPARE);

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.consensus.finality.Checkpointer;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.node.config.NodeConfig;
@@ -62,7 +62,7 @@ class HistoryGeneratorTest {
       }
       var checkpoint =
           ByteReader.decode(
-              store.getDocument(Checkpointer.CERTIFICATE_DOCUMENT), Certificate::read);
+              store.getDocument(StoredDocument.CHECKPOINT_CERTIFICATE.name()), Certificate::read);
       epochs.getVerifier().verifyCertificate(checkpoint, epochs.getCommittee().getCheckpointRule());
       assertThat(checkpoint.getBlockId()).isEqualTo(store.getCommittedTip());
       assertThat(checkpoint.statement().dataDigest())
