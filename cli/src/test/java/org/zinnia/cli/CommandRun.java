@@ -1,15 +1,17 @@
 package org.zinnia.cli;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.protocol.document.Documents;
 import tools.jackson.databind.JsonNode;
 
-/** The result of one in-process run of the zinnia command. */
+/** The result of one run of the zinnia command. */
 record CommandRun(int exitCode, String output, String errorOutput) {
   /**
    * Splits {@code arguments} at spaces, and resolves each that starts with "@" in {@code
@@ -18,18 +20,43 @@ record CommandRun(int exitCode, String output, String errorOutput) {
   static CommandRun execute(Path directory, String arguments) {
     var output = new StringWriter();
     var errorOutput = new StringWriter();
-    String[] words =
-        Stream.of(arguments.split(" "))
-            .map(
-                word ->
-                    word.startsWith("@") ? directory.resolve(word.substring(1)).toString() : word)
-            .toArray(String[]::new);
+    String[] words = splitArguments(directory, arguments).toArray(String[]::new);
     int exitCode =
         CommandRunner.createCommandLine(new ZinniaCommand(), words)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errorOutput))
             .execute(words);
     return new CommandRun(exitCode, output.toString(), errorOutput.toString());
+  }
+
+  /** Like {@link #execute}, in a new JVM. */
+  static CommandRun executeInProcess(Path directory, int heapMebibytes, String arguments)
+      throws IOException, InterruptedException {
+    Path output = directory.resolve("process.out");
+    Path errorOutput = directory.resolve("process.err");
+    Stream<String> launcher =
+        Stream.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx" + heapMebibytes + "m",
+            "-cp",
+            System.getProperty("java.class.path"),
+            ZinniaCommand.class.getName());
+    Process process =
+        new ProcessBuilder(Stream.concat(launcher, splitArguments(directory, arguments)).toList())
+            .redirectOutput(output.toFile())
+            .redirectError(errorOutput.toFile())
+            .start();
+    try {
+      return new CommandRun(
+          process.waitFor(), Files.readString(output), Files.readString(errorOutput));
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  private static Stream<String> splitArguments(Path directory, String arguments) {
+    return Stream.of(arguments.split(" "))
+        .map(word -> word.startsWith("@") ? directory.resolve(word.substring(1)).toString() : word);
   }
 
   JsonNode parseOutput() {

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,25 @@ class GenesisCeremonyTest {
   @AfterEach
   void releasePorts() throws IOException {
     banks.close();
+  }
+
+  /** An eighth of the most rows, with an eighth of the 1 GB that the documentation asks for. */
+  @Test
+  void createsAndSignsALargeGenesisInASmallHeap() throws IOException, InterruptedException {
+    Files.write(
+        directory.resolve("accounts.csv"),
+        Stream.concat(
+                Stream.of(HEADER),
+                IntStream.range(0, 100_000)
+                    .mapToObj(index -> TestConsortium.getBic(0) + "," + index + ",EUR," + index))
+            .toList());
+
+    for (String command : List.of(CREATE, "genesis sign @genesis.json" + SIGN)) {
+      CommandRun run = CommandRun.executeInProcess(directory, 128, command);
+
+      assertThat(run.exitCode()).as(run.errorOutput()).isZero();
+      assertThat(run.output()).contains("accounts: 100000,");
+    }
   }
 
   @Test

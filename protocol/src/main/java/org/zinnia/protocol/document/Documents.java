@@ -1,5 +1,6 @@
 package org.zinnia.protocol.document;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -113,13 +114,22 @@ public final class Documents {
   }
 
   public static byte[] format(Document document) {
-    return formatJson(toJson(document)).getBytes(StandardCharsets.UTF_8);
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    try (PrintWriter output = new PrintWriter(content, false, StandardCharsets.UTF_8)) {
+      printJson(output, createHeader(document).setAll(RecordMapper.toStreamingJson(document)));
+    }
+    return content.toByteArray();
   }
 
   public static ObjectNode toJson(Document document) {
-    ObjectNode node = MAPPER.createObjectNode();
-    node.put("type", getTypeName(document.getClass())).put("version", FORMAT_VERSION);
-    return node.setAll(RecordMapper.toJson(document));
+    return createHeader(document).setAll(RecordMapper.toJson(document));
+  }
+
+  private static ObjectNode createHeader(Document document) {
+    return MAPPER
+        .createObjectNode()
+        .put("type", getTypeName(document.getClass()))
+        .put("version", FORMAT_VERSION);
   }
 
   /** {@code type} is a document record, or {@code Document.class} for any type in this package. */

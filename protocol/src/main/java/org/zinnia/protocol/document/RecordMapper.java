@@ -8,11 +8,14 @@ import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.Encodable;
@@ -22,7 +25,6 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -35,11 +37,21 @@ import tools.jackson.databind.node.ObjectNode;
 public final class RecordMapper {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final String KIND_FIELD = "kind";
+  private static final Map<String, String> SNAKE_CASE_NAMES = new ConcurrentHashMap<>();
 
   private RecordMapper() {}
 
   /** {@code value} is a record, public or not. */
   public static ObjectNode toJson(Object value) {
+    return writeRecord(value, false);
+  }
+
+  /** The result can only be serialized, once. It converts each list element at that time. */
+  static ObjectNode toStreamingJson(Object value) {
+    return writeRecord(value, true);
+  }
+
+  private static ObjectNode writeRecord(Object value, boolean isStreaming) {
     ObjectNode node = NODES.objectNode();
     if (hasKindField(value.getClass())) {
       node.put(KIND_FIELD, toSnakeCase(value.getClass().getSimpleName()));
@@ -49,7 +61,7 @@ public final class RecordMapper {
       if (field != null || !component.isAnnotationPresent(OmittedIfNull.class)) {
         node.set(
             toSnakeCase(component.getName()),
-            writeValue(field, component.getGenericType(), component.getName()));
+            writeValue(field, component.getGenericType(), component.getName(), isStreaming));
       }
     }
     return node;
@@ -60,11 +72,13 @@ public final class RecordMapper {
     return type.cast(readValue(node, type, "", "$", true));
   }
 
+  /** {@code name} is that of a class or a component, so the cache is bounded. */
   static String toSnakeCase(String name) {
-    return name.replaceAll("(?<=[a-z0-9])(?=[A-Z])", "_").toLowerCase(Locale.ROOT);
+    return SNAKE_CASE_NAMES.computeIfAbsent(
+        name, key -> key.replaceAll("(?<=[a-z0-9])(?=[A-Z])", "_").toLowerCase(Locale.ROOT));
   }
 
-  private static JsonNode writeValue(@Nullable Object value, Type type, String name) {
+  private static JsonNode writeValue(@Nullable Object value, Type type, String name, boolean isStreaming) {
     TextFormat format =
         type instanceof Class<?> plainType ? TextFormat.find(plainType, name) : null;
     if (value != null && format != null) {
@@ -79,11 +93,12 @@ public final class RecordMapper {
               .arrayNode()
               .addAll(Arrays.stream(banks.toArray()).mapToObj(NODES::numberNode).toList());
       case List<?> elements -> {
-        ArrayNode array = NODES.arrayNode();
-        elements.forEach(element -> array.add(writeValue(element, getElementType(type), name)));
-        yield array;
+        Stream<JsonNode> nodes =
+            elements.stream()
+                .map(element -> writeValue(element, getElementType(type), name, isStreaming));
+        yield isStreaming ? NODES.pojoNode(nodes) : NODES.arrayNode().addAll(nodes.toList());
       }
-      default -> toJson(value);
+      default -> writeRecord(value, isStreaming);
     };
   }
 
