@@ -155,30 +155,21 @@ class SingleBankTest {
   }
 
   @Test
+  void refusesAHeapThatAnOverloadWouldExhaust() throws IOException, InterruptedException {
+    CommandRun run = CommandRun.executeInProcess(directory, 160, "node start" + CONFIG);
+
+    assertThat(run.exitCode()).isEqualTo(2);
+    assertThat(run.errorOutput()).contains("-Xmx256m");
+  }
+
+  @Test
   void neverCreatesASecondSignerStateOrProcess() throws IOException, InterruptedException {
     assertThat(runJson(1, INIT + " --dir @other").get("error").asString()).contains("node rejoin");
     assertThat(directory.resolve("other")).doesNotExist();
 
-    Path log = directory.resolve("second.log");
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                ZinniaCommand.class.getName(),
-                "node",
-                "start",
-                "--config",
-                directory.resolve("node/node.toml").toString())
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
-    try {
-      assertThat(process.waitFor()).isEqualTo(3);
-      assertThat(log).content().contains("lock").doesNotContain("\tat ");
-    } finally {
-      process.destroyForcibly();
-    }
+    CommandRun second = CommandRun.executeInProcess(directory, 256, "node start" + CONFIG);
+    assertThat(second.exitCode()).isEqualTo(3);
+    assertThat(second.errorOutput()).contains("lock").doesNotContain("\tat ");
 
     node.close();
     assertThat(

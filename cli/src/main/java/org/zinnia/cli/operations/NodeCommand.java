@@ -193,10 +193,13 @@ public final class NodeCommand extends BaseCommand {
       name = "start",
       description = {
         "Run the node until SIGTERM or Ctrl-C. Never creates state. Logs go to standard error.",
-        "Exit code 2: the configuration, the genesis or a key file is invalid, so a restart is useless."
+        "Exit code 2: the configuration, the genesis or a key file is invalid, or the heap is too small, so a restart is useless."
       },
       footer = "  zinnia node start --config bank0/node.toml")
   static final class Start extends BaseCommand {
+    /** What -Xmx256m leaves with any collector. An overload fills about 200 MiB of buffers. */
+    private static final long MINIMUM_HEAP_BYTES = 224 << 20;
+
     @Mixin private ConfigOption node;
 
     @Option(names = "--observer", description = "Follow the log without loading any replica key.")
@@ -204,6 +207,7 @@ public final class NodeCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      checkHeapSize();
       NodeConfig config = readValidConfig();
       Node running = Node.start(config, NodeHooks.NONE);
       Runtime.getRuntime().addShutdownHook(new Thread(running::close, "zinnia-shutdown"));
@@ -217,6 +221,16 @@ public final class NodeCommand extends BaseCommand {
               + "/v1/status");
       new CountDownLatch(1).await();
       return ExitCodes.SUCCESS;
+    }
+
+    private static void checkHeapSize() {
+      long heapBytes = Runtime.getRuntime().maxMemory();
+      if (heapBytes < MINIMUM_HEAP_BYTES) {
+        throw new CommandException(
+            ExitCodes.USAGE,
+            "the heap has %d MiB, which an overload would exhaust; set at least -Xmx256m in ZINNIA_JAVA_OPTS, or add memory"
+                .formatted(heapBytes >> 20));
+      }
     }
 
     /**
