@@ -44,3 +44,26 @@ Not tried: ISO 20022 files, committee changes, waivers, and the second verifier'
   once at that time, and named only the first failure, that of a stopped replica.
 - The timeline listed `DECIDED` before `ROLLED_BACK`, with a time 0.2 s later.
 - After a restart of all replicas, one commit latency included the downtime and flattened that plot. Its axis cuts off labels of six digits.
+
+## From the release archive
+
+A second reading installed the archive outside the checkout and used it from the docs: four banks, one with all keys in SoftHSM; gateway limits; every consortium decision; statements; the drill;
+the examples; an outside Maven project on Java 21 (36 jars); and Prometheus with every query of the dashboard and the alerts. camt.053, camt.054, pacs.002 and the example messages passed their
+schemas. The container, the systemd unit, ARM64 and Grafana itself were not run.
+
+| Found | Change |
+|---|---|
+| A statement did not say that its balances trust one replica. | Every format names the replica and the checkpoint. |
+| The drill left no gateway keys, so the runbook's first step after it was impossible. | Every test cluster has `keys/`. |
+| The timeline said "Displaced blocks to replay: 0" of 107. The count is of the speculative state. | The line has no count; the diagram has it. |
+| An excluded replica showed a finished incident as "not decided yet". | The state is `UNKNOWN`, with the cause. |
+| The single-stream connection's name was not in the certificate, and it sent no `GOAWAY`. | grpcio, grpc-js and grpcurl now work. Compression is refused, because it would run on the intake thread. |
+| `genesis create` of 800,000 rows exhausted 1 GB. Each field name was a new string, and the JSON was held as a tree, a string and bytes. | Lists are converted while they are written, and names are cached. Reading still builds a tree. |
+| A deadline with the offset `+0100` was refused. | Accepted. |
+
+**Small heaps.** Four replicas with 4,000 gateways and 100,000 accounts got 100,000 transfers a second. With 256 MB and 8 s of that, all 799,182 were saved; up to 202 MB remained after a full
+collection. With 160 MB and 5 s, three replicas died. Each was one run. Scaling every buffer with the heap would help only machines that are far too small for a bank, so `node start` refuses less than 256 MB.
+A first attempt through `zinnia-testbed run` died at once and meant nothing: the testbed's own `-Xmn` exceeded the smaller heap.
+
+**File variants.** About 350 variants of the payment CSV, the three messages, the three tables, `node.toml` and a scenario gave no misread and no crash. An ignored `comment` column in payment files was
+rejected as an idea: after `amount`, it would turn a typed `1,250.50` into a payment of 1.

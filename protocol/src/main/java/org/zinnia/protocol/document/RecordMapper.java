@@ -78,7 +78,8 @@ public final class RecordMapper {
         name, key -> key.replaceAll("(?<=[a-z0-9])(?=[A-Z])", "_").toLowerCase(Locale.ROOT));
   }
 
-  private static JsonNode writeValue(@Nullable Object value, Type type, String name, boolean isStreaming) {
+  private static JsonNode writeValue(
+      @Nullable Object value, Type type, String name, boolean isStreaming) {
     TextFormat format =
         type instanceof Class<?> plainType ? TextFormat.find(plainType, name) : null;
     if (value != null && format != null) {
