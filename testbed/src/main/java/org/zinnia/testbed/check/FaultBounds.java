@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.CommitteeChange;
@@ -155,13 +156,16 @@ final class FaultBounds {
 
   /** Returns whether the replica of {@code bank} has followed a branch that is lost. */
   boolean wasOnLostBranch(int bank) {
-    return epochs.stream()
-        .anyMatch(epoch -> epoch.mayMissBranch() && epoch.lostSide.contains(bank));
+    return IntStream.range(0, epochs.size()).anyMatch(epoch -> wasOnLostBranch(bank, epoch));
   }
 
-  /** Returns whether {@code culprits} prove the fork of a closed epoch. */
-  boolean provesFork(BankSet culprits) {
-    return epochs.stream().anyMatch(epoch -> epoch.isProvenBy(culprits));
+  boolean wasOnLostBranch(int bank, int epoch) {
+    return testEpoch(epoch, closed -> closed.mayMissBranch() && closed.lostSide.contains(bank));
+  }
+
+  /** Returns whether {@code culprits} prove a fork of {@code epoch}, which is closed. */
+  boolean provesFork(int epoch, BankSet culprits) {
+    return testEpoch(epoch, closed -> closed.isProvenBy(culprits));
   }
 
   private boolean testEpoch(int epoch, Predicate<Epoch> condition) {

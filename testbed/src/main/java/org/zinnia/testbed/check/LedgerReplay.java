@@ -68,10 +68,6 @@ final class LedgerReplay {
               segment ->
                   getDisplacedHeights(record.getClosedEpoch())
                       .add(Range.openClosed(segment.forkHeight(), segment.tip().height())));
-      if (bounds.hasLostBranch(record.getClosedEpoch())) {
-        getDisplacedHeights(record.getClosedEpoch())
-            .add(Range.greaterThan(record.decision().findAttestedHeight()));
-      }
     }
     height = shape.getHistoryHeight() - 1;
     balances = new long[shape.accountCount()];
@@ -193,7 +189,12 @@ final class LedgerReplay {
     return read.isStale()
         ? mayDisplaceCheckpoint(read.epoch(), read.height())
             || mayDisplaceCheckpoint(read.epoch() - 1, read.height())
-        : getDisplacedHeights(read.epoch()).contains(read.height());
+        : getDisplacedHeights(read.epoch()).contains(read.height()) || mayBeOfLostBranch(read);
+  }
+
+  private boolean mayBeOfLostBranch(TrafficRecord.Read read) {
+    return bounds.wasOnLostBranch(read.replica(), read.epoch())
+        && read.height() > chain.epochRecords().get(read.epoch()).decision().findAttestedHeight();
   }
 
   private boolean mayDisplaceCheckpoint(int epoch, long checkpointHeight) {

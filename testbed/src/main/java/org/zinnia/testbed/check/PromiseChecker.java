@@ -165,10 +165,10 @@ public final class PromiseChecker {
       Scenario scenario, BankSet servedBanks, ChainExport chain, FaultBounds bounds) {
     for (int bank : scenario.getSavedFeedBanks().intersect(servedBanks).toArray()) {
       FeedCheck savedFeed = log.getFeed(bank, false);
-      // Such a feed stops, because no replica can withdraw its events.
-      if (!bounds.wasOnLostBranch(bank)) {
-        savedFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+      if (bounds.wasOnLostBranch(bank)) {
+        savedFeed.dropLostBranch(chain);
       }
+      savedFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
       if (scenario.getFinalFeedBanks().contains(bank)) {
         FeedCheck finalFeed = log.getFeed(bank, true);
         finalFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);

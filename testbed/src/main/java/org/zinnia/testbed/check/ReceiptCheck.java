@@ -155,11 +155,11 @@ final class ReceiptCheck {
   }
 
   private void checkReversal(TrafficRecord.Reversed reversed) {
-    boolean isProven = bounds.provesFork(reversed.culprits());
+    boolean isProven = bounds.provesFork(reversed.epoch(), reversed.culprits());
     verdicts.checkUnconditionalCase(
         Promise.REVERSAL_HAS_PROOF,
         isProven,
-        () -> reversed + " must name more than f seats of one epoch, all of them malicious");
+        () -> reversed + " must name more than f seats of its epoch, all of them malicious");
     TransferTable.Row transfer = transfers.findTransfer(reversed.gateway(), reversed.sequence());
     if (isProven && transfer != null) {
       transfer.setFlag(TransferTable.Flag.HAS_REVERSAL_PROOF);

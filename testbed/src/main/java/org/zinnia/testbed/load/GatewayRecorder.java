@@ -119,6 +119,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
               WallClock.getMicros(),
               shape.toGatewayNumber(content.gatewayId()),
               content.sequence(),
+              proof.displacedReceipt().getEpoch(),
               findCulprits(proof.proofs(), proof.displacedReceipt().getEpoch())));
     }
   }

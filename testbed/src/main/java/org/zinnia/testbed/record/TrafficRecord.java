@@ -52,8 +52,8 @@ public sealed interface TrafficRecord {
   record FeedCursor(long timeMicros, int bank, long height, boolean isFinalFeed)
       implements TrafficRecord {}
 
-  /** A reversal proof for a changed outcome, which verified against {@code culprits}. */
-  record Reversed(long timeMicros, int gateway, long sequence, BankSet culprits)
+  /** A reversal proof for a changed outcome, against seats of the displaced block's epoch. */
+  record Reversed(long timeMicros, int gateway, long sequence, int epoch, BankSet culprits)
       implements TrafficRecord {}
 
   /** One replica's answer to a query that was sent at {@code requestMicros}. */

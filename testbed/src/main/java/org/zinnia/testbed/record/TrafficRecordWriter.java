@@ -96,6 +96,7 @@ public final class TrafficRecordWriter implements Closeable {
           writeTag(Tag.REVERSED, record)
               .writeNumber(reversed.gateway())
               .writeNumber(reversed.sequence())
+              .writeNumber(reversed.epoch())
               .writeValue(reversed.culprits());
       case TrafficRecord.BalanceRead read ->
           writeRead(Tag.BALANCE_READ, read, read.account(), read.balance());

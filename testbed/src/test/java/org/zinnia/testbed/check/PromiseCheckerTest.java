@@ -292,9 +292,20 @@ class PromiseCheckerTest {
         record ->
             record instanceof TrafficRecord.Reversed reversed
                 ? new TrafficRecord.Reversed(
-                    reversed.timeMicros(), reversed.gateway(), reversed.sequence(), BankSet.of(1))
+                    reversed.timeMicros(), reversed.gateway(), reversed.sequence(), reversed.epoch(), BankSet.of(1))
                 : record);
     assertViolation(Promise.REVERSAL_HAS_PROOF, "must name more than f seats");
+  }
+
+  @Test
+  void findsAReversalWhoseCulpritsAreOfAnotherEpoch() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            record instanceof TrafficRecord.Reversed reversed
+                ? new TrafficRecord.Reversed(
+                    reversed.timeMicros(), reversed.gateway(), reversed.sequence(), 1, reversed.culprits())
+                : record);
+    assertViolation(Promise.REVERSAL_HAS_PROOF, "seats of its epoch");
   }
 
   @Test

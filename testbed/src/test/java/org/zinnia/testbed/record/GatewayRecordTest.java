@@ -34,7 +34,7 @@ class GatewayRecordTest {
             new TrafficRecord.Refused(1002, 30, ReplicaState.CONFLICT, 12, true),
             new TrafficRecord.FeedCursor(1002, 30, 77, true),
             new TrafficRecord.GatewayRead(5, 4, 3, 2, 7, 1, 9, true),
-            new TrafficRecord.Reversed(1003, 1, 2, BankSet.of(1, 99)),
+            new TrafficRecord.Reversed(1003, 1, 2, 3, BankSet.of(1, 99)),
             new TrafficRecord.BalanceRead(1004, 990, 3, 17, -1, 1, 44, true),
             new TrafficRecord.Finished(1005, 77, 2));
     var file = directory.resolve("a.records");
