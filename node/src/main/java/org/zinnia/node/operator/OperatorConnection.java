@@ -106,7 +106,7 @@ final class OperatorConnection extends SimpleChannelInboundHandler<HttpObject> {
         .execute(
             () -> {
               isResponseQueued = true;
-              channel.config().setAutoRead(true);
+              channel.config().setAutoRead(!isRequestComplete);
               var _ =
                   channel
                       .writeAndFlush(lastPart)
@@ -153,6 +153,8 @@ final class OperatorConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (message instanceof LastHttpContent) {
       isRequestComplete = true;
+      // The codec would keep state for each pipelined request until the caller reads the response.
+      channel.config().setAutoRead(false);
       chunks.add(END);
       closeIfFinished();
     }

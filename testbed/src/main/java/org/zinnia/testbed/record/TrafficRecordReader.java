@@ -115,7 +115,11 @@ public final class TrafficRecordReader {
       case GATEWAY_READ -> decodeRead(TrafficRecord.GatewayRead::new);
       case REVERSED ->
           new TrafficRecord.Reversed(
-              timeMicros, input.readInt(), input.readNumber(), input.readInt(), input.readValue(BankSet::read));
+              timeMicros,
+              input.readInt(),
+              input.readNumber(),
+              input.readInt(),
+              input.readValue(BankSet::read));
       case BALANCE_READ -> decodeRead(TrafficRecord.BalanceRead::new);
       case FINISHED -> new TrafficRecord.Finished(timeMicros, input.readNumber(), input.readInt());
       case BLOCK -> {

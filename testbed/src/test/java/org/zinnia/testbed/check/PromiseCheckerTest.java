@@ -292,7 +292,11 @@ class PromiseCheckerTest {
         record ->
             record instanceof TrafficRecord.Reversed reversed
                 ? new TrafficRecord.Reversed(
-                    reversed.timeMicros(), reversed.gateway(), reversed.sequence(), reversed.epoch(), BankSet.of(1))
+                    reversed.timeMicros(),
+                    reversed.gateway(),
+                    reversed.sequence(),
+                    reversed.epoch(),
+                    BankSet.of(1))
                 : record);
     assertViolation(Promise.REVERSAL_HAS_PROOF, "must name more than f seats");
   }
@@ -303,7 +307,11 @@ class PromiseCheckerTest {
         record ->
             record instanceof TrafficRecord.Reversed reversed
                 ? new TrafficRecord.Reversed(
-                    reversed.timeMicros(), reversed.gateway(), reversed.sequence(), 1, reversed.culprits())
+                    reversed.timeMicros(),
+                    reversed.gateway(),
+                    reversed.sequence(),
+                    1,
+                    reversed.culprits())
                 : record);
     assertViolation(Promise.REVERSAL_HAS_PROOF, "seats of its epoch");
   }
