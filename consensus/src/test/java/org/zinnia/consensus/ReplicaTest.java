@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.LockstepCluster.Host;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.OrderingMessage.Proposal;
 import org.zinnia.consensus.message.OrderingMessage.VoteMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.BlockId;
@@ -169,7 +170,7 @@ class ReplicaTest {
 
   @Test
   void refusesWritesOnceACertificateOfAnotherBranchIsPresented() {
-    forkWithTwins();
+    forkWithTwins(false);
     cluster.runFor(1_000);
     Certificate foreign =
         Objects.requireNonNull(allHosts.get(2).getReplica().getHead().commitCertificate());
@@ -194,12 +195,16 @@ class ReplicaTest {
     settleTransfer(allHosts, 7, 112);
   }
 
-  @Test
-  void excludesTheTwinsOfAForkAndKeepsTheTransfersOfBothBranches() {
-    forkWithTwins();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void excludesTheTwinsOfAForkAndKeepsTheTransfersOfBothBranches(boolean isCrossView) {
+    forkWithTwins(isCrossView);
     List<Host> honestHosts = cluster.getHosts(0, 1, 2, 3);
 
+    cluster.setMessageMapper(message -> message instanceof GossipMessage ? null : message);
     cluster.connectOnly(honestHosts);
+    cluster.runFor(1_000);
+    cluster.setMessageMapper(UnaryOperator.identity());
     cluster.waitUntil(
         honestHosts, host -> host.getStatus().epoch() == 1 && host.getStatus().isWritable());
 
@@ -212,13 +217,23 @@ class ReplicaTest {
   /**
    * Banks 4 to 6 run twice, and commit one transfer with banks 0 and 1, and another with 2 and 3.
    */
-  private void forkWithTwins() {
+  private void forkWithTwins(boolean isCrossView) {
     List.of(4, 5, 6).forEach(cluster::addHost);
     List<Host> firstSide = cluster.getHosts(0, 1, 4, 5, 6);
     List<Host> secondSide = cluster.getHosts(2, 3, 7, 8, 9);
     cluster.connectOnly(firstSide);
-    cluster.connectOnly(secondSide);
     settleTransfer(firstSide, 5, 105);
+    if (isCrossView) {
+      // The second side gets no block in the first side's views, so no two votes share a rank.
+      long lastView = firstSide.getFirst().getStatus().view();
+      firstSide.forEach(host -> cluster.connectOnly(List.of(host)));
+      cluster.setMessageMapper(
+          message ->
+              message instanceof Proposal proposal && proposal.block().header().view() <= lastView
+                  ? null
+                  : message);
+    }
+    cluster.connectOnly(secondSide);
     settleTransfer(secondSide, 7, 107);
   }
 
