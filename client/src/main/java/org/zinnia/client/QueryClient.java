@@ -2,7 +2,6 @@ package org.zinnia.client;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import io.grpc.MethodDescriptor;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,6 +69,7 @@ public final class QueryClient {
   private final ClientRuntime runtime;
   private final @Nullable Credentials credentials;
   private final Caller caller;
+  private final QueryRouter router;
   private final @Nullable Integer onlyBank;
 
   /** Without {@code credentials}, transfers, gateways, accounts and events cannot be read. */
@@ -83,6 +83,7 @@ public final class QueryClient {
     this.credentials = credentials;
     this.caller = new Caller(runtime, credentials);
     this.onlyBank = onlyBank;
+    router = new QueryRouter(caller, credentials, onlyBank);
   }
 
   /** Returns a client that asks only the replica of {@code bank}, even if that is excluded. */
@@ -93,9 +94,10 @@ public final class QueryClient {
 
   public Wire.GetStatusResponse getStatus() {
     Wire.GetStatusRequest request =
-        Wire.GetStatusRequest.newBuilder().setKnownEpoch(getEpoch()).build();
+        Wire.GetStatusRequest.newBuilder().setKnownEpoch(router.getEpoch()).build();
     return Objects.requireNonNull(
-        createFanOut(
+        router
+            .createFanOut(
                 GatewayServiceGrpc.getGetStatusMethod(), request, Wire.GetStatusResponse::getView)
             .findAnswer(response -> response));
   }
@@ -121,20 +123,14 @@ public final class QueryClient {
 
   /** Fetches and verifies the newest epoch records that any of a quorum of replicas has. */
   public EpochHistory listEpochs() {
-    int knownEpoch;
-    do {
-      knownEpoch = getEpoch();
-      // A quorum has an honest member even if the faulty replicas of a past fork answer first.
-      createEpochsFanOut()
-          .collectAnswers(response -> response, runtime.getHistory().getCommittee().getQuorum());
-    } while (getEpoch() > knownEpoch);
-    return runtime.getHistory();
+    return router.listEpochs();
   }
 
   /** Returns the verified proofs of misbehavior of one replica that has any. */
   public List<Proof> listProofs() {
     List<Proof> proofs =
-        createEpochsFanOut()
+        router
+            .createEpochsFanOut()
             .findAnswer(
                 response -> {
                   List<Proof> decoded = WireCodec.decodeProofs(response.getProofsList());
@@ -149,15 +145,16 @@ public final class QueryClient {
    * The disposition and previous outcome are in {@code response}, unverified.
    */
   public @Nullable TransferReading getTransfer(int gatewayId, long sequence) {
-    refreshEpochs();
+    router.refreshEpochs();
     Wire.GetTransferRequest request =
         Wire.GetTransferRequest.newBuilder()
-            .setKnownEpoch(getEpoch())
+            .setKnownEpoch(router.getEpoch())
             .setGatewayId(gatewayId)
             .setSequence(sequence)
             .setWithWinnerPaths(true)
             .build();
-    return createFanOut(
+    return router
+        .createFanOut(
             GatewayServiceGrpc.getGetTransferMethod(), request, Wire.GetTransferResponse::getView)
         .findAnswer(
             response -> {
@@ -212,7 +209,8 @@ public final class QueryClient {
    * caller's bank, or null if none has the gateway.
    */
   public @Nullable GatewayLimits getProvenLimits(int gatewayId) {
-    return createRegistryFanOut(gatewayId)
+    return router
+        .createRegistryFanOut(gatewayId)
         .collectAnswers(
             response -> {
               EpochHistory history = runtime.getHistory();
@@ -232,7 +230,8 @@ public final class QueryClient {
 
   /** Returns one replica's claim about a gateway, or null if no replica knows it. */
   public Wire.@Nullable Gateway findGateway(int gatewayId) {
-    return createGatewayFanOut(gatewayId)
+    return router
+        .createGatewayFanOut(gatewayId)
         .findAnswer(response -> response.getGatewaysCount() == 0 ? null : response.getGateways(0));
   }
 
@@ -259,7 +258,7 @@ public final class QueryClient {
   /** The response has no account if the replica knows none with {@code accountId}. */
   public Wire.GetAccountResponse getAccount(long accountId) {
     return Objects.requireNonNull(
-        createAccountFanOut(accountId, false).findAnswer(response -> response));
+        router.createAccountFanOut(accountId, false).findAnswer(response -> response));
   }
 
   /**
@@ -269,7 +268,7 @@ public final class QueryClient {
   public @Nullable ProvenAccount getProvenAccount(long accountId) {
     Function<Wire.GetAccountResponse, @Nullable AccountReading> verifier =
         response -> AccountReading.verifyResponse(response, accountId, runtime.getHistory());
-    AccountReading first = createAccountFanOut(accountId, true).findAnswer(verifier);
+    AccountReading first = router.createAccountFanOut(accountId, true).findAnswer(verifier);
     if (first == null) {
       return null;
     }
@@ -278,7 +277,7 @@ public final class QueryClient {
       return first.toProvenAccount(runtime.getHistory());
     }
     List<AccountReading> readings =
-        new QueryClient(runtime, credentials)
+        new QueryRouter(new Caller(runtime, credentials), credentials, null)
             .createAccountFanOut(accountId, true)
             .collectAnswers(verifier);
     List<AccountReading> candidates = new ArrayList<>(List.of(first));
@@ -302,13 +301,14 @@ public final class QueryClient {
     if (credentials == null) {
       throw new IllegalStateException("listProvenAccounts needs credentials");
     }
-    refreshEpochs();
+    router.refreshEpochs();
     List<AccountListing.Ends> knownEnds = new ArrayList<>();
     for (int attempt = 0; attempt < LISTING_ATTEMPT_COUNT; attempt++) {
       AccountListing listing =
           new AccountListing(caller.getBank(), runtime.getHistory().getGenesis(), knownEnds);
       while (listing.hasMore()) {
-        createListingFanOut(listing.createRequest(getEpoch()))
+        router
+            .createListingFanOut(listing.createRequest(router.getEpoch()))
             .findAnswer(response -> listing.addResponse(response, runtime.getHistory()));
       }
       knownEnds.addAll(onlyBank == null ? collectEnds(listing) : List.of());
@@ -323,7 +323,8 @@ public final class QueryClient {
 
   /** Returns the verified header at {@code height}, or null if no replica has it as final. */
   public @Nullable BlockHeader getFinalHeader(long height) {
-    return createBlockFanOut(Wire.GetBlockProofRequest.newBuilder().setHeight(height))
+    return router
+        .createBlockFanOut(Wire.GetBlockProofRequest.newBuilder().setHeight(height))
         .findAnswer(
             response -> {
               BlockHeader header = verifyFinalHeader(response.getBlockProof());
@@ -341,7 +342,8 @@ public final class QueryClient {
    */
   public @Nullable BlockHeader findFinalHeader(Instant time) {
     long timeMillis = time.toEpochMilli();
-    return createBlockFanOut(Wire.GetBlockProofRequest.newBuilder().setNotBeforeMillis(timeMillis))
+    return router
+        .createBlockFanOut(Wire.GetBlockProofRequest.newBuilder().setNotBeforeMillis(timeMillis))
         .findAnswer(
             response -> {
               BlockHeader header = verifyFinalHeader(response.getBlockProof());
@@ -370,13 +372,14 @@ public final class QueryClient {
   public @Nullable ReceiptStatus submitReceipt(Receipt receipt) {
     Wire.SubmitReceiptRequest request =
         Wire.SubmitReceiptRequest.newBuilder()
-            .setKnownEpoch(getEpoch())
+            .setKnownEpoch(router.getEpoch())
             .setReceipt(WireCodec.encodeValue(receipt))
             .setWithWinnerPaths(true)
             .build();
     // Sorted by how conclusive they are: the replicas of one branch of a fork hold a block that is
     // displaced later.
-    return createFanOut(
+    return router
+        .createFanOut(
             GatewayServiceGrpc.getSubmitReceiptMethod(),
             request,
             Wire.SubmitReceiptResponse::getView)
@@ -441,7 +444,7 @@ public final class QueryClient {
         .execute(() -> runtime.getDistances().surveyReplicas(caller, runtime.getNowMillis()));
     return new EventFeed(
         new GrpcFeedTransport(runtime, caller, credentials),
-        this::listFeedBanks,
+        router::listFeedBanks,
         tracker,
         includeSaved);
   }
@@ -453,12 +456,13 @@ public final class QueryClient {
     long deadlineMillis = runtime.getNowMillis() + FanOut.CALL_TIMEOUT_MILLIS;
     Wire.ListAccountsRequest request =
         Wire.ListAccountsRequest.newBuilder()
-            .setKnownEpoch(getEpoch())
+            .setKnownEpoch(router.getEpoch())
             .setOnlyFirstAndLast(true)
             .build();
     while (true) {
       List<AccountListing.Ends> answers =
-          createListingFanOut(request)
+          router
+              .createListingFanOut(request)
               .collectAnswers(
                   response -> listing.verifyEnds(response, runtime.getHistory()),
                   committee.getQuorum());
@@ -474,26 +478,10 @@ public final class QueryClient {
     }
   }
 
-  private FanOut<Wire.ListAccountsResponse> createListingFanOut(Wire.ListAccountsRequest request) {
-    return createFanOut(
-        GatewayServiceGrpc.getListAccountsMethod(), request, Wire.ListAccountsResponse::getView);
-  }
-
-  private FanOut<Wire.GetGatewayResponse> createRegistryFanOut(int gatewayId) {
-    refreshEpochs();
-    Wire.GetGatewayRequest request =
-        Wire.GetGatewayRequest.newBuilder()
-            .setKnownEpoch(getEpoch())
-            .setGatewayId(gatewayId)
-            .setWithProof(true)
-            .build();
-    return createFanOut(
-        GatewayServiceGrpc.getGetGatewayMethod(), request, Wire.GetGatewayResponse::getView);
-  }
-
   private @Nullable UnusedProof findUnusedProof(
       int gatewayId, long sequence, boolean requiresRevocation) {
-    return createRegistryFanOut(gatewayId)
+    return router
+        .createRegistryFanOut(gatewayId)
         .findAnswer(
             response -> {
               EpochHistory history = runtime.getHistory();
@@ -514,13 +502,13 @@ public final class QueryClient {
 
   private Wire.GetGatewayResponse readGateways(@Nullable Integer gatewayId) {
     Wire.GetGatewayResponse response =
-        Objects.requireNonNull(createGatewayFanOut(gatewayId).findAnswer(answer -> answer));
+        Objects.requireNonNull(router.createGatewayFanOut(gatewayId).findAnswer(answer -> answer));
     return response.toBuilder().setView(markOlderEpoch(response.getView())).build();
   }
 
   /** A replica that has missed an epoch change does not know that it is stale. */
   private Wire.ReplicaView.Builder markOlderEpoch(Wire.ReplicaView view) {
-    return view.toBuilder().setStale(view.getStale() || view.getEpoch() < getEpoch());
+    return view.toBuilder().setStale(view.getStale() || view.getEpoch() < router.getEpoch());
   }
 
   private BlockVerdict classifyReceipt(Receipt receipt) {
@@ -528,7 +516,8 @@ public final class QueryClient {
   }
 
   private int submitGovernance(Wire.SubmitGovernanceRequest.Builder request) {
-    return createFanOut(
+    return router
+        .createFanOut(
             GatewayServiceGrpc.getSubmitGovernanceMethod(),
             request.build(),
             unused -> Wire.ReplicaView.getDefaultInstance())
@@ -573,102 +562,5 @@ public final class QueryClient {
         "the block at height %d is not proven final",
         proof.header().height());
     return proof.header();
-  }
-
-  private FanOut<Wire.GetBlockProofResponse> createBlockFanOut(
-      Wire.GetBlockProofRequest.Builder request) {
-    refreshEpochs();
-    return createFanOut(
-        GatewayServiceGrpc.getGetBlockProofMethod(),
-        request.setKnownEpoch(getEpoch()).build(),
-        Wire.GetBlockProofResponse::getView);
-  }
-
-  private FanOut<Wire.ListEpochsResponse> createEpochsFanOut() {
-    Wire.ListEpochsRequest request =
-        Wire.ListEpochsRequest.newBuilder().setKnownEpoch(getEpoch()).build();
-    return createFanOut(
-        GatewayServiceGrpc.getListEpochsMethod(), request, Wire.ListEpochsResponse::getView);
-  }
-
-  private FanOut<Wire.GetGatewayResponse> createGatewayFanOut(@Nullable Integer gatewayId) {
-    Wire.GetGatewayRequest.Builder request =
-        Wire.GetGatewayRequest.newBuilder().setKnownEpoch(getEpoch());
-    if (gatewayId != null) {
-      request.setGatewayId(gatewayId);
-    }
-    return createFanOut(
-        GatewayServiceGrpc.getGetGatewayMethod(),
-        request.build(),
-        Wire.GetGatewayResponse::getView);
-  }
-
-  private FanOut<Wire.GetAccountResponse> createAccountFanOut(long accountId, boolean withProof) {
-    Wire.GetAccountRequest request =
-        Wire.GetAccountRequest.newBuilder()
-            .setKnownEpoch(getEpoch())
-            .setAccountId(accountId)
-            .setWithProof(withProof)
-            .build();
-    return createFanOut(
-        GatewayServiceGrpc.getGetAccountMethod(), request, Wire.GetAccountResponse::getView);
-  }
-
-  private <RequestT, ResponseT> FanOut<ResponseT> createFanOut(
-      MethodDescriptor<RequestT, ResponseT> method,
-      RequestT request,
-      Function<ResponseT, Wire.ReplicaView> viewGetter) {
-    return new FanOut<>(
-        listBanks(),
-        bank ->
-            CompletableFuture.completedFuture(bank)
-                .thenComposeAsync(
-                    unused ->
-                        caller.callReplica(bank, method, request, true, FanOut.CALL_TIMEOUT_MILLIS),
-                    caller.getLoop())
-                .thenApplyAsync(
-                    response -> {
-                      caller.acceptView(bank, viewGetter.apply(response));
-                      return response;
-                    },
-                    runtime.getWorkers()));
-  }
-
-  /** A far link cannot carry a feed, so the nearest replicas follow the bank's own. */
-  private List<Integer> listFeedBanks() {
-    List<Integer> banks =
-        new ArrayList<>(runtime.getDistances().sortByDistance(caller, listBanks()));
-    if (banks.remove(Integer.valueOf(caller.getBank()))) {
-      banks.addFirst(caller.getBank());
-    }
-    return banks;
-  }
-
-  private List<Integer> listBanks() {
-    if (onlyBank != null) {
-      return List.of(onlyBank);
-    }
-    EpochHistory history = runtime.getHistory();
-    List<Integer> home =
-        credentials == null ? List.of() : List.of(Ids.getGatewayBank(credentials.gatewayId()));
-    return ReplicaSelector.completeOrder(
-            home,
-            ReplicaSelector.countBanks(history, credentials == null ? 0 : credentials.gatewayId()),
-            runtime.getClock().instant().hashCode())
-        .stream()
-        .filter(history.getCommittee().getBanks()::contains)
-        .toList();
-  }
-
-  /** The replica that answers a read may be an excluded one, which hides the newer epoch. */
-  private void refreshEpochs() {
-    if (onlyBank == null && !runtime.getEpochs().isRefreshed(runtime.getNowMillis())) {
-      listEpochs();
-      runtime.getEpochs().recordRefresh(runtime.getNowMillis());
-    }
-  }
-
-  private int getEpoch() {
-    return runtime.getHistory().getEpoch();
   }
 }

@@ -1,0 +1,152 @@
+package org.zinnia.client;
+
+import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/** Builds the calls of a {@link QueryClient}, and chooses their replicas and order. Thread-safe. */
+final class QueryRouter {
+  private final ClientRuntime runtime;
+  private final Caller caller;
+  private final @Nullable Credentials credentials;
+  private final @Nullable Integer onlyBank;
+
+  /** Unless {@code onlyBank} is null, every call goes to that bank's replica alone. */
+  QueryRouter(Caller caller, @Nullable Credentials credentials, @Nullable Integer onlyBank) {
+    runtime = caller.getRuntime();
+    this.caller = caller;
+    this.credentials = credentials;
+    this.onlyBank = onlyBank;
+  }
+
+  EpochHistory listEpochs() {
+    int knownEpoch;
+    do {
+      knownEpoch = getEpoch();
+      // A quorum has an honest member even if the faulty replicas of a past fork answer first.
+      createEpochsFanOut()
+          .collectAnswers(response -> response, runtime.getHistory().getCommittee().getQuorum());
+    } while (getEpoch() > knownEpoch);
+    return runtime.getHistory();
+  }
+
+  FanOut<Wire.ListAccountsResponse> createListingFanOut(Wire.ListAccountsRequest request) {
+    return createFanOut(
+        GatewayServiceGrpc.getListAccountsMethod(), request, Wire.ListAccountsResponse::getView);
+  }
+
+  FanOut<Wire.GetGatewayResponse> createRegistryFanOut(int gatewayId) {
+    refreshEpochs();
+    Wire.GetGatewayRequest request =
+        Wire.GetGatewayRequest.newBuilder()
+            .setKnownEpoch(getEpoch())
+            .setGatewayId(gatewayId)
+            .setWithProof(true)
+            .build();
+    return createFanOut(
+        GatewayServiceGrpc.getGetGatewayMethod(), request, Wire.GetGatewayResponse::getView);
+  }
+
+  FanOut<Wire.GetBlockProofResponse> createBlockFanOut(Wire.GetBlockProofRequest.Builder request) {
+    refreshEpochs();
+    return createFanOut(
+        GatewayServiceGrpc.getGetBlockProofMethod(),
+        request.setKnownEpoch(getEpoch()).build(),
+        Wire.GetBlockProofResponse::getView);
+  }
+
+  FanOut<Wire.ListEpochsResponse> createEpochsFanOut() {
+    Wire.ListEpochsRequest request =
+        Wire.ListEpochsRequest.newBuilder().setKnownEpoch(getEpoch()).build();
+    return createFanOut(
+        GatewayServiceGrpc.getListEpochsMethod(), request, Wire.ListEpochsResponse::getView);
+  }
+
+  FanOut<Wire.GetGatewayResponse> createGatewayFanOut(@Nullable Integer gatewayId) {
+    Wire.GetGatewayRequest.Builder request =
+        Wire.GetGatewayRequest.newBuilder().setKnownEpoch(getEpoch());
+    if (gatewayId != null) {
+      request.setGatewayId(gatewayId);
+    }
+    return createFanOut(
+        GatewayServiceGrpc.getGetGatewayMethod(),
+        request.build(),
+        Wire.GetGatewayResponse::getView);
+  }
+
+  FanOut<Wire.GetAccountResponse> createAccountFanOut(long accountId, boolean withProof) {
+    Wire.GetAccountRequest request =
+        Wire.GetAccountRequest.newBuilder()
+            .setKnownEpoch(getEpoch())
+            .setAccountId(accountId)
+            .setWithProof(withProof)
+            .build();
+    return createFanOut(
+        GatewayServiceGrpc.getGetAccountMethod(), request, Wire.GetAccountResponse::getView);
+  }
+
+  <RequestT, ResponseT> FanOut<ResponseT> createFanOut(
+      MethodDescriptor<RequestT, ResponseT> method,
+      RequestT request,
+      Function<ResponseT, Wire.ReplicaView> viewGetter) {
+    return new FanOut<>(
+        listBanks(),
+        bank ->
+            CompletableFuture.completedFuture(bank)
+                .thenComposeAsync(
+                    unused ->
+                        caller.callReplica(bank, method, request, true, FanOut.CALL_TIMEOUT_MILLIS),
+                    caller.getLoop())
+                .thenApplyAsync(
+                    response -> {
+                      caller.acceptView(bank, viewGetter.apply(response));
+                      return response;
+                    },
+                    runtime.getWorkers()));
+  }
+
+  /** A far link cannot carry a feed, so the nearest replicas follow the bank's own. */
+  List<Integer> listFeedBanks() {
+    List<Integer> banks =
+        new ArrayList<>(runtime.getDistances().sortByDistance(caller, listBanks()));
+    if (banks.remove(Integer.valueOf(caller.getBank()))) {
+      banks.addFirst(caller.getBank());
+    }
+    return banks;
+  }
+
+  private List<Integer> listBanks() {
+    if (onlyBank != null) {
+      return List.of(onlyBank);
+    }
+    EpochHistory history = runtime.getHistory();
+    List<Integer> home =
+        credentials == null ? List.of() : List.of(Ids.getGatewayBank(credentials.gatewayId()));
+    return ReplicaSelector.completeOrder(
+            home,
+            ReplicaSelector.countBanks(history, credentials == null ? 0 : credentials.gatewayId()),
+            runtime.getClock().instant().hashCode())
+        .stream()
+        .filter(history.getCommittee().getBanks()::contains)
+        .toList();
+  }
+
+  /** The replica that answers a read may be an excluded one, which hides the newer epoch. */
+  void refreshEpochs() {
+    if (onlyBank == null && !runtime.getEpochs().isRefreshed(runtime.getNowMillis())) {
+      listEpochs();
+      runtime.getEpochs().recordRefresh(runtime.getNowMillis());
+    }
+  }
+
+  int getEpoch() {
+    return runtime.getHistory().getEpoch();
+  }
+}
