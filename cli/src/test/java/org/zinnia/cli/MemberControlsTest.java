@@ -41,7 +41,7 @@ class MemberControlsTest {
   void limitsANewGateway() throws IOException {
     String second = GENESIS + " --gateway 0:2 --key @second.key";
     banks.runJson(0, "gateway add 0:2 --public-key " + banks.generateKey("second.key") + ADMIN);
-    decide("credit-limit 0:0 --credit-limit 500", 0, 1, 2);
+    approveProposal("credit-limit 0:0 --credit-limit 500", 0, 1, 2);
     assertThat(banks.runJson(1, PAY + 1 + second).get("reason").asString())
         .isEqualTo("NOT_AUTHORIZED");
 
@@ -78,7 +78,7 @@ class MemberControlsTest {
     assertThat(banks.runJson(0, "account get 0:0" + GATEWAY).get("balance").asString())
         .isEqualTo("994");
 
-    decide("suspend-bank 0", 1, 2, 3);
+    approveProposal("suspend-bank 0", 1, 2, 3);
     assertThat(
             banks
                 .runJson(1, PAY + "8 --not-after " + Instant.now().plusSeconds(1) + GATEWAY)
@@ -96,7 +96,7 @@ class MemberControlsTest {
         1,
         "proposal sign @postdated.json --admin-key @bank1/admin.key" + GENESIS,
         "after this machine's time");
-    decide("resume-bank 0", 1, 2, 3);
+    approveProposal("resume-bank 0", 1, 2, 3);
     banks.runJson(0, PAY + "16 --idempotency-key held" + GATEWAY);
 
     TestConsortium.waitUntil(
@@ -111,19 +111,19 @@ class MemberControlsTest {
 
   @Test
   void resetsAStolenAdminKeyOnlyWithTheSeatsReplicaKey() throws IOException {
-    banks.generateKey("thief.key");
-    banks.runJson(0, "member rotate-admin-key 0 --new-key @thief.key" + ADMIN);
+    banks.generateKey("attacker.key");
+    banks.runJson(0, "member rotate-admin-key 0 --new-key @attacker.key" + ADMIN);
     String reset = "reset-admin-key 0 --new-key " + banks.generateKey("bank0/next.key");
     banks.assertError(
         1,
         "proposal create " + reset + " --output @refused.json" + GENESIS,
         "replica key has not signed");
 
-    decide(reset + " --replica-key @bank0/replica.key", 1, 2, 3);
+    approveProposal(reset + " --replica-key @bank0/replica.key", 1, 2, 3);
 
     banks.waitUntilSigning(1, 4);
     banks.assertError(
-        1, "gateway revoke 0:1 --admin-key @thief.key" + GENESIS, "not signed by the key");
+        1, "gateway revoke 0:1 --admin-key @attacker.key" + GENESIS, "not signed by the key");
     banks.runJson(0, "gateway revoke 0:1 --admin-key @bank0/next.key" + GENESIS);
   }
 
@@ -132,7 +132,7 @@ class MemberControlsTest {
     Files.createDirectory(directory.resolve("bank4"));
     banks.generateKey("bank4/admin.key");
     banks.createMachine(4, "bank4", "admin.key");
-    decide("add-bank @bank4/member.json", 0, 1, 2);
+    approveProposal("add-bank @bank4/member.json", 0, 1, 2);
     banks.waitUntilSigning(1, 4);
     banks.assertError(
         1,
@@ -165,7 +165,7 @@ class MemberControlsTest {
         0,
         "member ready @bank4/member.json --fresh --config @bank4/node.toml --output @seat.json"
             + GENESIS);
-    decide("committee-change @seat.json", 0, 1, 2, 4);
+    approveProposal("committee-change @seat.json", 0, 1, 2, 4);
 
     banks.waitUntilSigning(2, 5);
     assertThat(banks.runJson(0, "member list" + GENESIS).at("/members/4/name").asString())
@@ -175,7 +175,7 @@ class MemberControlsTest {
     banks.runJson(0, "log verify --data-dir @bank1/data" + GENESIS);
   }
 
-  private void decide(String arguments, int... signers) {
+  private void approveProposal(String arguments, int... signers) {
     String file = "proposal" + proposalCount++ + ".json";
     banks.runJson(0, "proposal create " + arguments + " --output @" + file + GENESIS);
     banks.signProposal(file, signers);

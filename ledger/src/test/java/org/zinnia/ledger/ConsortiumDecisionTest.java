@@ -193,11 +193,12 @@ class ConsortiumDecisionTest {
 
   /** The displaced branch extends the winner, so its fork is at the height of the reset. */
   @Test
-  void leavesAThiefNothingAfterAReset() {
+  void leavesAnAttackerNothingAfterAReset() {
     var displaced =
         chain.displaceEntries(
             createRegistration(0, NEW_GATEWAY, getDefaultKey(NEW_GATEWAY)),
-            createEntry(ADMIN, 1, new Operation.RotateAdminKey(FakeVerifier.createKey("thief"))));
+            createEntry(
+                ADMIN, 1, new Operation.RotateAdminKey(FakeVerifier.createKey("attacker"))));
     chain.bankChanges = RESET;
 
     assertThat(chain.replaySegments(displaced)).containsExactly(APPLIED, SKIPPED_INVALID_SIGNATURE);

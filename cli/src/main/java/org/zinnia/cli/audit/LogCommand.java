@@ -88,7 +88,7 @@ public final class LogCommand extends BaseCommand {
             endHeight,
             tipHeight);
         requireHistory(chain, firstHeight);
-        LogFinality finality = LogFinality.compute(chain);
+        LogFinality finality = LogFinality.computeFinality(chain);
         ThrottledProgress progress = new ThrottledProgress(this::printProgress);
         for (long height = firstHeight; height <= endHeight; height++) {
           writeEntries(chain.readCommittedBlock(height), finality.getVerdict(height), output);

@@ -22,7 +22,7 @@ public record BranchCoverage(List<HeightRange> uncertified, List<HeightRange> un
   public record HeightRange(long fromHeight, long toHeight) {}
 
   /** {@code blocks} has the header of every block that {@code decision} lists. */
-  static BranchCoverage compute(
+  static BranchCoverage computeCoverage(
       Decision decision, List<DisplacedBranch> branches, BlockSource blocks) {
     Set<BlockId> certifiedIds = new HashSet<>();
     branches.forEach(branch -> certifiedIds.addAll(branch.chain()));

@@ -150,7 +150,7 @@ public final class BundleVerifier {
     StateAudit stateAudit = new StateAudit(state, manifest.checkpoint(), history);
     verifySummary(scope, state, reversals.andThen(stateAudit::checkCurrencies));
     BranchCoverage coverage =
-        BranchCoverage.compute(
+        BranchCoverage.computeCoverage(
             history.getRecords().get(epoch).decision(), scope.branches(), blocks);
     Attribution culprits =
         Attribution.of(Culprit.listSeated(proofs, history, epoch), history, anchor);

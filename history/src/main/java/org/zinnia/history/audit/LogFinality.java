@@ -15,7 +15,7 @@ import org.zinnia.protocol.epoch.EpochHistory;
  */
 public record LogFinality(long finalHeight, BlockVerdict tailVerdict) {
   /** Throws {@link InvalidDataException} if a stored certificate is invalid. */
-  public static LogFinality compute(StoredChain chain) {
+  public static LogFinality computeFinality(StoredChain chain) {
     EpochHistory history = chain.newestHistory();
     long finalHeight = chain.findWinnerHeight(history);
     BlockVerdict tailVerdict = BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;

@@ -42,7 +42,7 @@ public final class LogVerifier {
     if (committed != null) {
       ChainChecker.verifyCertificate(committed, StatementKind.COMMIT, history);
     }
-    LogFinality finality = LogFinality.compute(chain);
+    LogFinality finality = LogFinality.computeFinality(chain);
     Certificate checkpoint = chain.findCheckpointCertificate();
     long checkpointHeight = checkpoint == null ? 0 : checkpoint.getRank().height();
     long tipHeight = chain.findCertifiedHeight();

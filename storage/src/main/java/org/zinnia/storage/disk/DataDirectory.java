@@ -134,12 +134,12 @@ public record DataDirectory(Path root) {
    * that would take more than half of the remaining space.
    */
   public void prepareReserve(Disk disk, long reserveBytes, int segmentBytes) throws IOException {
-    long spareBytes = disk.getFreeBytes(root) - 2L * segmentBytes;
-    if (spareBytes < 0
+    long availableBytes = disk.getFreeBytes(root) - 2L * segmentBytes;
+    if (availableBytes < 0
         || (Files.exists(getReserveFile()) && Files.size(getReserveFile()) != reserveBytes)) {
       Files.deleteIfExists(getReserveFile());
     }
-    if (reserveBytes > 0 && spareBytes / 2 >= reserveBytes && !Files.exists(getReserveFile())) {
+    if (reserveBytes > 0 && availableBytes / 2 >= reserveBytes && !Files.exists(getReserveFile())) {
       // Random content, because a compressing file system allocates nothing for zeros.
       byte[] content = new byte[1 << 20];
       ThreadLocalRandom.current().nextBytes(content);
