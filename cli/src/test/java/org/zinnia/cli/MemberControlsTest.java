@@ -138,6 +138,8 @@ class MemberControlsTest {
         1,
         "proposal create add-bank @bank4/member.json --output @again.json" + GENESIS,
         "was used before");
+    assertThat(banks.runJson(0, "status --all" + GENESIS).at("/members/4/state").asString())
+        .isEqualTo("NO_SEAT");
 
     String admin = GENESIS + " --admin-key @bank4/admin.key";
     banks.runJson(

@@ -24,6 +24,7 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.epoch.EpochHistory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -142,10 +143,13 @@ public final class StatusCommand extends BaseCommand {
   }
 
   private static ObjectNode fetchMemberStatus(ClientRuntime runtime, int bank) {
+    EpochHistory history = runtime.getHistory();
     ObjectNode json =
-        createObject()
-            .put("bank", bank)
-            .put("name", runtime.getHistory().getMembers().get(bank).name());
+        createObject().put("bank", bank).put("name", history.getMembers().get(bank).name());
+    if (IntStream.rangeClosed(0, history.getEpoch())
+        .noneMatch(epoch -> history.getCommittee(epoch).getBanks().contains(bank))) {
+      return json.put("state", "NO_SEAT").put("reason", "This bank has never had a replica.");
+    }
     try {
       Wire.GetStatusResponse status = new QueryClient(runtime, null).atBank(bank).getStatus();
       return json.put("state", status.getView().getState().name().replace("REPLICA_STATE_", ""))

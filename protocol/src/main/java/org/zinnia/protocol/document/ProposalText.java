@@ -57,7 +57,7 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
       ReplicaIdentity identity = occupant.identity();
       String action =
           !hasSeat
-              ? "Readmit %s."
+              ? "Give a seat to %s, which has none now."
               : occupant.isFresh()
                   ? "Replace the replica of %s by a clean machine (a fresh seat)."
                   : "Re-key %s, which keeps its signer state (a continued seat).";
