@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import com.google.common.collect.ImmutableRangeSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +66,7 @@ final class JournalCheck {
   private final List<Submission> awaited = new ArrayList<>();
 
   private final List<Submission> window = new ArrayList<>();
-  private SequenceSurvey.Result survey = new SequenceSurvey.Result(0, 0, List.of(), 0);
+  private SequenceSurvey.Result survey = new SequenceSurvey.Result(0, ImmutableRangeSet.of(), List.of(), 0);
 
   /** The end of the last window. */
   private long importedSequence;

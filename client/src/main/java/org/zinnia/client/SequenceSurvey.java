@@ -6,8 +6,12 @@ import com.google.common.collect.TreeRangeSet;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
@@ -22,8 +26,9 @@ import org.zinnia.protocol.receipt.Receipt;
 /**
  * Asks every replica which numbers a gateway has used. The highest number counts only with a
  * receipt, because more replicas than the fault bound could otherwise make a gateway skip to any
- * number. A lower one counts if more replicas claim it than may be faulty. Runs on the caller's
- * loop.
+ * number. A lower one counts if more replicas claim it than may be faulty. An answer with any other
+ * claim needs a receipt for the highest such number, and is discarded without one. Runs on the
+ * caller's loop.
  */
 final class SequenceSurvey {
   private static final long CALL_TIMEOUT_MILLIS = 5_000;
@@ -31,16 +36,13 @@ final class SequenceSurvey {
   /**
    * @param nextSequence the number after the highest used one; for an admin identity, which has no
    *     gap bound, the lowest unused one
-   * @param agreedSequence the highest such number that an honest replica claims
+   * @param used the numbers that enough replicas claim, or one with a receipt
    * @param answers the used numbers according to each replica
    */
   record Result(
-      long nextSequence, long agreedSequence, List<RangeSet<Long>> answers, int faultBound) {
-    /** Above the agreed number, too few replicas are current to confirm each other's claims. */
+      long nextSequence, RangeSet<Long> used, List<RangeSet<Long>> answers, int faultBound) {
     boolean isUsed(long sequence) {
-      int requiredCount =
-          sequence >= agreedSequence && sequence < nextSequence ? 1 : faultBound + 1;
-      return answers.stream().filter(used -> used.contains(sequence)).count() >= requiredCount;
+      return used.contains(sequence);
     }
 
     /** Returns a number below which every number is used. */
@@ -55,6 +57,7 @@ final class SequenceSurvey {
   private final Caller caller;
   private final int gatewayId;
   private final long assignedSequence;
+  private final int surveyEpoch;
   private final List<Integer> banks;
   private final List<Answer> answers = new ArrayList<>();
   private final CompletableFuture<Result> result = new CompletableFuture<>();
@@ -68,6 +71,7 @@ final class SequenceSurvey {
     this.caller = caller;
     this.gatewayId = gatewayId;
     this.assignedSequence = assignedSequence;
+    surveyEpoch = getCommittee().getEpoch();
     banks = List.copyOf(getCommittee().getSeats().keySet());
   }
 
@@ -82,7 +86,7 @@ final class SequenceSurvey {
     SequenceSurvey survey = new SequenceSurvey(caller, gatewayId, assignedSequence);
     Wire.GetGatewayRequest request =
         Wire.GetGatewayRequest.newBuilder()
-            .setKnownEpoch(survey.getCommittee().getEpoch())
+            .setKnownEpoch(survey.surveyEpoch)
             .setGatewayId(gatewayId)
             .build();
     for (int bank : survey.banks) {
@@ -91,7 +95,7 @@ final class SequenceSurvey {
               bank, GatewayServiceGrpc.getGetGatewayMethod(), request, true, CALL_TIMEOUT_MILLIS)
           .thenAccept(response -> survey.addAnswer(bank, response))
           .whenComplete(
-              (unused, exception) -> survey.countReply(bank, exception, request.getKnownEpoch()));
+              (unused, exception) -> survey.countReply(bank, exception));
     }
     return survey.result;
   }
@@ -123,8 +127,7 @@ final class SequenceSurvey {
     answers.add(new Answer(bank, response.getView().getEpoch(), decodeUsed(response)));
   }
 
-  /** A quorum has an honest member even if the faulty replicas of a past fork answer first. */
-  private void countReply(int bank, @Nullable Throwable exception, int surveyEpoch) {
+  private void countReply(int bank, @Nullable Throwable exception) {
     replyCount++;
     if (exception != null && FanOut.isRefusal(exception)) {
       refusalCount++;
@@ -132,6 +135,11 @@ final class SequenceSurvey {
     } else if (exception != null) {
       failure = "; replica " + bank + ": " + Caller.describeFailure(exception);
     }
+    evaluateAnswers();
+  }
+
+  /** A quorum has an honest member even if the faulty replicas of a past fork answer first. */
+  private void evaluateAnswers() {
     Committee committee = getCommittee();
     answers.removeIf(
         answer ->
@@ -158,47 +166,74 @@ final class SequenceSurvey {
                   .formatted(
                       answers.size(), Ids.formatGatewayId(gatewayId), faultBound + 1, failure)));
     } else {
-      evaluateAnswers(List.copyOf(answers), faultBound);
+      verifyClaims(List.copyOf(answers), faultBound);
     }
   }
 
-  private void evaluateAnswers(List<Answer> current, int faultBound) {
+  /** An unproven claim can be true, so its answer must not complete a quorum that denies it. */
+  private void verifyClaims(List<Answer> current, int faultBound) {
     long agreed =
         selectAgreedValue(current.stream().map(this::findNextSequence).toList(), faultBound);
-    CompletableFuture<Long> highest =
-        CompletableFuture.completedFuture(agreed <= assignedSequence ? agreed : 0);
+    RangeSet<Long> used = findAgreedNumbers(current, faultBound);
+    Map<Answer, CompletableFuture<Boolean>> proofs = new LinkedHashMap<>();
     for (Answer answer : current) {
+      RangeSet<Long> disputed = TreeRangeSet.create(listClaims(answer));
+      disputed.removeAll(used);
       if (findNextSequence(answer) > agreed) {
-        highest = highest.thenCombine(proveNextSequence(answer), Math::max);
+        proofs.put(answer, proveUse(answer, findNextSequence(answer) - 1));
+      } else if (!disputed.isEmpty()) {
+        proofs.put(answer, proveUse(answer, disputed.span().upperEndpoint() - 1));
       }
     }
+    CompletableFuture.allOf(proofs.values().toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () -> {
+              List<Answer> unproven =
+                  proofs.keySet().stream().filter(answer -> !proofs.get(answer).join()).toList();
+              if (unproven.isEmpty()) {
+                proofs.keySet().forEach(answer -> used.addAll(listClaims(answer)));
+                completeSurvey(current, agreed, used, faultBound);
+              } else {
+                answers.removeAll(unproven);
+                failure = "; replica " + unproven.getFirst().bank + " has no receipt for its claim";
+                isEvaluated = false;
+                evaluateAnswers();
+              }
+            });
+  }
+
+  /** Every answer above {@code agreed} is proven. */
+  private void completeSurvey(
+      List<Answer> current, long agreed, RangeSet<Long> used, int faultBound) {
+    long claimed = current.stream().mapToLong(this::findNextSequence).max().orElseThrow();
+    CompletableFuture<Boolean> isProven =
+        CompletableFuture.completedFuture(claimed > agreed || agreed <= assignedSequence);
     for (Answer answer : current) {
       if (findNextSequence(answer) == agreed) {
-        highest =
-            highest.thenCompose(
-                next ->
-                    next < agreed
-                        ? proveNextSequence(answer)
-                        : CompletableFuture.completedFuture(next));
+        isProven =
+            isProven.thenCompose(
+                hasProof ->
+                    hasProof
+                        ? CompletableFuture.completedFuture(true)
+                        : proveUse(answer, agreed - 1));
       }
     }
-    highest.thenAccept(
-        next -> {
-          if (next < agreed) {
+    isProven.thenAccept(
+        hasProof -> {
+          if (!hasProof) {
             result.completeExceptionally(
                 new UnavailableException(
                     "replicas say that gateway %s has used sequence number %d, and none has its receipt"
                         .formatted(Ids.formatGatewayId(gatewayId), agreed - 1)));
           } else {
             result.complete(
-                new Result(next, agreed, current.stream().map(Answer::used).toList(), faultBound));
+                new Result(claimed, used, current.stream().map(Answer::used).toList(), faultBound));
           }
         });
   }
 
-  /** Completes with 0 unless the replica has a receipt for the last number that it claims. */
-  private CompletableFuture<Long> proveNextSequence(Answer answer) {
-    long sequence = findNextSequence(answer) - 1;
+  /** Returns whether the replica of {@code answer} has a receipt for {@code sequence}. */
+  private CompletableFuture<Boolean> proveUse(Answer answer, long sequence) {
     Wire.GetTransferRequest request =
         Wire.GetTransferRequest.newBuilder()
             .setKnownEpoch(answer.epoch)
@@ -217,13 +252,37 @@ final class SequenceSurvey {
             response -> {
               Receipt receipt = WireCodec.decodeValue(response.getReceipt(), Receipt::read);
               receipt.verify(caller.getRuntime().getHistory());
-              boolean isProven =
-                  receipt.content().gatewayId() == gatewayId
+              return receipt.content().gatewayId() == gatewayId
                       && receipt.content().sequence() == sequence
                       && caller.getRuntime().isInHistory(receipt.blockProof());
-              return isProven ? sequence + 1 : 0;
             })
-        .exceptionally(unused -> 0L);
+        .exceptionally(unused -> false);
+  }
+
+  private RangeSet<Long> listClaims(Answer answer) {
+    return answer.used.subRangeSet(Range.lessThan(findNextSequence(answer)));
+  }
+
+  /** Returns the numbers that more than {@code faultBound} answers claim. */
+  private static RangeSet<Long> findAgreedNumbers(List<Answer> current, int faultBound) {
+    NavigableMap<Long, Integer> countChanges = new TreeMap<>();
+    for (Answer answer : current) {
+      for (Range<Long> range : answer.used.asRanges()) {
+        countChanges.merge(range.lowerEndpoint(), 1, Integer::sum);
+        countChanges.merge(range.upperEndpoint(), -1, Integer::sum);
+      }
+    }
+    RangeSet<Long> agreed = TreeRangeSet.create();
+    int claimCount = 0;
+    long start = 0;
+    for (Map.Entry<Long, Integer> change : countChanges.entrySet()) {
+      if (claimCount > faultBound) {
+        agreed.add(Range.closedOpen(start, change.getKey()));
+      }
+      claimCount += change.getValue();
+      start = change.getKey();
+    }
+    return agreed;
   }
 
   private long findNextSequence(Answer answer) {

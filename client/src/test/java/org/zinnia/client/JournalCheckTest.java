@@ -381,12 +381,49 @@ class JournalCheckTest {
     pay(active, 1, 2);
     cluster.replicas.get(0).claimedNextSequence = 1L << 40;
     cluster.replicas.get(2).claimedNextSequence = 0L;
-    cluster.replicas.get(3).isSyncing = true;
+    cluster.replicas.get(3).claimedNextSequence = 0L;
     pay(standby, 2, 3);
     cluster.replicas.get(0).claimedNextSequence = 0L;
 
     assertThat(pay(active, 3).getFirst().receipt().content().sequence()).isEqualTo(2);
     assertPaidOnce(1, 2, 3);
+  }
+
+  @Test
+  void sendsNothingWhileTheOnlyTrueAnswerOfAQuorumLacksItsReceipt() {
+    pay(active, 1, 2);
+    cluster.replicas.get(0).claimedNextSequence = 0L;
+    cluster.replicas.get(1).claimedNextSequence = 0L;
+    cluster.replicas.get(2).withholdsReceipts = true;
+    cluster.replicas.get(3).isSyncing = true;
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      var submissions =
+          Stream.of(3L, 4L, 1L)
+              .map(amount -> client.submit("order-" + amount, createTransfer(amount)))
+              .toList();
+      process.runFor(20_000);
+      assertPaidOnce(1, 2);
+
+      cluster.replicas.get(2).withholdsReceipts = false;
+      submissions.forEach(process::awaitFinal);
+    }
+    assertPaidOnce(1, 2, 3, 4);
+  }
+
+  /** The journal's own entry has number 1, and the log has the same content there. */
+  @Test
+  void believesOneReceiptForANumberBelowTheAgreedOne() {
+    leavePending(standby, 3, 2, 1);
+    pay(active, 1, 2);
+    cluster.replicas.get(0).claimedNextSequence = 0L;
+    cluster.replicas.get(1).hiddenSequenceCount = 1;
+    cluster.replicas.get(3).isSyncing = true;
+
+    pay(standby, 1);
+
+    assertPaidOnce(1, 2);
   }
 
   @Test
