@@ -192,15 +192,19 @@ final class RandomFaults {
     }
   }
 
-  /** Damages some at one replica, but never the last copy that no disk loss can take. */
+  /** Damages some at one replica, but never the last copy that no crash or disk loss can take. */
   void damageDisplacedBlocks() {
     Host host = selectHonestHost();
     for (BlockId id : StoredBlocks.listDisplacedBlocks(cluster)) {
       if (random.nextInt(3) == 0
-          && StoredBlocks.countIntactCopies(cluster, id) > 1 + diskLossBanks.size()) {
+          && countDurableCopies(id) > 1 + diskLossBanks.size()) {
         damageBlock(host, id);
       }
     }
+  }
+
+  private long countDurableCopies(BlockId id) {
+    return cluster.getHonestHosts().stream().filter(host -> host.getDisk().isDurable(id)).count();
   }
 
   private void damageBlock(Host host, BlockId id) {

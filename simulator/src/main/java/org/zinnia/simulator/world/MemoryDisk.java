@@ -5,7 +5,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -30,6 +32,7 @@ public final class MemoryDisk implements ChainStore {
   private final Set<BlockId> detectedDamage = new LinkedHashSet<>();
   private final Set<BlockId> readIds = new HashSet<>();
   private ChainContent content = new ChainContent();
+  private final Map<BlockId, Integer> writeCountsAfterPut = new HashMap<>();
   private int durableWriteCount;
   private int stallMillis;
   private @Nullable BlockId unreadableIndexEntry;
@@ -87,6 +90,11 @@ public final class MemoryDisk implements ChainStore {
   /** Returns whether a read would return the block. Unlike a read, this does not start a repair. */
   public boolean isIntact(BlockId id) {
     return hasBlock(id) && !content.damagedRecords.contains(id) && !failingReads.contains(id);
+  }
+
+  /** Returns whether the block is intact, also after a crash. */
+  public boolean isDurable(BlockId id) {
+    return isIntact(id) && writeCountsAfterPut.getOrDefault(id, 0) <= durableWriteCount;
   }
 
   /** Makes every write after the next {@code writeCount} throw, as on a full disk. */
@@ -174,6 +182,7 @@ public final class MemoryDisk implements ChainStore {
             target.blocks.put(id, block);
             target.damagedRecords.remove(id);
           });
+      writeCountsAfterPut.put(id, writes.size());
       failingReads.remove(id);
       detectedDamage.remove(id);
     }
@@ -326,6 +335,7 @@ public final class MemoryDisk implements ChainStore {
   private void keepWrites(int writeCount) {
     writes.subList(writeCount, writes.size()).clear();
     durableWriteCount = writeCount;
+    writeCountsAfterPut.clear();
     content = new ChainContent();
     writes.forEach(write -> write.accept(content));
   }
