@@ -66,7 +66,8 @@ final class JournalCheck {
   private final List<Submission> awaited = new ArrayList<>();
 
   private final List<Submission> window = new ArrayList<>();
-  private SequenceSurvey.Result survey = new SequenceSurvey.Result(0, ImmutableRangeSet.of(), List.of(), 0);
+  private SequenceSurvey.Result survey =
+      new SequenceSurvey.Result(0, ImmutableRangeSet.of(), List.of(), 0);
 
   /** The end of the last window. */
   private long importedSequence;

@@ -94,8 +94,7 @@ final class SequenceSurvey {
           .callReplica(
               bank, GatewayServiceGrpc.getGetGatewayMethod(), request, true, CALL_TIMEOUT_MILLIS)
           .thenAccept(response -> survey.addAnswer(bank, response))
-          .whenComplete(
-              (unused, exception) -> survey.countReply(bank, exception));
+          .whenComplete((unused, exception) -> survey.countReply(bank, exception));
     }
     return survey.result;
   }
@@ -253,8 +252,8 @@ final class SequenceSurvey {
               Receipt receipt = WireCodec.decodeValue(response.getReceipt(), Receipt::read);
               receipt.verify(caller.getRuntime().getHistory());
               return receipt.content().gatewayId() == gatewayId
-                      && receipt.content().sequence() == sequence
-                      && caller.getRuntime().isInHistory(receipt.blockProof());
+                  && receipt.content().sequence() == sequence
+                  && caller.getRuntime().isInHistory(receipt.blockProof());
             })
         .exceptionally(unused -> false);
   }

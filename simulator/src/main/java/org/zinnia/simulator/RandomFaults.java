@@ -196,8 +196,7 @@ final class RandomFaults {
   void damageDisplacedBlocks() {
     Host host = selectHonestHost();
     for (BlockId id : StoredBlocks.listDisplacedBlocks(cluster)) {
-      if (random.nextInt(3) == 0
-          && countDurableCopies(id) > 1 + diskLossBanks.size()) {
+      if (random.nextInt(3) == 0 && countDurableCopies(id) > 1 + diskLossBanks.size()) {
         damageBlock(host, id);
       }
     }
