@@ -188,7 +188,10 @@ final class SequenceSurvey {
         .thenRun(
             () -> {
               List<Answer> unproven =
-                  proofs.keySet().stream().filter(answer -> !proofs.get(answer).join()).toList();
+                  proofs.entrySet().stream()
+                      .filter(proof -> !proof.getValue().join())
+                      .map(Map.Entry::getKey)
+                      .toList();
               if (unproven.isEmpty()) {
                 proofs.keySet().forEach(answer -> used.addAll(listClaims(answer)));
                 completeSurvey(current, agreed, used, faultBound);
