@@ -100,6 +100,25 @@ before the handshake. Netty's frame reader and HPACK codec remain, and either en
 the genesis, and another ALPN protocol would not be gRPC. The intake thread reads its sockets just before it builds a batch, which adds no latency.
 The client's timer has a tick of 2 ms.
 
+### The single-stream connections alone
+
+The hand-written HTTP/2 path was to be deleted unless it saves 5% of a replica's CPU. For the comparison, `ReplicaChannels.createSubmitCall` opened the call on a grpc-java
+channel of its own, which the replica serves with grpc-java too. Everything else was `79351e92`.
+
+Four replicas ran on the `reference` network with 520 gateways and 8,000 transfers a second, which is each replica's share at the peak. A run had 50 s of warm-up and
+40 s of measurement. The two paths alternated, on a shared 32-core machine with a load average of 20 to 100. Every run passed its checks. The figures are cores.
+
+| Pair | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Replica, grpc-java | 0.567 | 0.517 | 0.478 | 0.519 | 0.494 | 0.577 |
+| Replica, single-stream | 0.458 | 0.472 | 0.378 | 0.437 | 0.391 | 0.434 |
+| Saving, as a share of 1.4 cores at the peak | 7.8% | 3.2% | 7.1% | 5.9% | 7.4% | 10.2% |
+| Load generator, grpc-java | 1.29 | 1.18 | 1.04 | 1.17 | 1.08 | 1.33 |
+| Load generator, single-stream | 1.06 | 1.10 | 0.82 | 0.99 | 0.89 | 1.01 |
+
+The median saving is 0.10 cores, or 7.2% of a replica at the peak, and 18% of the load generator. **The path stays,** but the margin is small: 1 of 6 pairs is below 5%.
+The saving includes the move of the socket to the intake thread, which grpc-java's server does not allow.
+
 ### The load generator's collector
 
 At peak, G1 paused the load generator for 60 to 680 ms about once a second, while the heap grew from 3 to 23 GB. Each pause counted as latency of the cluster.

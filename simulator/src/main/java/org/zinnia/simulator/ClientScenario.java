@@ -14,7 +14,7 @@ import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.SimulatedConsortium;
 
-/** The payer and the bookkeeper of one run, and their audit. */
+/** The payer and the feed consumer of one run, and their audit. */
 final class ClientScenario implements AutoCloseable {
   private static final long AUDIT_INTERVAL_MILLIS = 1_000;
   private static final long COMPLETION_MILLIS = 240_000;

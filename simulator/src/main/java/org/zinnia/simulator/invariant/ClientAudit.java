@@ -25,7 +25,7 @@ import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 
-/** Compares what a payer and a bookkeeper believe with the history, once that has converged. */
+/** Compares what a payer and a feed consumer believe with the history, once that has converged. */
 public final class ClientAudit {
   private record Execution(EntryContent content, Outcome outcome, BlockId block) {}
 

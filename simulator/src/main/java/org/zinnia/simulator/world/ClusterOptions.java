@@ -11,7 +11,7 @@ import org.zinnia.protocol.committee.BankSet;
  * @param maximumDelayMillis the largest fixed one-way delay of a link
  * @param isEncodingMessages whether messages pass through the wire codec, which is slower
  * @param governance null unless a random run has several committee changes or waivers
- * @param hasLibraryClients whether the genesis has gateways for a payer and bookkeepers
+ * @param hasLibraryClients whether the genesis has gateways for a payer and feed consumers
  */
 public record ClusterOptions(
     long seed,
