@@ -80,4 +80,4 @@ We chose 50 ms, which gave 516 and 745 ms in run 3. Finality adds at most 2.4% t
 - **Ancestors after a snapshot.** A repeated batch needs `f + 1` correct replicas that do not know it, and then costs leader changes for at most 256 blocks. `RepeatAfterSnapshotTest` covers one.
 - **Large junk.** Ten origins drove the machines to 200,000 entries and over 400 Mbit/s. A leader owes them 55,000 a second, and with a margin could not give them less than 90,000.
   Slowing heavy origins would also slow the backlog after a recovery. Slowing those with skipped entries stops only the modes that we wrote, and a leader can make an honest origin's entries duplicates.
-  Change 4 removes the first cause of the leader changes in run 2, but was not run against these modes.
+  Change 4 removes the first cause of the leader changes in run 2, but was not run against these modes. [A rate limit](heavy-origins.md) followed.

@@ -113,7 +113,8 @@ public final class TimedAttack {
     if (isRunning
         && !sender.isMalicious()
         && message instanceof BatchMessage(Batch batch, boolean isRequested, _)
-        && !isRequested) {
+        && !isRequested
+        && !committedHeights.containsKey(batch.getDigest())) {
       submissions.putIfAbsent(
           batch.getDigest(), new Submission(sender, simulation.getTimeMillis()));
     }

@@ -9,6 +9,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.Forgery;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 
@@ -59,6 +63,39 @@ class WideAreaAttackTest {
         simulation.getCluster().getHonestBanks().subtract(BankSet.of(8, 13, 19, 23, 28)));
     simulation.runFor(1_500);
     assertLeaderIsKept(simulation, attacker, 2_500);
+  }
+
+  /** Without limits, the copies of these batches saturate the links of the honest replicas. */
+  @Test
+  void keepsAnHonestLeaderUnderWithheldJunkAtPeakLoad() {
+    var simulation = startSimulation(BEST_CONNECTED);
+    var cluster = simulation.getCluster();
+    cluster.getHosts().forEach(host -> host.setSignaturesPerSecond(200_000));
+    long view = simulation.getStatus(LEADER).view();
+    BankSet faulty = cluster.getOptions().malicious();
+    var bandwidth = new BatchBandwidthModel(simulation);
+    var timed = new TimedAttack(simulation);
+
+    simulation.setMisbehavior(
+        faulty,
+        new AdversaryCommand.Misbehave(MisbehaviorMode.WITHHELD_JUNK).withAccomplices(faulty));
+    timed.checkDuring(() -> runPeakLoad(simulation, 4_500));
+
+    assertThat(simulation.getStatus(LEADER).view()).isIn(view, view + 31);
+    assertThat(timed.getLongestWaitMillis()).isBetween(1L, 1_200L);
+    assertThat(bandwidth.getCopiedEntryCount()).isGreaterThan(10 * 8_160);
+  }
+
+  /** The honest origins submit 60,000 entries a second. They are skipped, which saves time. */
+  private static void runPeakLoad(Simulation simulation, int durationMillis) {
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+      for (Host host : simulation.getCluster().getHonestHosts()) {
+        Batch batch = Forgery.createJunkBatch(0, host.getBank(), 286, elapsedMillis);
+        host.getReplica().getGatewayKeys().checkSignatures(batch);
+        host.callReplica(replica -> assertThat(replica.submitBatch(batch)).isTrue());
+      }
+      simulation.runFor(100);
+    }
   }
 
   private static void assertLeaderIsKept(

@@ -28,7 +28,7 @@ final class Acknowledgements {
     /** The holders that got the batch from its origin. */
     BankSet recipients = BankSet.EMPTY;
 
-    /** Since when a quorum has had the batch from its origin. */
+    /** Since when a quorum has had the batch from its origin, or the end of the grace period. */
     long owedMillis = NOT_DUE;
   }
 
@@ -108,7 +108,12 @@ final class Acknowledgements {
 
   private void updateTally(Digest digest, Tally tally) {
     tally.dueMillis = computeQuorumMillis(tally.holders, tally.dueMillis);
-    tally.owedMillis = computeQuorumMillis(tally.recipients, tally.owedMillis);
+    long graceEndMillis =
+        tally.dueMillis == NOT_DUE
+            ? NOT_DUE
+            : tally.dueMillis + context.getTimeouts().getRelayGraceMillis();
+    tally.owedMillis =
+        Math.min(graceEndMillis, computeQuorumMillis(tally.recipients, tally.owedMillis));
     if (tally.holders.isEmpty()) {
       tallies.remove(digest);
     }

@@ -24,7 +24,8 @@ import org.zinnia.protocol.hash.Digest;
  * The uncommitted batches of the current epoch, and the promises to hold them. A batch is
  * <i>due</i> once a quorum has acknowledged it. Every correct replica then fetches and acknowledges
  * it, so it becomes due at every correct leader. It is <i>owed</i> once a quorum has it from its
- * origin. A faulty origin can delay the spread of any other batch, so those start no wait.
+ * origin. A faulty origin can delay the spread of any other batch, so those are owed only after a
+ * grace period.
  */
 public final class BatchPool {
   private final ReplicaContext context;
@@ -34,6 +35,7 @@ public final class BatchPool {
   private final CommittedBatches committed = new CommittedBatches();
   private final Acknowledgements acknowledgements;
   private final BatchQuotas quotas;
+  private final HeavyOriginLimiter limiter;
   private final SignatureQueue signatureQueue;
   private final SubmissionWindow window;
   private Consumer<Digest> onMissing = _ -> {};
@@ -43,7 +45,8 @@ public final class BatchPool {
     this.context = context;
     acknowledgements = new Acknowledgements(context, this::onHoldersChanged);
     quotas = new BatchQuotas(context.getConfig().maximumPoolBytes());
-    signatureQueue = new SignatureQueue(context, this::markChecked);
+    limiter = new HeavyOriginLimiter(context);
+    signatureQueue = new SignatureQueue(context, limiter, this::markChecked);
     window = new SubmissionWindow(context);
   }
 
@@ -126,6 +129,7 @@ public final class BatchPool {
     committed.clear();
     acknowledgements.clear();
     quotas.clear();
+    limiter.clear();
     signatureQueue.clear();
     window.clear();
   }
@@ -220,6 +224,17 @@ public final class BatchPool {
     return polled;
   }
 
+  /**
+   * Charges the origin for a copy that {@code bank} has requested, or sent as a duplicate. Each
+   * seat counts once, so a faulty one can at most double the cost of a correct origin's batch.
+   */
+  void chargeCopy(PooledBatch pooled, int bank) {
+    if (!pooled.copySeats.contains(bank)) {
+      pooled.copySeats = pooled.copySeats.add(bank);
+      limiter.chargeBatch(pooled.batch);
+    }
+  }
+
   /** Drops what has expired, and reports again what is missing. */
   void removeExpired() {
     long nowMillis = context.getTimeMillis();
@@ -310,6 +325,9 @@ public final class BatchPool {
     batches.remove(pooled.getDigest());
     getQueue(pooled).removeBatch(pooled);
     quotas.releaseCharge(pooled);
+    if (pooled.isAuthentic) {
+      limiter.removeBatch(pooled.batch);
+    }
     signatureQueue.removeBatch(pooled);
     window.finishBatch(pooled.getDigest());
   }
@@ -350,7 +368,10 @@ public final class BatchPool {
   /** The acknowledgement waits for the signature check, which slows the origin to that rate. */
   private void acknowledgeBatch(PooledBatch pooled) {
     boolean isNew = !pooled.isAuthentic;
-    pooled.isAuthentic = true;
+    if (isNew) {
+      pooled.isAuthentic = true;
+      limiter.addBatch(pooled.batch);
+    }
     if (!pooled.isChecked) {
       signatureQueue.addBatch(pooled, acknowledgements.hasCorrectHolder(pooled.getDigest()));
     } else if (isNew) {

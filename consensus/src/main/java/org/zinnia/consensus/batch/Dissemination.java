@@ -82,6 +82,10 @@ public final class Dissemination {
       return;
     }
     boolean isFromOrigin = batch.getOrigin() == peer.getBank();
+    PooledBatch known = isFromOrigin ? null : pool.findServedBatch(batch.getDigest());
+    if (known != null) {
+      pool.chargeCopy(known, peer.getBank());
+    }
     if (isFromOrigin && pool.isKnown(batch.getDigest())) {
       recordOvertakenBatch(batch);
     }
@@ -110,6 +114,9 @@ public final class Dissemination {
       PooledBatch pooled = pool.findServedBatch(digest);
       if (pooled != null) {
         server.addRequest(peer, pooled);
+        if (peer.getBank() >= 0 && !pooled.holders.contains(peer.getBank())) {
+          pool.chargeCopy(pooled, peer.getBank());
+        }
         recordFetch(pooled, peer.getBank());
       }
     }

@@ -19,7 +19,7 @@ final class PooledBatch {
   /** Since when a quorum has acknowledged it. */
   long dueMillis = Acknowledgements.NOT_DUE;
 
-  /** Since when a quorum has had it from its origin. Only that starts a wait. */
+  /** When the wait for it starts, which may be in the future. */
   long owedMillis = Acknowledgements.NOT_DUE;
 
   /** Whether it came on its origin's link. The origin field itself is not signed. */
@@ -50,6 +50,9 @@ final class PooledBatch {
 
   /** The seats that have requested it since it was ordered. */
   BankSet requesters = BankSet.EMPTY;
+
+  /** The seats whose copy or request has been charged to the origin. */
+  BankSet copySeats = BankSet.EMPTY;
 
   BatchQuotas.@Nullable Account account;
 

@@ -1,13 +1,13 @@
 package org.zinnia.consensus.batch;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.entry.Batch;
@@ -15,7 +15,8 @@ import org.zinnia.protocol.entry.Batch;
 /**
  * The held batches whose signatures are not checked yet. A replica that is short of CPU has its
  * backlog here, where it delays no message, no batch seems to be missing, and a batch that commits
- * meanwhile is never checked. Origins get equal shares of the checks.
+ * meanwhile is never checked. Origins get equal shares of the checks, and heavy ones a limited
+ * rate.
  */
 final class SignatureQueue {
   /** A task takes a few milliseconds, for which a host with one thread reads no message. */
@@ -33,12 +34,20 @@ final class SignatureQueue {
     final SequencedSet<PooledBatch> others = new LinkedHashSet<>();
     long virtualTime;
 
+    /** Of both sets. */
+    int weight;
+
+    PooledBatch getNextBatch() {
+      return (acknowledged.isEmpty() ? others : acknowledged).getFirst();
+    }
+
     boolean isEmpty() {
       return acknowledged.isEmpty() && others.isEmpty();
     }
   }
 
   private final ReplicaContext context;
+  private final HeavyOriginLimiter limiter;
   private final Consumer<PooledBatch> onChecked;
   private final SequencedSet<PooledBatch> proposed = new LinkedHashSet<>();
   private final Map<Integer, Origin> origins = new TreeMap<>();
@@ -48,7 +57,9 @@ final class SignatureQueue {
   private long deadlineMillis = Long.MAX_VALUE;
 
   /** {@code onChecked} also sees a batch that has left the pool during its check. */
-  SignatureQueue(ReplicaContext context, Consumer<PooledBatch> onChecked) {
+  SignatureQueue(
+      ReplicaContext context, HeavyOriginLimiter limiter, Consumer<PooledBatch> onChecked) {
+    this.limiter = limiter;
     this.context = context;
     this.onChecked = onChecked;
   }
@@ -60,9 +71,11 @@ final class SignatureQueue {
       return;
     }
     if (origin.isEmpty()) {
-      origin.virtualTime = Math.max(origin.virtualTime, virtualTime);
+      // The credit lets an occasional large batch precede those of the origins that stay heavy.
+      origin.virtualTime = Math.max(origin.virtualTime, virtualTime - BatchWeight.ORIGIN_SHARE);
     }
     if (!origin.others.contains(pooled)) {
+      origin.weight += BatchWeight.of(pooled.batch);
       entryCount += pooled.batch.getEntryCount();
     }
     if (hasCorrectHolder) {
@@ -85,10 +98,10 @@ final class SignatureQueue {
 
   void removeBatch(PooledBatch pooled) {
     Origin origin = getOrigin(pooled);
+    boolean wasProposed = proposed.remove(pooled);
     boolean wasQueued =
-        proposed.remove(pooled)
-            || origin.acknowledged.remove(pooled)
-            || origin.others.remove(pooled);
+        wasProposed || origin.acknowledged.remove(pooled) || origin.others.remove(pooled);
+    origin.weight -= wasQueued && !wasProposed ? BatchWeight.of(pooled.batch) : 0;
     entryCount -= wasQueued ? pooled.batch.getEntryCount() : 0;
     deadlineMillis = entryCount == 0 ? Long.MAX_VALUE : deadlineMillis;
   }
@@ -105,7 +118,11 @@ final class SignatureQueue {
           && context.getTimeMillis() < deadlineMillis) {
         return deadlineMillis;
       }
-      startTask(keys);
+      List<PooledBatch> selected = selectBatches();
+      if (selected.isEmpty()) {
+        return limiter.getPermitMillis();
+      }
+      startTask(keys, selected);
     }
     return Long.MAX_VALUE;
   }
@@ -117,15 +134,23 @@ final class SignatureQueue {
     deadlineMillis = Long.MAX_VALUE;
   }
 
-  private void startTask(GatewayKeys keys) {
+  private List<PooledBatch> selectBatches() {
     List<PooledBatch> selected = new ArrayList<>();
     for (int count = 0; count < TASK_ENTRY_COUNT && entryCount > 0; ) {
       PooledBatch pooled = proposed.isEmpty() ? selectFairBatch() : proposed.getFirst();
+      if (pooled == null) {
+        break;
+      }
+      limiter.chargeBatch(pooled.batch);
       removeBatch(pooled);
       pooled.isInCheck = true;
       selected.add(pooled);
       count += pooled.batch.getEntryCount();
     }
+    return selected;
+  }
+
+  private void startTask(GatewayKeys keys, List<PooledBatch> selected) {
     List<Batch> batches = selected.stream().map(pooled -> pooled.batch).toList();
     taskCount++;
     context
@@ -142,17 +167,32 @@ final class SignatureQueue {
             });
   }
 
-  private PooledBatch selectFairBatch() {
-    Origin origin =
-        origins.values().stream()
-            .filter(candidate -> !candidate.isEmpty())
-            .min(Comparator.comparingLong(candidate -> candidate.virtualTime))
-            .orElseThrow();
-    PooledBatch pooled =
-        (origin.acknowledged.isEmpty() ? origin.others : origin.acknowledged).getFirst();
-    virtualTime = origin.virtualTime;
-    origin.virtualTime += BatchWeight.of(pooled.batch);
+  /** Returns null if only heavy origins wait, and the limiter permits none. */
+  private @Nullable PooledBatch selectFairBatch() {
+    Origin selected = null;
+    boolean hasPermit = context.getTimeMillis() >= limiter.getPermitMillis();
+    for (Origin origin : origins.values()) {
+      // A batch with a correct holder never waits, or it would not become due at every replica.
+      if (!origin.isEmpty()
+          && (selected == null || origin.virtualTime < selected.virtualTime)
+          && (hasPermit || !origin.acknowledged.isEmpty() || isWithinAllowance(origin))) {
+        selected = origin;
+      }
+    }
+    if (selected == null) {
+      return null;
+    }
+    if (!isWithinAllowance(selected)) {
+      limiter.recordExcessCheck();
+    }
+    PooledBatch pooled = selected.getNextBatch();
+    virtualTime = Math.max(virtualTime, selected.virtualTime);
+    selected.virtualTime += BatchWeight.of(pooled.batch);
     return pooled;
+  }
+
+  private boolean isWithinAllowance(Origin origin) {
+    return limiter.isWithinAllowance(origin.getNextBatch().batch, origin.weight);
   }
 
   private Origin getOrigin(PooledBatch pooled) {

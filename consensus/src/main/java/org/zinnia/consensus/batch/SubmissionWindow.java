@@ -10,7 +10,8 @@ import org.zinnia.protocol.hash.Digest;
  * Congestion control for this replica's own batches: limits the entries that a quorum has not yet
  * acknowledged, so that the queues on links and before signature checks stay about one unit long.
  * Neither a leader nor the faulty seats can delay a quorum's acknowledgements, so they cannot
- * shrink the window. journal/overload.md has the reasons.
+ * shrink the window, unless {@link HeavyOriginLimiter} applies to this origin. journal/overload.md
+ * has the reasons.
  */
 final class SubmissionWindow {
   /** Added in each round trip. It is the least window, and evens out the origins' shares. */

@@ -124,6 +124,19 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
     return viewMillis;
   }
 
+  /**
+   * The wait for a batch that became due only through copies starts this much later. Its origin may
+   * have made the voters fetch it, or may be correct and lack a link.
+   */
+  public long getRelayGraceMillis() {
+    return getDeadlineMillis(0);
+  }
+
+  /** The longest time between two checks that the rate limit of heavy origins delays. */
+  public long getHeavyOriginWaitMillis() {
+    return 5 * minimumUnitMillis;
+  }
+
   /** Missing data usually arrives from its sender within this time, so no request is sent yet. */
   public long getFetchDelayMillis() {
     return Math.ceilDiv(unitMillis, 15);

@@ -31,6 +31,7 @@ import org.zinnia.simulator.Clusters;
 import org.zinnia.simulator.TimedAttack;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.AdversaryEvent;
+import org.zinnia.simulator.adversary.Forgery;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
@@ -483,6 +484,31 @@ class LeaderChangeTest {
     assertThat(attack.getLongestWaitMillis())
         .isLessThan(TIMEOUTS.computeCommitBoundMillis(leadingCount - 1));
     assertThat(script.getStatus(WITNESS).leader()).isNotEqualTo(LEADERS[3]);
+  }
+
+  /** Without the faulty seats, fewer than a quorum can have the batch from its origin. */
+  @Test
+  void replacesALeaderThatCensorsAnOriginWhichLacksALink() {
+    script.hideDistances();
+    script.simulation.runUntilCommitted(3);
+    script.simulation.moveLeadTo(LEADERS[3]);
+    int origin = LEADERS[1];
+    script.dropMessages(
+        (sender, receiver, message) ->
+            message instanceof BatchMessage
+                && (receiver.isMalicious()
+                    || (sender.getBank() == origin && receiver.getBank() == WITNESS)));
+    long startMillis = script.simulation.getTimeMillis();
+
+    script
+        .getHost(origin)
+        .callReplica(replica -> replica.submitBatch(Forgery.createJunkBatch(0, origin, 1, 0)));
+
+    script.simulation.runUntil(
+        () -> script.getStatus(WITNESS).leader() != LEADERS[3],
+        TIMEOUTS.getRelayGraceMillis() + TIMEOUTS.computeCommitBoundMillis(0));
+    assertThat(script.simulation.getTimeMillis() - startMillis)
+        .isGreaterThan(TIMEOUTS.getRelayGraceMillis() + TIMEOUTS.getDeadlineMillis(0));
   }
 
   private void assertLeaderIsReplacedWithin(long timeoutMillis) {

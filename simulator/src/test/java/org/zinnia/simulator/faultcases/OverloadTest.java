@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
@@ -18,6 +19,7 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.simulator.adversary.Forgery;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MemoryDisk;
 
 /** Origins have more entries than the replicas can check, and submit what their window allows. */
 class OverloadTest {
@@ -84,6 +86,61 @@ class OverloadTest {
     assertThat(script.getHost(LEADERS[1]).getReplica().getSubmissionCapacity())
         .isGreaterThan(4_096);
     assertThat(script.getHost(LEADERS[0]).getSignatureCheckCount()).isGreaterThan(32 * 256);
+  }
+
+  @Test
+  void limitsTheRateOfHeavyOriginsButNotOfALightOne() {
+    script.simulation.runUntilCommitted(3);
+    long startCount = countCommittedEntries();
+
+    injectBacklog(LEADERS[5], LEADERS[6]);
+    runLoad(1_000, 5_000, LEADERS[1]);
+
+    // Without the limit of one block in each unit, all 197,000 entries commit in this time.
+    assertThat(countCommittedEntries() - startCount).isBetween(40_000L, 100_000L);
+    assertThat(submittedCounts).containsEntry(LEADERS[1], 5_000);
+    assertBacklogClearsWithin(500);
+  }
+
+  @Test
+  void doesNotLimitABacklogOfMostOrigins() {
+    script.simulation.runUntilCommitted(3);
+    long startCount = countCommittedEntries();
+
+    injectBacklog(LEADERS[3], LEADERS[4], LEADERS[5], LEADERS[6]);
+    script.simulation.runFor(1_000);
+
+    assertThat(countCommittedEntries() - startCount).isGreaterThan(170_000L);
+  }
+
+  @Test
+  void takesALargeBatchOfALightOriginBeforeThoseOfHeavyOnes() {
+    script.simulation.runUntilCommitted(3);
+    injectBacklog(LEADERS[4], LEADERS[5], LEADERS[6]);
+    script.simulation.runFor(1_000);
+    long startCount = countCommittedEntries();
+    Batch batch = Forgery.createJunkBatch(0, LEADERS[1], 8_001, nonce++);
+
+    script.getHost(LEADERS[1]).callReplica(replica -> replica.submitBatch(batch));
+
+    // Every other batch has an even number of entries.
+    script.simulation.runUntil(() -> (countCommittedEntries() - startCount) % 2 == 1, 500);
+  }
+
+  private void injectBacklog(int... origins) {
+    for (int index = 0; index < 12; index++) {
+      for (int origin : origins) {
+        Batch batch = Forgery.createJunkBatch(0, origin, 8_000, nonce++);
+        script.injectMessage(origin, script.getBanks(), new BatchMessage(batch));
+      }
+    }
+  }
+
+  private long countCommittedEntries() {
+    MemoryDisk disk = script.getHost(LEADERS[0]).getDisk();
+    return LongStream.rangeClosed(1, script.getHeight(LEADERS[0]))
+        .map(height -> disk.getCommittedBlock(height).getOutcomes().length)
+        .sum();
   }
 
   private void startCluster() {
