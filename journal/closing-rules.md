@@ -47,4 +47,4 @@ Each fix was removed in turn, and seeds were run from 1, with 4 or 7 replicas. A
 | The skip of an unknown gateway's revocation | 512, 1214, 1361 | `SAVED_ENTRY_KEEPS_ITS_AUTHORITY` |
 | Attested revocations in the replay | 519, the only one up to 1,737 | `FINAL_REVOCATION_HOLDS` |
 
-Random runs do not submit excess fresh seats at two replicas at once, and malicious seats do not report under a continued seat's new key. `ClosingSignersTest` and `RekeyedReportTest` script those.
+In random runs, malicious seats do not report under a continued seat's new key. `RekeyedReportTest` scripts that. [Later seeds](simulator.md#three-faults-that-the-scripts-no-longer-reached) cover the limit on fresh seats.

@@ -2,8 +2,8 @@
 
 Someone who wrote none of the product listed what the requirements and the documents promise, compared that
 with what `zinnia-testbed check` tested, closed the gaps, and ran the fault scenarios on real
-processes. [Guarantees](../docs/guarantees.md) is the resulting list. [The second check](#the-second-check)
-repeated this on later code, and has the current results.
+processes. [Guarantees](../docs/guarantees.md) is the resulting list. Three more checks
+repeated this on later code, and [the fourth](#the-fourth-check) has the current results.
 
 ## What the checker missed
 
@@ -304,7 +304,7 @@ the replay rules and the feeds, and runs `log verify` and `verify` on each incid
 
 1. **Writes never resumed.** The new committee had two of four seats, and its last checkpoint was of the closed epoch. A new machine accepts that from a quorum only, unless the state is among its
    three newest. So it stayed without a checkpoint, and `member ready` waited for ever. The command now also accepts a node that has executed the closed epoch's winner. The seat file then names an older height.
-2. **Stale reads came from an older checkpoint, against promise 4. Not fixed.** A wiped replica gave three answers with the genesis balances over 0.6 s while checkpoint 449 was certified.
+2. **Stale reads came from an older checkpoint, against promise 4. [Fixed later](remaining-limits.md#stale-reads-from-an-old-checkpoint).** A wiped replica gave three answers with the genesis balances over 0.6 s while checkpoint 449 was certified.
    In the other run, a replica that had been cut off gave one answer from checkpoint 205 instead of 246. Each was marked stale and named its height. The cause is as in (1): a replica that does not count
    a closed epoch's certificate does not know that it lacks a checkpoint. By reading, that lasts until it has executed the blocks or a quorum names the checkpoint.
    Refusing reads while an unproven seat names a higher one with a valid certificate was not tried.

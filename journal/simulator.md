@@ -111,3 +111,28 @@ Each appeared once or twice in 12,500 seeds at `68013841`, two thirds of them wi
 
 Seed **2297** at `4a9ea5b1` (4 of 7) was a defect of the script. Its attack ended in a recovery, and the committee change that was meant for the forked epoch went to the next one,
 whose four seats needed the remaining malicious one or a waiver. Since `7f4cd526` the script submits that change only in the epoch of the attack.
+
+## Three faults that the scripts no longer reached
+
+With three fixes removed in turn, 320 to 400 seeds each found nothing, although earlier builds had needed 23, 98 and 170. We did not search those scripts further, because reading them explained it:
+
+| Fix removed | Why no run found it | Change |
+|---|---|---|
+| No seat follows timeouts in an epoch change | A replica joins the timeouts of more than `f` seats, and the timed attack ran only with at most `f`. | One run in 12 beyond the bound, without a governance plan, attacks a change to fresh seats. |
+| The limit on fresh seats when reports are counted | Both changes went to one replica, which refuses the second by a separate check. | If all seats are honest, a second replica gets the second change. |
+| Dropping displaced checkpoint candidates | The losing branch must stay higher for 20 s after writes resume, and a stop was seldom long enough. | Half of the stops without disk damage last 50 to 100 s. |
+
+Seeds from 1, on the code of `c76a16a8` with these scripts:
+
+| Fix removed | Replicas, malicious | Runs | Failing seeds | Invariant |
+|---|---|---|---|---|
+| Timeouts | 7, any | 300 | 12, 15, 26, 110, 171, 196 | `PAUSE_IS_BOUNDED` |
+| | 4, 2 | 40 | None | |
+| Fresh seats | 4, 0 | 80 | 64 | `EPOCH_HAS_ONE_SUCCESSOR` |
+| | 4, any | 600 | 457 | The same |
+| | 7, any | 600 | None | |
+| Candidates | 7, 3 | 600 | 105, 185, 251, 567 | `FINALITY_RESUMES` |
+| | 7, any | 600 | 163, 185, 567 | The same |
+| | 4, 2 | 600 | 164, 407 | The same |
+
+The limit on fresh seats remains the rarest, so search for it with `--replicas 4 --malicious 0`. With every fix in place, 15,100 runs passed, 2,800 of them in the default mix.

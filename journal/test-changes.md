@@ -234,3 +234,21 @@ a `NewView` whose certificate has the leader's vote. A second reader found that 
 ## A relay that runs through a restore
 
 In `OrderRelayTest.stopsBeforeARestoredDatabasePaysAgain`, a relay that keeps running now stops for the loss that it has stored, before it looks up order 4. Only that case's expected message changed; the next sequence number and the payments are checked as before.
+
+## A reverted checkpoint, and a second epoch change
+
+`EpochChangeCaseTest.dropsACheckpointThatTwentyMaliciousReplicasHaveReverted` waited for writes in epoch 1. The proof against the twentieth culprit now arrives after the first decision,
+so epoch 1 rightly closes after 0.15 s. The test accepts any later epoch. It also checks every replica's checkpoint at every instant instead of once, and asserts that one was reverted. It fails without the fix.
+
+## A second reading of the checker's relaxations
+
+| Change | Verdict |
+|---|---|
+| A reversal names more than `f` seats of one epoch. | **Too weak.** Any closed epoch counted, so two culprits of a later committee of four proved a reversal among 31. The record now has the displaced block's epoch. |
+| The saved feed of a lost branch is skipped. | **Too weak.** A feed that had continued without withdrawing its events passed. It must now stop on that branch, and be complete below it. |
+| Reads above the attested height are skipped after a lost branch. | **Too weak.** That also covered the surviving side, which is checked again. |
+| A lost branch needs no view with two blocks. | Kept. It confirms the attack's mode, not a promise, and conflicting receipts are still required. |
+| `await-signing` before a fork | Kept. It is a precondition of the attack, and its timeout fails the run. |
+| A bundle may have blocks without signatures. | Kept. Their content is verified against the results root, and the verdict counts them. |
+| `ConsortiumTest` waits for a checkpoint. | Kept. The test asserts a positive checkpoint height; `member ready` itself needs none. |
+| `PaymentReadersTest` knows pacs.004. | Kept. An unknown type is still refused, and so is pacs.008 content under that name. |
