@@ -33,15 +33,15 @@ class JournalCheckTest {
 
   @Test
   void completesAnEmptyJournalAndMatchesOrdersInAnyOrder() {
-    pay(active, 1, 2, 3);
+    submitPayment(active, 1, 2, 3);
 
-    assertThat(pay(standby, 3, 4, 1, 2))
+    assertThat(submitPayment(standby, 3, 4, 1, 2))
         .map(result -> result.receipt().content().sequence())
         .containsExactly(2L, 3L, 0L, 1L);
-    assertThat(pay(standby, 1, 4))
+    assertThat(submitPayment(standby, 1, 4))
         .map(result -> result.receipt().content().sequence())
         .containsExactly(0L, 3L);
-    assertThat(pay(active, 4, 5))
+    assertThat(submitPayment(active, 4, 5))
         .map(result -> result.receipt().content().sequence())
         .containsExactly(3L, 4L);
     assertPaidOnce(1, 2, 3, 4, 5);
@@ -49,11 +49,11 @@ class JournalCheckTest {
 
   @Test
   void completesACopyThatLacksTheNewestOrders() throws IOException {
-    pay(active, 1);
+    submitPayment(active, 1);
     Files.copy(active.resolve("journal"), standby.resolve("journal"));
-    pay(active, 2, 3);
+    submitPayment(active, 2, 3);
 
-    pay(standby, 3, 2, 1);
+    submitPayment(standby, 3, 2, 1);
 
     assertPaidOnce(1, 2, 3);
   }
@@ -61,7 +61,7 @@ class JournalCheckTest {
   @Test
   void paysNoPendingOrderThatTheStandbyHasPaidUnderAnotherNumber() {
     leavePending(active, 1, 2);
-    pay(standby, 2);
+    submitPayment(standby, 2);
 
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(active);
@@ -73,13 +73,13 @@ class JournalCheckTest {
       assertThatThrownBy(() -> process.awaitFinal(first))
           .hasCauseInstanceOf(SequenceConflictException.class);
     }
-    assertThat(pay(active, 2).getFirst().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+    assertThat(submitPayment(active, 2).getFirst().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
     assertPaidOnce(2);
   }
 
   @Test
   void holdsOrdersBackUntilEnoughReplicasHaveAnswered() {
-    pay(active, 1, 2);
+    submitPayment(active, 1, 2);
     cluster.replicas.stream().skip(1).forEach(replica -> replica.isSyncing = true);
     cluster.replicas.get(0).claimedNextSequence = 0L;
 
@@ -104,7 +104,7 @@ class JournalCheckTest {
 
   @Test
   void needsTheAnswersOfAQuorum() {
-    pay(active, 1, 2);
+    submitPayment(active, 1, 2);
     cluster.replicas.get(0).claimedNextSequence = 0L;
     cluster.replicas.get(1).claimedNextSequence = 0L;
     cluster.replicas.get(1).state = Wire.ReplicaState.REPLICA_STATE_NO_QUORUM;
@@ -122,7 +122,7 @@ class JournalCheckTest {
 
   @Test
   void skipsToNoNumberWithoutAReceiptHoweverManyReplicasClaimIt() {
-    pay(active, 1);
+    submitPayment(active, 1);
     cluster.replicas.forEach(replica -> replica.claimedNextSequence = 1L << 17);
 
     try (var process = new SimulatedProcess(cluster)) {
@@ -139,7 +139,7 @@ class JournalCheckTest {
 
   @Test
   void answersEveryAttemptOfAPaidOrderWithThePayment() {
-    pay(active, 1);
+    submitPayment(active, 1);
 
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(standby);
@@ -164,7 +164,7 @@ class JournalCheckTest {
       assertThat(process.openClient(active).getStatus().nonFinalCount()).isOne();
     }
 
-    pay(active, 3);
+    submitPayment(active, 3);
 
     assertPaidOnce(2, 3);
   }
@@ -233,7 +233,7 @@ class JournalCheckTest {
 
   @Test
   void cancelsTheOrderAndNotTheForeignEntryThatHasItsNumber() {
-    pay(active, MockChain.BALANCE + 1, 2);
+    submitPayment(active, MockChain.BALANCE + 1, 2);
 
     try (var process = new SimulatedProcess(cluster)) {
       cluster.replicas.forEach(replica -> replica.isSyncing = true);
@@ -257,7 +257,7 @@ class JournalCheckTest {
 
   @Test
   void refusesAfterARestartToCancelANumberThatItsOrderHasLost() {
-    pay(active, MockChain.BALANCE + 1, 2);
+    submitPayment(active, MockChain.BALANCE + 1, 2);
     try (var process = new SimulatedProcess(cluster)) {
       cluster.replicas.forEach(replica -> replica.isSyncing = true);
       var submission = process.openClient(standby).submit("order-2", createTransfer(2));
@@ -280,8 +280,8 @@ class JournalCheckTest {
   @Test
   void reportsNoCancelAfterARestartForAnOrderThatTheStandbyHasPaid() {
     leavePending(active, 1, 2);
-    pay(standby, 2);
-    assertThat(pay(active, 2).getFirst().receipt().content().sequence()).isZero();
+    submitPayment(standby, 2);
+    assertThat(submitPayment(active, 2).getFirst().receipt().content().sequence()).isZero();
     assertThat(cluster.chain.findReceipt(1).outcome()).isEqualTo(Outcome.CANCELLED);
 
     try (var process = new SimulatedProcess(cluster)) {
@@ -314,7 +314,7 @@ class JournalCheckTest {
   @Test
   void reportsThePaidAttemptAlthoughAnOldJournalHasImportedOnlyTheRejectedOne() {
     appendAttempt(Outcome.REJECTED_INSUFFICIENT_FUNDS);
-    pay(standby);
+    submitPayment(standby);
     appendAttempt(Outcome.APPLIED);
 
     // The first process crashes after it has bound the key to the rejected attempt.
@@ -331,7 +331,7 @@ class JournalCheckTest {
       assertThat(process.awaitFinal(submission).getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);
     }
-    assertThat(pay(standby, 1).getFirst().receipt().content().sequence()).isOne();
+    assertThat(submitPayment(standby, 1).getFirst().receipt().content().sequence()).isOne();
     assertThat(cluster.chain.listExecutions()).hasSize(2);
   }
 
@@ -339,7 +339,7 @@ class JournalCheckTest {
   @EnumSource(names = {"APPLIED", "REJECTED_INSUFFICIENT_FUNDS"})
   void checksAnIdleJournalBeforeItReportsAnImportedRejection(Outcome secondOutcome) {
     appendAttempt(Outcome.REJECTED_INSUFFICIENT_FUNDS);
-    pay(standby);
+    submitPayment(standby);
 
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(standby);
@@ -378,20 +378,20 @@ class JournalCheckTest {
 
   @Test
   void believesOneReplicaOnlyWithAReceipt() {
-    pay(active, 1, 2);
+    submitPayment(active, 1, 2);
     cluster.replicas.get(0).claimedNextSequence = 1L << 40;
     cluster.replicas.get(2).claimedNextSequence = 0L;
     cluster.replicas.get(3).claimedNextSequence = 0L;
-    pay(standby, 2, 3);
+    submitPayment(standby, 2, 3);
     cluster.replicas.get(0).claimedNextSequence = 0L;
 
-    assertThat(pay(active, 3).getFirst().receipt().content().sequence()).isEqualTo(2);
+    assertThat(submitPayment(active, 3).getFirst().receipt().content().sequence()).isEqualTo(2);
     assertPaidOnce(1, 2, 3);
   }
 
   @Test
   void sendsNothingWhileTheOnlyTrueAnswerOfAQuorumLacksItsReceipt() {
-    pay(active, 1, 2);
+    submitPayment(active, 1, 2);
     cluster.replicas.get(0).claimedNextSequence = 0L;
     cluster.replicas.get(1).claimedNextSequence = 0L;
     cluster.replicas.get(2).withholdsReceipts = true;
@@ -416,12 +416,12 @@ class JournalCheckTest {
   @Test
   void believesOneReceiptForANumberBelowTheAgreedOne() {
     leavePending(standby, 3, 2, 1);
-    pay(active, 1, 2);
+    submitPayment(active, 1, 2);
     cluster.replicas.get(0).claimedNextSequence = 0L;
     cluster.replicas.get(1).hiddenSequenceCount = 1;
     cluster.replicas.get(3).isSyncing = true;
 
-    pay(standby, 1);
+    submitPayment(standby, 1);
 
     assertPaidOnce(1, 2);
   }
@@ -431,7 +431,7 @@ class JournalCheckTest {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(active);
       process.awaitSaved(client.submit("order-9", createTransfer(9)));
-      pay(standby, 1, 2);
+      submitPayment(standby, 1, 2);
 
       var repeated = client.submit("order-2", createTransfer(2));
 
@@ -446,7 +446,7 @@ class JournalCheckTest {
   void paysABurstOnceAfterWaitingAsAStandby() {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(standby);
-      pay(active, 1, 2);
+      submitPayment(active, 1, 2);
 
       var submissions =
           Stream.of(1L, 3L, 2L, 4L)
@@ -458,7 +458,7 @@ class JournalCheckTest {
               submission ->
                   process.awaitFinal(submission).getOutcome() == SubmissionResult.Kind.APPLIED);
     }
-    pay(standby, 1, 2, 3, 4);
+    submitPayment(standby, 1, 2, 3, 4);
     assertPaidOnce(1, 2, 3, 4);
   }
 
@@ -474,7 +474,7 @@ class JournalCheckTest {
             .toList();
     cluster.chain.executeEntry(entries.getLast());
 
-    pay(standby, 1, 2);
+    submitPayment(standby, 1, 2);
 
     assertThat(cluster.chain.executeEntry(entries.getFirst()).outcome())
         .isEqualTo(Outcome.CANCELLED);
@@ -490,7 +490,7 @@ class JournalCheckTest {
               .openClient(builder -> builder.setJournalDirectory(active).setResumePending(false))
               .cancel(0));
     }
-    pay(active, 2);
+    submitPayment(active, 2);
 
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThatThrownBy(() -> cluster.openClient(builder -> builder.setJournalDirectory(standby)))
@@ -508,7 +508,7 @@ class JournalCheckTest {
 
   @Test
   void refusesIfMoreIsMissingThanTheRetentionHolds() {
-    pay(active, 1, 2, 3);
+    submitPayment(active, 1, 2, 3);
 
     assertThatThrownBy(
             () ->
@@ -524,7 +524,7 @@ class JournalCheckTest {
   @Test
   void refusesAChangedOrderAndPermitsTheRepaymentOfARejectedOne() {
     long excessive = MockChain.BALANCE + 1;
-    pay(active, 1, excessive);
+    submitPayment(active, 1, excessive);
 
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(standby);
@@ -595,7 +595,7 @@ class JournalCheckTest {
     return submission.join();
   }
 
-  private List<SubmissionResult> pay(Path journal, long... amounts) {
+  private List<SubmissionResult> submitPayment(Path journal, long... amounts) {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(journal);
       process.runUntil(

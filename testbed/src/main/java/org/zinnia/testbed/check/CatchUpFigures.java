@@ -23,7 +23,7 @@ public record CatchUpFigures(
     long divergentBytes,
     long displacedBlockCount) {
 
-  static CatchUpFigures compute(
+  static CatchUpFigures computeFigures(
       CheckInput input,
       RunWindow window,
       List<StatusTimeline> timelines,

@@ -103,7 +103,7 @@ public final class PromiseChecker {
         window,
         verdicts,
         traffic,
-        RecoveryFigures.compute(
+        RecoveryFigures.computeFigures(
             input,
             window,
             honestTimelines,
@@ -112,7 +112,7 @@ public final class PromiseChecker {
             receipts.getLastReplacementMicros(),
             feedLag.findCurrentMicros(log.listFeeds())),
         finality,
-        CatchUpFigures.compute(input, window, timelines, divergence),
+        CatchUpFigures.computeFigures(input, window, timelines, divergence),
         seatChanges.listPauseSeconds(resumeMicrosByEpoch),
         computeCost(honestTimelines),
         new CheckResult.Reconciliation(

@@ -46,7 +46,7 @@ public record RecoveryFigures(
   }
 
   /** {@code resumeMicrosByEpoch} has the time of each epoch's first receipt for a new transfer. */
-  static RecoveryFigures compute(
+  static RecoveryFigures computeFigures(
       CheckInput input,
       RunWindow window,
       List<StatusTimeline> honestTimelines,
