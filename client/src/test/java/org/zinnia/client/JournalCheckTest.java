@@ -73,7 +73,8 @@ class JournalCheckTest {
       assertThatThrownBy(() -> process.awaitFinal(first))
           .hasCauseInstanceOf(SequenceConflictException.class);
     }
-    assertThat(submitPayment(active, 2).getFirst().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+    assertThat(submitPayment(active, 2).getFirst().getOutcome())
+        .isEqualTo(SubmissionResult.Kind.APPLIED);
     assertPaidOnce(2);
   }
 
