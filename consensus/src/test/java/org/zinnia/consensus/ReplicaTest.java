@@ -168,15 +168,15 @@ class ReplicaTest {
         host -> host.getStatus().provenFaulty().equals(BankSet.of(faulty.bank)));
   }
 
-  @Test
-  void refusesWritesOnceACertificateOfAnotherBranchIsPresented() {
-    forkWithTwins(false);
-    cluster.runFor(1_000);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void freezesOnceACertificateOfAnotherBranchIsPresented(boolean isCrossView) {
+    forkWithTwins(isCrossView);
     Certificate foreign =
         Objects.requireNonNull(allHosts.get(2).getReplica().getHead().commitCertificate());
     cluster.runFor(2_000);
     Host receiver = allHosts.getFirst();
-    assertThat(receiver.getStatus().isWritable()).isTrue();
+    assertThat(receiver.getStatus().state()).isNotEqualTo(ReplicaState.CONFLICT);
 
     receiver.getReplica().submitCertificate(foreign);
 
@@ -224,6 +224,7 @@ class ReplicaTest {
     cluster.connectOnly(firstSide);
     settleTransfer(firstSide, 5, 105);
     if (isCrossView) {
+      cluster.runFor(4_000);
       // The second side gets no block in the first side's views, so no two votes share a rank.
       long lastView = firstSide.getFirst().getStatus().view();
       firstSide.forEach(host -> cluster.connectOnly(List.of(host)));
