@@ -136,3 +136,7 @@ Seeds from 1, on the code of `c76a16a8` with these scripts:
 | | 4, 2 | 600 | 164, 407 | The same |
 
 The limit on fresh seats remains the rarest, so search for it with `--replicas 4 --malicious 0`. With every fix in place, 15,100 runs passed, 2,800 of them in the default mix.
+
+## The sweep on 288 cores
+
+57,000 seeds of commit `4cd16f14`, of which 18,440 forked, took five minutes on 288 cores. Two failed `WRITES_RESUME`, because the final audit offered no waiver; both pass since it does.
