@@ -198,7 +198,7 @@ public final class RandomScenario {
           BankSet voters = cluster.getHonestBanks().subtract(BankSet.of(attacker.getLeader()));
           BankSet others =
               RandomChoices.selectBanks(random, voters, random.nextInt(voters.size() - 1));
-          attacker.sendDecoyBatches(cluster.getHonestBanks().subtract(voters).union(others));
+          attacker.sendFillerBatches(cluster.getHonestBanks().subtract(voters).union(others));
         } else if (random.nextBoolean()) {
           attacker.sendBurst(random.nextInt(1, 9), 1 << random.nextInt(7, 13), random.nextInt(2));
         }

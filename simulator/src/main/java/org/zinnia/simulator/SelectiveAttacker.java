@@ -53,7 +53,7 @@ public final class SelectiveAttacker implements MessageFilter {
   private final boolean isAnsweringPings;
   private boolean isInjecting;
   private boolean isRunning;
-  private boolean hasSentDecoys;
+  private boolean hasSentFillers;
   private long timedOutView;
   private long nonce;
 
@@ -105,22 +105,22 @@ public final class SelectiveAttacker implements MessageFilter {
    * Fills the quota that each of {@code victims} has for one origin, with batches that have one
    * honest holder and too few acknowledgements to become due.
    */
-  public void sendDecoyBatches(BankSet victims) {
+  public void sendFillerBatches(BankSet victims) {
     int[] holders = cluster.getHonestBanks().subtract(victims).toArray();
-    hasSentDecoys = true;
+    hasSentFillers = true;
     int[] banks = victims.toArray();
     int groupSize = Math.max(1, Thresholds.getFaultBound(cluster.getOptions().replicaCount()) - 1);
     for (int start = 0; start < banks.length; start += groupSize) {
       BankSet group =
           BankSet.of(Arrays.copyOfRange(banks, start, Math.min(banks.length, start + groupSize)));
       BankSet holder = BankSet.of(holders[start / groupSize % holders.length]);
-      List<Batch> decoys =
+      List<Batch> fillers =
           Stream.generate(() -> Forgery.createJunkBatch(0, getFirstOrigin(), 1, nonce++))
               .limit(BATCHES_PER_QUOTA)
               .toList();
-      for (Batch decoy : decoys) {
-        injectMessage(decoy.getOrigin(), holder, new BatchMessage(decoy));
-        acknowledgeBatch(decoy, group);
+      for (Batch filler : fillers) {
+        injectMessage(filler.getOrigin(), holder, new BatchMessage(filler));
+        acknowledgeBatch(filler, group);
       }
     }
   }
@@ -164,7 +164,7 @@ public final class SelectiveAttacker implements MessageFilter {
     BankSet leader = BankSet.of(leaderBank);
     BankSet voters = cluster.getHonestBanks().subtract(leader);
     int faultBound = Thresholds.getFaultBound(cluster.getOptions().replicaCount());
-    switch (hasSentDecoys && origin == getFirstOrigin()
+    switch (hasSentFillers && origin == getFirstOrigin()
         ? Tactic.SINGLE_HOLDER
         : RandomChoices.selectElement(random, List.of(Tactic.values()))) {
       case LEADER_ONLY -> deliverBatch(batch, leader, voters.union(leader));

@@ -56,10 +56,10 @@ class WideAreaAttackTest {
 
   /** Most acknowledgements of that origin's batches then come from replicas that lack them. */
   @Test
-  void keepsAnHonestLeaderWhenDecoysFillTheQuotasOfMostReplicas() {
+  void keepsAnHonestLeaderWhenFillersFillTheQuotasOfMostReplicas() {
     var simulation = startSimulation(BEST_CONNECTED);
     var attacker = new SelectiveAttacker(simulation);
-    attacker.sendDecoyBatches(
+    attacker.sendFillerBatches(
         simulation.getCluster().getHonestBanks().subtract(BankSet.of(8, 13, 19, 23, 28)));
     simulation.runFor(1_500);
     assertLeaderIsKept(simulation, attacker, 2_500);

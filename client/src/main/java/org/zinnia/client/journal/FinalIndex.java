@@ -27,7 +27,7 @@ final class FinalIndex implements AutoCloseable {
   record Expiry(long sequence, long finalMillis) {
     static final Expiry NONE = new Expiry(0, Long.MIN_VALUE);
 
-    boolean covers(long recordSequence, long recordFinalMillis) {
+    boolean coversRecord(long recordSequence, long recordFinalMillis) {
       return recordSequence < sequence && recordFinalMillis <= finalMillis;
     }
   }
@@ -98,7 +98,7 @@ final class FinalIndex implements AutoCloseable {
     Iterator<FinalRecord> retained =
         Iterators.filter(
             merged,
-            record -> !expiry.covers(record.key().sequence(), record.entry().finalMillis()));
+            record -> !expiry.coversRecord(record.key().sequence(), record.entry().finalMillis()));
     RecordTable created =
         retained.hasNext() ? RecordTable.writeTable(directory, nextTableNumber++, retained) : null;
     synchronized (this) {
@@ -106,7 +106,7 @@ final class FinalIndex implements AutoCloseable {
           .filter(table -> !replaced.contains(table))
           .filter(
               table ->
-                  expiry.covers(
+                  expiry.coversRecord(
                       table.getDescriptor().highestSequence(),
                       table.getDescriptor().newestFinalMillis()))
           .toList()

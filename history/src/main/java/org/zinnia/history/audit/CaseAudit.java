@@ -34,7 +34,7 @@ public final class CaseAudit {
 
   private record UnusedSequence(String name, UnusedSequenceDocument document, boolean isUnusable) {
     /** Returns whether the proof and {@code receipt} cannot be of one history. */
-    boolean contradicts(Receipt receipt) {
+    boolean contradictsReceipt(Receipt receipt) {
       return receipt.blockProof().header().height() <= document.header().height()
           || (isUnusable && receipt.outcome() == Outcome.APPLIED);
     }
@@ -158,7 +158,7 @@ public final class CaseAudit {
       NamedReceipt use =
           currentReceipts.get(
               new Sequence(unused.document.gatewayId(), unused.document.sequence()));
-      if (use != null && unused.contradicts(use.receipt) == areContradictory) {
+      if (use != null && unused.contradictsReceipt(use.receipt) == areContradictory) {
         findings.add(
             (areContradictory
                     ? "%s excludes the entry in %s, which shows a fork. Present the receipt with 'zinnia evidence submit'."

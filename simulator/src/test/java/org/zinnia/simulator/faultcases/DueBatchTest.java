@@ -71,14 +71,15 @@ class DueBatchTest {
    * fetch it. So it never becomes due.
    */
   @Test
-  void proposesADueBatchAlthoughDecoysFillTheLeadersQuota() {
+  void proposesADueBatchAlthoughFillersFillTheLeadersQuota() {
     script.dropMessages(
         (sender, _, message) -> sender.isMalicious() && message instanceof BatchMessage);
     for (int holder : voters.toArray()) {
-      List<Batch> decoys = Stream.generate(this::createBatch).limit(BATCHES_PER_QUOTA - 1).toList();
-      decoys.forEach(
-          decoy -> script.injectMessage(ORIGIN, BankSet.of(holder), new BatchMessage(decoy)));
-      sendAcknowledgements(MALICIOUS, BankSet.of(LEADER), decoys);
+      List<Batch> fillers =
+          Stream.generate(this::createBatch).limit(BATCHES_PER_QUOTA - 1).toList();
+      fillers.forEach(
+          filler -> script.injectMessage(ORIGIN, BankSet.of(holder), new BatchMessage(filler)));
+      sendAcknowledgements(MALICIOUS, BankSet.of(LEADER), fillers);
     }
     simulation.runFor(2_000);
 
