@@ -5,7 +5,7 @@
 Ten origins that kept a backlog of large batches gave honest banks a p99 of 3.1 to 4.4 s on real machines, and removed honest leaders ([the runs](leader-measurements.md)). The traces showed two causes:
 
 - **Junk took all spare capacity.** Fair queueing orders the work but does not limit it. The committee ran at 200,000 entries a second, so queues formed on every link and processor, and one slow replica's timeout joined the ten faulty ones.
-- **Large batches were fetched many times.** A requester asks three more holders every 40 ms, and a batch of 1 MB takes ten times as long to arrive. One replica received up to 800,000 copied entries a second.
+- **Large batches were fetched many times.** A requester asks three more holders every 40 ms, and a batch of 1 MB takes ten times as long to arrive. One replica received up to a million copied entries a second.
 
 The simulator had no bandwidth limit. With `BatchBandwidthModel` it shows the leader changes of `withheld-junk` on the code that already had the rule for lagging voters, so that rule was not enough.
 
