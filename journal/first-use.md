@@ -60,6 +60,7 @@ schemas. The container, the systemd unit, ARM64 and Grafana itself were not run.
 | The single-stream connection's name was not in the certificate, and it sent no `GOAWAY`. | grpcio, grpc-js and grpcurl now work. Compression is refused, because it would run on the intake thread. |
 | `genesis create` of 800,000 rows exhausted 1 GB. Each field name was a new string, and the JSON was held as a tree, a string and bytes. | Lists are converted while they are written, and names are cached. Reading still builds a tree. |
 | `status --all` failed for every bank once one had been added without a seat. | That bank's row says `NO_SEAT`. |
+| The first `status --all` after a committee change asked the old committee. | It asks again once a replica reports a newer epoch. |
 | A deadline with the offset `+0100` was refused. | Accepted. |
 
 **Small heaps.** Four replicas with 4,000 gateways and 100,000 accounts got 100,000 transfers a second. With 256 MB and 8 s of that, all 799,182 were saved; up to 202 MB remained after a full

@@ -95,9 +95,23 @@ public final class StatusCommand extends BaseCommand {
     return ExitCodes.SUCCESS;
   }
 
-  private int printMemberStatuses(ClientRuntime runtime) {
-    ObjectNode json = createObject();
-    ArrayNode members = json.putArray("members");
+  /** A newer epoch can have other banks and addresses, so it makes the command ask again. */
+  private static ArrayNode fetchCurrentStatuses(ClientRuntime runtime) {
+    int knownEpoch = runtime.getHistory().getEpoch();
+    ArrayNode members = fetchMemberStatuses(runtime);
+    if (members.valueStream().noneMatch(member -> member.path("epoch").asInt(0) > knownEpoch)) {
+      return members;
+    }
+    try {
+      new QueryClient(runtime, null).listEpochs();
+    } catch (UnavailableException | InvalidDataException exception) {
+      // A status is needed most when replicas fail. Any records that were verified remain.
+    }
+    return runtime.getHistory().getEpoch() > knownEpoch ? fetchMemberStatuses(runtime) : members;
+  }
+
+  private static ArrayNode fetchMemberStatuses(ClientRuntime runtime) {
+    ArrayNode members = createObject().arrayNode();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       IntStream.range(0, runtime.getHistory().getBankCount())
           .mapToObj(
@@ -106,6 +120,11 @@ public final class StatusCommand extends BaseCommand {
           .toList()
           .forEach(member -> members.add(member.join()));
     }
+    return members;
+  }
+
+  private int printMemberStatuses(ClientRuntime runtime) {
+    ArrayNode members = fetchCurrentStatuses(runtime);
     List<String> lines = new ArrayList<>();
     lines.add(
         ROW_FORMAT.formatted(
@@ -136,7 +155,7 @@ public final class StatusCommand extends BaseCommand {
                       .toArray())
               .stripTrailing());
     }
-    printResult(json, lines);
+    printResult(createObject().set("members", members), lines);
     return members.valueStream().anyMatch(member -> member.has("height"))
         ? ExitCodes.SUCCESS
         : ExitCodes.UNAVAILABLE;
