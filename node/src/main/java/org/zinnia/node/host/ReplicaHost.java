@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -95,9 +94,6 @@ public interface ReplicaHost {
 
   /** Returns the loops for sockets, which is the core loop alone if {@code worker_threads} is 0. */
   EventLoopGroup getIoGroup();
-
-  /** Returns the executor for disk reads and hashing. Each caller bounds its own queued tasks. */
-  Executor getBackgroundExecutor();
 
   /** Completes when the core thread, which is the store's only writer, has queued the write. */
   default CompletableFuture<Boolean> saveDocument(String name, byte[] document) {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -194,11 +193,6 @@ public final class ReplicaRunner implements ReplicaHost {
   @Override
   public EventLoopGroup getIoGroup() {
     return threads.ioGroup();
-  }
-
-  @Override
-  public Executor getBackgroundExecutor() {
-    return threads.backgroundExecutor();
   }
 
   private static <T extends @Nullable Object> void completeCall(

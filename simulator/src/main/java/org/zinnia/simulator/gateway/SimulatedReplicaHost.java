@@ -3,7 +3,6 @@ package org.zinnia.simulator.gateway;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.Replica;
@@ -97,11 +96,6 @@ record SimulatedReplicaHost(Host host) implements ReplicaHost {
   @Override
   public EventLoopGroup getIoGroup() {
     throw createUnsupportedException("event loops");
-  }
-
-  @Override
-  public Executor getBackgroundExecutor() {
-    throw createUnsupportedException("background threads");
   }
 
   private static UnsupportedOperationException createUnsupportedException(String part) {

@@ -1,13 +1,18 @@
 package org.zinnia.simulator.faultcases;
 
+import static java.io.OutputStream.nullOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,10 +46,33 @@ import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.storage.FileChainStore;
+import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.storage.archive.Archive;
+import org.zinnia.storage.archive.ArchiveLocation;
+import org.zinnia.storage.archive.ObjectStore;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FaultInjector;
 
 /** A recovery moves the content of both branches, and their signatures only afterwards. */
 class ContentTransferTest {
   private static final BankSet HONEST = BankSet.of(0, 1, 2, 3);
+
+  private record MapObjectStore(Map<String, byte[]> contents) implements ObjectStore {
+    @Override
+    public void putObject(String name, byte[] content) {
+      contents.put(name, content);
+    }
+
+    @Override
+    public String readRange(String name, String version, long offset, byte[] bytes)
+        throws IOException {
+      if (!contents.containsKey(name)) {
+        throw new MissingObjectException(name + " is missing");
+      }
+      System.arraycopy(contents.get(name), (int) offset, bytes, 0, bytes.length);
+      return NEWEST_VERSION;
+    }
+  }
 
   private final ScriptedCluster script = TwinFork.createCluster();
   private final TwinFork fork = TwinFork.startFork(script);
@@ -121,6 +149,33 @@ class ContentTransferTest {
       assertThat(bundle.findings())
           .noneMatch(line -> line.contains("without their entries' signatures"));
       assertThat(bundle.manifest().summary().replayedCount()).isOne();
+    }
+  }
+
+  @Test
+  void exportsABundleFromAnObjectStoreAndNoneIfItsObjectIsLost(@TempDir Path directory)
+      throws IOException {
+    fork.recoverCluster();
+    script.runUntilAll(HONEST, ContentTransferTest::hasAllSignatures);
+    Path data = directory.resolve("data");
+    try (StoredChain chain = copyChain(data)) {
+      chain.store().sealSegment();
+    }
+    var objects = new MapObjectStore(new HashMap<>());
+    var bucket = new ArchiveLocation.Bucket(objects);
+    new Archive(new Disk(FaultInjector.NONE), bucket)
+        .prepareMove(data.resolve("log/0000000000.log"))
+        .run();
+    EpochHistory history = script.getHead(TwinFork.DISPLACED).history();
+
+    try (var chain = new StoredChain(FileChainStore.openReadOnly(data, bucket), history, history)) {
+      var bundle = verifyBundle(chain, directory.resolve("first"));
+      assertThat(bundle.manifest().summary().replayedCount()).isOne();
+    }
+    objects.contents.clear();
+    try (var chain = new StoredChain(FileChainStore.openReadOnly(data, bucket), history, history)) {
+      assertThatThrownBy(() -> new BundleExporter(chain, 0).writeBundle(nullOutputStream(), _ -> {}))
+          .isInstanceOfAny(DataUnavailableException.class, UncheckedIOException.class);
     }
   }
 

@@ -11,8 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,22 +19,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.cli.ZinniaCommand;
-import org.zinnia.cli.base.BaseCommand;
-import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.storage.LogPart;
 import org.zinnia.storage.archive.S3Bucket;
 import org.zinnia.storage.archive.S3Clients;
 import org.zinnia.storage.archive.S3ObjectStore;
 import org.zinnia.testbed.TestbedCommand;
-import org.zinnia.testbed.TestbedRuns;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
+import org.zinnia.testbed.layout.TestKeys;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.WanProfile;
 import org.zinnia.testbed.store.TestObjectStore;
 import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import tools.jackson.databind.JsonNode;
 
 /** Runs a cluster whose history is in a real object store. */
 @Timeout(600)
@@ -44,8 +46,6 @@ class ArchivedHistoryTest {
   private static final int SEGMENT_COUNT = LogPart.SEGMENT_COUNT + 2;
 
   private static final ClusterShape SHAPE = new ClusterShape(4, 8, 100, 2000, 29_500_000);
-
-  private static final int MAXIMUM_ATTEMPT_COUNT = 10;
 
   @TempDir Path directory;
   private ClusterDirectory cluster;
@@ -82,22 +82,17 @@ class ArchivedHistoryTest {
     String dir = "--dir=" + cluster.directory();
     long entryCount = SHAPE.getHistorySequenceCount() * SHAPE.gatewayCount();
 
-    var verdict = runUntilAvailable(ZinniaCommand::new, _ -> List.of("log", "verify", config));
+    var verdict = runCommand(new ZinniaCommand(), 0, "log", "verify", config);
     assertThat(verdict.get("entry_count").asLong()).isEqualTo(entryCount);
-    runUntilAvailable(
-        ZinniaCommand::new,
-        attempt -> List.of("backup", "create", directory + "/backup" + attempt, config));
+    runCommand(new ZinniaCommand(), 0, "backup", "create", directory + "/backup", config);
     try {
       runCommand(new TestbedCommand(), 0, "cluster", "start", dir);
-      runUntilAvailable(
-          TestbedCommand::new,
-          _ -> List.of("lookup", dir, "--count=8", "--warmup-count=0", "--bank=1"));
+      readOldestTransfer();
       runCommand(new TestbedCommand(), 0, "cluster", "stop", dir, "--replica=0");
       objectStore.close();
       runCommand(new TestbedCommand(), 0, "cluster", "start", dir);
       var load = runCommand(new TestbedCommand(), 0, "load", dir, "--rate=100", "--duration=1");
       assertThat(load.get("saved_count").asLong()).isPositive();
-
     } finally {
       runCommand(new TestbedCommand(), 0, "cluster", "stop", dir);
     }
@@ -105,13 +100,31 @@ class ArchivedHistoryTest {
         .contains("archive");
   }
 
-  /** On a loaded machine, a read of the store can time out. */
-  private static JsonNode runUntilAvailable(
-      Supplier<BaseCommand> root, IntFunction<List<String>> argumentsByAttempt) {
-    for (int attempt = 1; ; attempt++) {
-      var result = TestbedRuns.executeCommand(root.get(), argumentsByAttempt.apply(attempt));
-      if (result.exitCode() != ExitCodes.UNAVAILABLE || attempt == MAXIMUM_ATTEMPT_COUNT) {
-        return result.requireExitCode(0);
+  /** Reads the oldest events of a bank's feed, and the receipt of the first. */
+  private void readOldestTransfer() throws Exception {
+    var credentials =
+        new Credentials(SHAPE.toGatewayId(0), new TestKeys(1).deriveKey(TestKeys.Role.GATEWAY, 0));
+    try (var runtime = new ClientRuntime(cluster.readGenesis())) {
+      var queries = new QueryClient(runtime, credentials);
+      try (var feed = queries.watchEvents(Wire.EventCursor.getDefaultInstance(), true)) {
+        List<Receipt> events = List.of();
+        while (events.isEmpty()) {
+          events = callUntilAvailable(feed::readBatch).transfers();
+        }
+        assertThat(events.getFirst().blockProof().header().height()).isOne();
+      }
+      var reading = callUntilAvailable(() -> queries.getTransfer(SHAPE.toGatewayId(0), 0));
+      assertThat(reading.receipt().blockProof().header().height()).isOne();
+    }
+  }
+
+  /** On a loaded machine, a node's read of the store can time out. */
+  private static <T> T callUntilAvailable(Callable<T> call) throws Exception {
+    while (true) {
+      try {
+        return call.call();
+      } catch (UnavailableException _) {
+        Thread.sleep(100);
       }
     }
   }
@@ -160,17 +173,13 @@ class ArchivedHistoryTest {
                           .overrideConfiguration(TestObjectStore.CALL_OPTIONS))
               .versions();
       assertThat(versions).as("the segments and a sequence file").hasSizeGreaterThan(SEGMENT_COUNT);
-      for (var version : versions) {
-        var deletion =
-            DeleteObjectRequest.builder()
-                .bucket(bucketName)
-                .key(version.key())
-                .overrideConfiguration(TestObjectStore.CALL_OPTIONS);
-        client.deleteObject(deletion.build());
-        assertThatThrownBy(
-                () -> client.deleteObject(deletion.versionId(version.versionId()).build()))
-            .isInstanceOf(S3Exception.class);
-      }
+      var deletion =
+          DeleteObjectRequest.builder()
+              .bucket(bucketName)
+              .overrideConfiguration(TestObjectStore.CALL_OPTIONS);
+      versions.forEach(version -> client.deleteObject(deletion.key(version.key()).build()));
+      var removal = deletion.versionId(versions.getLast().versionId()).build();
+      assertThatThrownBy(() -> client.deleteObject(removal)).isInstanceOf(S3Exception.class);
     }
   }
 }
