@@ -201,7 +201,14 @@ class ContentTransferTest {
     dropWholeBlocks();
     script.runUntilWritable(HONEST, 1);
     List<BlockId> ids = StoredBlocks.listDisplacedBlocks(script.cluster);
+    // With a snapshot after the replay, the restart begins no recovery.
+    long height = script.getHeight(1);
+    script.runUntil(
+        () ->
+            getDisk(1).loadSnapshot() != null
+                && getDisk(1).loadSnapshot().snapshot().getHeight() > height);
     ids.forEach(getDisk(1)::corruptBlock);
+    script.simulation.runFor(2_000);
     BlockId certifiedId = displacedReceipt.blockProof().certificate().getBlockId();
     assertThat(ids.getFirst()).isNotEqualTo(certifiedId);
     var hasHeader = new AtomicBoolean();
@@ -214,6 +221,7 @@ class ContentTransferTest {
           return false;
         });
     script.restartBanks(BankSet.of(1));
+    assertThat(getDisk(1).hasBlock(displacedId)).isFalse();
     script.cluster.presentReceipt(script.getHost(1), displacedReceipt);
 
     script.runUntil(() -> getDisk(1).hasBlock(displacedId));
