@@ -63,3 +63,11 @@ With 19 pauses, none of the 30,000 is rejected (one run).
 
 With 19 or 20 faulty replicas a final receipt can be displaced, and a checkpoint certificate is no evidence. Keeping every commit certificate is unbounded, because no number of honest answers
 short of all shows that no other branch exists. A runtime keeps its newest 32,768 in memory, and checks them against each epoch's winner. Older reversals reach the bank through its feed.
+
+## An unproven answer
+
+In a simulated fork, two faulty replicas of four said that a gateway had used no number. The honest one named five, but did not supply the receipt. Its claim was ignored while its answer still completed the quorum,
+so an empty journal passed its check and paid a final order again.
+
+An answer with an unproven claim is now discarded, and the survey waits for another. The same holds for a disputed number below the agreed one, which faulty replicas could hide by claiming only later numbers.
+The cost: a replica that overstates counts as one that is down.

@@ -54,7 +54,11 @@ The p99 of transfers rose from 189 to 418 ms while one of the four replicas was 
 | A timeout during a rebuild, for a block from the segment before, counted as damage. The store failed, and the next start needed the bucket. | The rebuild is postponed. It is also repeated after 3 s, not at the next seal. |
 | Pages that the disk failed to read once were uploaded as zeros, and the original was deleted. | A second read must agree, as for a directory. |
 | A read-back without an answer caused another upload, and each is a locked version. | Only a missing or wrong object does. |
+| One thread found the receipts of all resubmissions and lookups, so one gateway's old numbers made the others wait for the store. | Archived receipts have their own thread. Their first read can be requested twice. |
 | One timeout ended a backup or an audit. The cluster test had hidden that by repeating the commands. | These commands repeat the call. |
 
 Suspected wrongly: an endless response header (the HTTP library limits it), and an interrupt that outlives a timeout.
 A recovery that needs an archived sequence file still waits while the store is unavailable. A scan of the winner from peers would take longer.
+Queries and feeds still share their threads with reads of the store, and a peer can use up the 256 MiB that are fetched again while it is unavailable.
+
+The cluster test takes about 60 s on a loaded machine. SeaweedFS waits 15 s before it creates a volume, and signing and verifying 64 segments, the least that has a sequence file, take about 20 s. Its processes connect only to loopback addresses.

@@ -119,3 +119,15 @@ The replay was committed after **27.7 s**, and no heap grew beyond 3.2 GB.
 
 Scaled from this and from the 60 s fork, ten minutes on 31 machines should take about 28 s, against a target of 20 s. The next lever is to derive the whole replay during the commit of the winner, and keep only its rows.
 That would save about 4 s for 330 MB of memory.
+
+## Review
+
+**One seed never fetched a displaced block again.** Its header had first arrived under a closed epoch's certificate. Such a block was accepted only whole, unless a recovery asked for it, and the only peer had its content alone.
+A request for the epoch record, the history or a repair now removes that restriction. The first guess, a segment that blocks the later ones in the backfill, was wrong.
+
+22,500 seeds with 4 replicas and 2 malicious ones then had two failures. One [paid an order twice](client-journal.md#an-unproven-answer). In the other, the simulator damaged a block whose only other copy was not yet synced, so it now counts durable copies.
+
+| Checked | Result |
+|---|---|
+| Vector SHA-256 against the library, for 0 to 299 leaves of 0 to 129 bytes, with 2, 4, 8 and 16 lanes | Equal. With 2 or 4 lanes the warm-up keeps the library. Trees also build without the vector module. |
+| The launcher's heap options with `-Xmx256m`, with one core and 1 GB, and with ZGC | The JVM starts, and the mapping to populate is smaller than the heap. |

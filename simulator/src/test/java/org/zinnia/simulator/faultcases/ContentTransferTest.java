@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +30,7 @@ import org.zinnia.history.audit.BundleExporter;
 import org.zinnia.history.audit.BundleVerifier;
 import org.zinnia.history.audit.LogVerifier;
 import org.zinnia.history.audit.StoredChain;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
@@ -46,7 +47,6 @@ import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.storage.FileChainStore;
-import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.archive.ObjectStore;
@@ -174,7 +174,8 @@ class ContentTransferTest {
     }
     objects.contents.clear();
     try (var chain = new StoredChain(FileChainStore.openReadOnly(data, bucket), history, history)) {
-      assertThatThrownBy(() -> new BundleExporter(chain, 0).writeBundle(nullOutputStream(), _ -> {}))
+      assertThatThrownBy(
+              () -> new BundleExporter(chain, 0).writeBundle(nullOutputStream(), _ -> {}))
           .isInstanceOfAny(DataUnavailableException.class, UncheckedIOException.class);
     }
   }
