@@ -172,9 +172,10 @@ class MemberControlsTest {
     banks.waitUntilSigning(2, 5);
     // Each attempt starts from the anchor of epoch 1, in which this bank has no address.
     TestConsortium.waitUntil(
-        () ->
-            directory.resolve("genesis.json.epochs").toFile().delete()
-                && banks.runJson(0, "status --all" + GENESIS).at("/members/4/epoch").asInt(0) == 2);
+        () -> {
+          directory.resolve("genesis.json.epochs").toFile().delete();
+          return banks.runJson(0, "status --all" + GENESIS).at("/members/4/epoch").asInt(0) == 2;
+        });
     assertThat(banks.runJson(0, "member list" + GENESIS).at("/members/4/name").asString())
         .isEqualTo("Bank4");
     banks.runJson(0, PAY + 1 + GATEWAY);
