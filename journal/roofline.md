@@ -88,4 +88,4 @@ Candidates that remain, by their size:
 - A heartbeat names each batch by its digest. A sequence number for each origin would replace 750 map updates a second for each peer by 25 array updates.
 - A cold JVM: on one machine the compilers take 6 cores 15 s after the load begins, and 1 core a minute later. Replicas that share a machine do not use the start-up cache.
 
-One machine is far from 9 µs; see [the overload](overload.md#each-step-on-one-machine) for its figures.
+One machine is far from 9 µs; see [the overload](overload.md#each-step-on-one-machine) and [the later profile](one-machine.md) for its figures.

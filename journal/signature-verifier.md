@@ -51,6 +51,8 @@ The cost falls on AVX2 hosts, which emulate the 64-bit multiplication. That was 
 maintaining two vector fields. Intel and Arm processors were not measured; Intel's 64-bit vector
 multiplication is slower than Zen 5's, so the FMA design may win there.
 
+The emulation was later replaced by sums of 32-bit products, which [gains a quarter](one-machine.md#multiplication-on-avx2).
+
 ## What each other part gains
 
 | Change to the final design | Time ratio |
