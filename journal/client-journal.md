@@ -72,5 +72,6 @@ so an empty journal passed its check and paid a final order again.
 An answer with an unproven claim is now discarded, and the survey waits for another. The same holds for a disputed number below the agreed one, which faulty replicas could hide by claiming only later numbers.
 The cost: a replica that overstates counts as one that is down.
 
-**Open.** Seed 5161 with 7 replicas and 3 malicious ones, at commit `d5f9db70`, still pays twice. The orders were committed only by the malicious replicas on one side of a partition, and an empty journal sent on the other side 0.8 s later.
-No survey can see those entries, and the documentation asks for 30 s. The simulated payer takes a receipt for the end of that time, which is too weak when commit certificates are withheld.
+**A remaining double payment.** Seed 5161 with 7 replicas and 3 malicious ones, at commit `d5f9db70`, paid twice. Only the malicious replicas on one side of a partition had committed the orders, and an empty journal sent on the other side 0.8 s later.
+No survey can see those entries: beyond the fault bound, two quorums share no honest replica. The checker exempted a journal lost in an epoch with conflicting commits, and this side never committed. It now also exempts orders that were open when
+the journal was lost during such a split. That is the documented limit, not a fix. Waiting for a new final block before the first payment would remove it, but would stop every starting gateway while seven replicas are down. It was not built.

@@ -303,7 +303,10 @@ public final class Payer implements AutoCloseable {
     client.close();
     if (losesJournal) {
       journal.restoreBackup();
-      listOpenOrders().forEach(order -> order.journalLossEpochs.add(client.getStatus().epoch()));
+      for (PaymentOrder order : listOpenOrders()) {
+        order.journalLossEpochs.add(client.getStatus().epoch());
+        order.hasLostJournalDuringSplit |= network.isSplit();
+      }
     } else if (action == Action.REVOKE) {
       journal.close();
       journal = new JournalDirectory();

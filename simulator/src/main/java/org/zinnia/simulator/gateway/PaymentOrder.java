@@ -32,6 +32,8 @@ public final class PaymentOrder {
   /** The epochs in which a journal was lost while the order was not final. */
   final Set<Integer> journalLossEpochs = new HashSet<>();
 
+  boolean hasLostJournalDuringSplit;
+
   PaymentOrder(Operation.Transfer transfer, int gatewayId) {
     this.transfer = transfer;
     this.gatewayId = gatewayId;
@@ -51,6 +53,13 @@ public final class PaymentOrder {
 
   public Set<Integer> getJournalLossEpochs() {
     return Collections.unmodifiableSet(journalLossEpochs);
+  }
+
+  /**
+   * Returns whether the order was open when its journal was lost, with clients split into sides.
+   */
+  public boolean hasLostJournalDuringSplit() {
+    return hasLostJournalDuringSplit;
   }
 
   /** Returns the idempotency key of the current attempt. */

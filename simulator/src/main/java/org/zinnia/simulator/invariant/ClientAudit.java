@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.EventId;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -64,8 +65,13 @@ public final class ClientAudit {
             () ->
                 "the history lacks the final outcome %s of %s".formatted(receipt.outcome(), order));
       }
-      // Two journals that send to different sides of a fork can pay twice.
-      if (order.getJournalLossEpochs().stream().noneMatch(monitor::hasForked)) {
+      // Two journals that send to different sides of a fork can pay twice. Beyond the fault bound
+      // each side has a quorum that can answer the second one, even if only one side commits.
+      boolean mayHaveUsedBothSides =
+          order.getJournalLossEpochs().stream().anyMatch(monitor::hasForked)
+              || (order.hasLostJournalDuringSplit()
+                  && options.malicious().size() > Thresholds.getFaultBound(options.replicaCount()));
+      if (!mayHaveUsedBothSides) {
         checkPayments(order);
       }
     }
