@@ -53,3 +53,6 @@ This version had 74,000 and 305,000, and its replicas refused 1.4 million entrie
 
 In a pair of runs at 40,000 with even more waiting for the host, the gateway threads of the replicas and of the generator used 4.5 cores against 2.8, and a replica wrote to its peers' sockets 2.3 times as often.
 A guess, not tested: cold peers acknowledge late, so [the origins' windows](overload.md) close, and refusals, resubmissions and reconnections then take the processors.
+
+At 15,000 a second the first version had a p99 of 0.7 s, while this one saved 10,999 a second and refused 150,000 entries. It saved less at that rate than at 30,000, and the machine's CPU total was close to the first version's.
+So the regression is probably in the behavior under a cold start, and not only in the cost of a transfer.
