@@ -313,3 +313,43 @@ the replay rules and the feeds, and runs `log verify` and `verify` on each incid
 
 The upgrade steps in the changelog were right but incomplete. They did not say that gateways can keep running, which command writes a trust anchor, that a chain with a closed epoch needs one at once,
 or that 0.1.0 cannot read it.
+
+## The fourth check
+
+Seven replica processes and 14 gateways ran on one loaded machine, under the third check's process driver with a new checker. Each gateway had a journal, and was reopened
+at random, after which it repeated all of its orders. A third of the orders had a deadline. The banks changed gateway limits about once a second, also during forks, and the fixed schedules suspended a bank. Feeds resumed from their cursors at random.
+
+| Promise | Checked on the record |
+|---|---|
+| The five promises | Every receipt and reversal, each honest replica's chain, its status samples, and plain and proven reads. |
+| Limits, deadlines, suspensions | A ledger model written from the documentation predicts the outcome of each transfer outside a replay, on every stored branch. A replay may change an outcome only for a documented cause. |
+| One payment for each order | By reference. A repeated key returns the same final result, and a cancel needs a passed deadline or a missed branch. |
+| Feeds | In order, without repeats, and equal to the ledger after their reversals. |
+| Audits | `log verify`, and the export and verification of each incident. |
+
+The checker found each of seven faults that were planted in one run's records. It does not cover a killed gateway process, a lost journal, revocations, overload or full disks.
+
+| Schedule | Transfers a second | Code of | Result |
+|---|---|---|---|
+| No fork, heavy loss: a suspension, a censor, kills of two and of all, a pause, an old disk, a lost signer state, partitions | 80 | `c76a16a8` | Passed |
+| Two forks by 3 of 7 and a readmission. In the recoveries: a pause, an old disk, a kill, a wipe, a one-way partition, isolated gateways | 80 | `c76a16a8` | Passed |
+| Random lifetimes 7311, 7313, 7314 and 7315, with 20 epoch changes | 40 to 1,200 | `c76a16a8` | Passed |
+| Random lifetime 7312 | 80 | `c76a16a8`, `dc752686` | **Feeds stopped (1)**, passed |
+| Random lifetimes 7316 and 7317, with 15 epoch changes | 40 to 1,200 | `dc752686` | Passed |
+| Both fixed schedules | 1,200 | `dc752686` | **Timed out (2)**, passed |
+| Both fixed schedules with new roles and times, after the last fixes | 1,000 | `dd1e3a89` | Passed |
+| Random lifetime 7321, with 5 epoch changes | 40 to 1,200 | `dd1e3a89` | Passed |
+
+In 7311, 7312 and 7321, a recovery from a fork by four of seven missed a branch, as the guarantees allow. Each receipt of it got a proof.
+
+1. Four of seven replicas forked, and the only honest holder of 35 blocks got an old disk during the conflict. Feeds of saved events that had booked those blocks stopped, as documented, and the driver did not follow their advice.
+   It now withdraws the events above the named height and starts again there. The same steps stopped four feeds again, and their books then equalled the ledger.
+2. The driver waited for fewer than 100 pending transfers, which at this rate needs a latency below 83 ms. The medians were 172 and 291 ms, and the last 60,000 receipts took at most 0.7 s. The limit is now one second's transfers.
+
+Two earlier schedules also passed: a replica that sleeps through 21 epochs, and restarts during a replay of 99,511 entries. The second had once timed out waiting to see the replay after a restart.
+That run's logs are lost. The replay takes about a second on a loaded machine, so it had probably ended before the kill.
+
+With one of four replicas paused, `transfer submit` waits out its timeout, because finality needs all four. It reports a saved transfer, and the status names the cause. With one of seven paused, it is final and no slower.
+
+Reading the operator listener found that a caller which left a large response unread could keep pipelining requests into the HTTP codec. A connection now stops reading after its request.
+A caller that stops reading a download still holds the only download permit for up to 11 minutes.
