@@ -57,12 +57,13 @@
       EnumOrdinal               Ordinals index arrays, and are the codes of the formats.
       FutureReturnValueIgnored  Netty returns a future from every write, close and timer.
       ReferenceEquality         Caches compare by identity on the transfer path.
+      ThreadPriorityCheck       Replicas that share a machine run background work at a low priority.
       UnnamedVariable           The client's modules compile for Java 21, which lacks "_".
     -->
     <errorprone.options>
       -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:ArrayRecordComponent:OFF
       -Xep:ByteBufferBackingArray:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF
-      -Xep:ReferenceEquality:OFF -Xep:UnnamedVariable:OFF
+      -Xep:ReferenceEquality:OFF -Xep:ThreadPriorityCheck:OFF -Xep:UnnamedVariable:OFF
     </errorprone.options>
   </properties>
 

@@ -208,6 +208,6 @@ final class StoreWriter implements Closeable {
 
   static ExecutorService createExecutor(String threadName) {
     return Executors.newSingleThreadExecutor(
-        Thread.ofPlatform().name(threadName).daemon().factory());
+        Thread.ofPlatform().name(threadName).priority(Thread.MIN_PRIORITY).daemon().factory());
   }
 }
