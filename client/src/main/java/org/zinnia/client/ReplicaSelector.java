@@ -248,8 +248,9 @@ final class ReplicaSelector {
   }
 
   /**
-   * Leaves {@code currentBank} if other replicas deliver receipts in much less than {@code
-   * waitMillis}. While the whole cluster is slow or stalled, no correct replica claims that.
+   * Leaves {@code currentBank} if half of the probed replicas deliver receipts in much less than
+   * {@code waitMillis}. A few always do while the cluster is short of processors, and clients that
+   * followed those would overload each in turn.
    */
   void searchFaster(int currentBank, LongSupplier waitMillis, long nowMillis) {
     if (nowMillis < nextComparisonMillis) {
@@ -260,7 +261,7 @@ final class ReplicaSelector {
         probes -> {
           List<ProbeRound.Answer> faster =
               probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
-          if (faster.size() >= FASTER_REPLICA_COUNT) {
+          if (faster.size() >= FASTER_REPLICA_COUNT && 2 * faster.size() >= probes.getProbeCount()) {
             recordFault(currentBank, caller.getLoop().getNowMillis());
             connectReplica(selectAnswer(faster, this::isNear));
           } else if (!faster.isEmpty()
@@ -469,7 +470,7 @@ final class ReplicaSelector {
         caller.getRuntime().getDistances().getRoundTripMillis(caller, answer.bank());
     return isUsable(answer)
         && latencyMillis > 0
-        && waitMillis - latencyMillis * 3 / 2 - COMPARISON_MARGIN_MILLIS > roundTripMillis;
+        && waitMillis - 2 * latencyMillis - COMPARISON_MARGIN_MILLIS > roundTripMillis;
   }
 
   private boolean isCaughtUp(ProbeRound.Answer answer, long receiptHeight) {

@@ -1,0 +1,32 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The client's own replica is slow, and so are all others but the last few. */
+class SlowClusterTest {
+  private static final int REPLICA_COUNT = 7;
+
+  @RegisterExtension final MockCluster cluster = new MockCluster(REPLICA_COUNT);
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, true"})
+  void leavesItsReplicaOnlyIfHalfOfTheOthersAreFast(int fastCount, boolean expectsFailover) {
+    cluster.setBehavior(MockReplica.Behavior.SILENT, IntStream.range(0, REPLICA_COUNT).toArray());
+    for (int bank = 0; bank < REPLICA_COUNT; bank++) {
+      cluster.replicas.get(bank).latencyMillis = bank < REPLICA_COUNT - fastCount ? 2_000 : 400;
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(builder -> builder);
+
+      client.submit(MockChain.createTransfer(1));
+      process.runFor(2_000);
+
+      assertThat(client.getStatus().bank() != 0).isEqualTo(expectsFailover);
+    }
+  }
+}
