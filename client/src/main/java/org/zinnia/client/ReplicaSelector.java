@@ -261,7 +261,8 @@ final class ReplicaSelector {
         probes -> {
           List<ProbeRound.Answer> faster =
               probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
-          if (faster.size() >= FASTER_REPLICA_COUNT && 2 * faster.size() >= probes.getProbeCount()) {
+          if (faster.size() >= FASTER_REPLICA_COUNT
+              && 2 * faster.size() >= probes.getProbeCount()) {
             recordFault(currentBank, caller.getLoop().getNowMillis());
             connectReplica(selectAnswer(faster, this::isNear));
           } else if (!faster.isEmpty()

@@ -29,6 +29,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
@@ -328,7 +329,10 @@ public final class FinalAudit {
     }
     Invariant.SAVED_TRANSFER_IS_FOUND.check(
         options,
-        proof != null && (proof.current() != null || isSkippedAfterRotation(host, receipt)),
+        proof != null
+            && (proof.current() != null
+                || isSkippedAfterRotation(host, receipt)
+                || isSkippedAsLate(host, receipt)),
         () -> "%s has no current entry for the %s".formatted(host, name));
   }
 
@@ -341,11 +345,26 @@ public final class FinalAudit {
     int gatewayId = receipt.content().gatewayId();
     int bank = Ids.getGatewayBank(gatewayId);
     PublicKey adminKey = host.getReplica().getGatewayKeys().getKey(Ids.createAdminId(bank));
-    BlockId id = receipt.blockProof().header().computeId();
-    return receipt.getEpoch() < history.getEpoch()
+    return isInUncommittedSegment(host, receipt)
         && (gatewayId == Ids.createAdminId(bank)
             || host.getReplica().readGateway(gatewayId) == null)
-        && !history.getCommittee(receipt.getEpoch()).getAdminKeys().get(bank).equals(adminKey)
+        && !history.getCommittee(receipt.getEpoch()).getAdminKeys().get(bank).equals(adminKey);
+  }
+
+  /** That replay also skips a transfer whose deadline is before the winner's time. */
+  private static boolean isSkippedAsLate(Host host, Receipt receipt) {
+    EpochHistory history = host.getReplica().getHead().history();
+    return isInUncommittedSegment(host, receipt)
+        && receipt.content().operation() instanceof Operation.Transfer transfer
+        && transfer.notAfterMillis() != null
+        && transfer.notAfterMillis()
+            < history.getStartHeader(receipt.getEpoch() + 1).timestampMillis();
+  }
+
+  private static boolean isInUncommittedSegment(Host host, Receipt receipt) {
+    EpochHistory history = host.getReplica().getHead().history();
+    BlockId id = receipt.blockProof().header().computeId();
+    return receipt.getEpoch() < history.getEpoch()
         && history.getRecords().get(receipt.getEpoch()).decision().displaced().stream()
             .filter(segment -> !segment.isCommitted() && segment.parentHeight() < id.height())
             .map(segment -> Branch.find(host.getDisk(), segment.tip()))
