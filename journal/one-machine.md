@@ -46,9 +46,9 @@ That should be about a tenth of a replica's CPU on Zen 3. The hosts' noise hid i
 
 **Without that last change, the same burst removes the leader for 2 of the 10 seeds.** `WideAreaAttackTest` uses one of the other eight. Neither cause was traced.
 
-## Open: the cold start
+## The cold start
 
-The compilers take 10, 8, 4, 2 and 2 cores in successive 10 s of load. [In the comparison](../docs/performance.md#one-machine) at 30,000 a second, the first version had 11,000 transfers pending after 10 s and 56,000 after 30 s.
+The compilers take 10, 8, 4, 2 and 2 cores in successive 10 s of load. At 30,000 a second, the first version had 11,000 transfers pending after 10 s and 56,000 after 30 s.
 This version had 74,000 and 305,000, and its replicas refused 1.4 million entries against 64,000. The first version kept up from its fifth second, in which this one saved nothing.
 
 In a pair of runs at 40,000 with even more waiting for the host, the gateway threads of the replicas and of the generator used 4.5 cores against 2.8, and a replica wrote to its peers' sockets 2.3 times as often.
@@ -56,3 +56,24 @@ A guess, not tested: cold peers acknowledge late, so [the origins' windows](over
 
 At 15,000 a second the first version had a p99 of 0.7 s, while this one saved 10,999 a second and refused 150,000 entries. It saved less at that rate than at 30,000, and the machine's CPU total was close to the first version's.
 So the regression is probably in the behavior under a cold start, and not only in the cost of a transfer.
+
+| Offered a second, 30 s, Zen 3 with 6% to 37% of the time withheld | `f7d76ed`: saved; p99, s | `685732a2` |
+|---|---|---|
+| 15,000 | 14,996; 0.7 | 10,999; 31 |
+| 30,000 | 26,196; 9.0 | 22,285; 30 |
+| 60,000 | 5,613; 38 | 16,300; 38 |
+
+## The cause: gateways chased fast replicas
+
+The guess about the origins' windows was wrong. On an idle Zen 5, blocks committed at their full rate in 450 ms while transfers waited 5 s, and a replica had between 11 and 318 gateway connections instead of 130.
+A gateway left its replica as soon as any two others claimed faster receipts. On a busy machine two always do, mostly those that their gateways have just left. The handshakes and resubmissions then kept the cluster slow.
+Real machines had enough spare processors to hide this.
+
+| 30,000 a second for 20 s | p50 / p99, ms |
+|---|---|
+| Before; two runs | 5,849 / 18,465 and 4,686 / 17,940 |
+| No comparison at all, to confirm the cause; the host withheld 12% | 762 / 1,567 |
+| **Half of the probed replicas must be faster, by a factor of 2 instead of 1.5** | 450 / 721 |
+
+The last two rows also restore the low priority of the store's background threads, which had been removed by mistake. The faulty banks' gateways may now leave a slow replica later; that was not measured.
+If more than half of a gateway's sample is faulty, only its timeouts move it.

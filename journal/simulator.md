@@ -140,3 +140,8 @@ The limit on fresh seats remains the rarest, so search for it with `--replicas 4
 ## The sweep on 288 cores
 
 57,000 seeds of commit `4cd16f14`, of which 18,440 forked, took five minutes on 288 cores. Two failed `WRITES_RESUME`, because the final audit offered no waiver; both pass since it does.
+
+## 53,000 seeds with the ledger's controls
+
+At commit `dd1e3a89`, 53,000 seeds ran, of which 16,252 forked and 2,662 had 31 replicas. One failed. In seed 1040974 a hidden block held a transfer whose deadline was 5 ms after the block's time.
+No report had that block's commit certificate, so the replay skipped the transfer, as the ledger's rule says, and its receipt got a reversal proof. `SAVED_TRANSFER_IS_FOUND` and the guarantees lacked that case, and now have it.
