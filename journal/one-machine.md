@@ -76,4 +76,4 @@ Real machines had enough spare processors to hide this.
 | **Half of the probed replicas must be faster, by a factor of 2 instead of 1.5** | 450 / 721 |
 
 The last two rows also restore the low priority of the store's background threads, which had been removed by mistake. The faulty banks' gateways may now leave a slow replica later; that was not measured.
-If more than half of a gateway's sample is faulty, only its timeouts move it.
+Faulty replicas that fill half of a sample could have held a gateway at just under 9 s for each receipt, so after a wait of 3 s two faster replicas still suffice.

@@ -130,7 +130,8 @@ final class EntrySender implements ReplicaSelector.Handler {
         && outbox.window.getThrottledMillis(nowMillis) > OMISSION_TIMEOUT_FACTOR * timeoutMillis) {
       abandonReplica(current, "it keeps refusing entries while others wait");
     } else if (getSlowWaitMillis(current) > SLOW_WAIT_MILLIS) {
-      selector.searchFaster(current.bank, () -> getSlowWaitMillis(current), nowMillis);
+      selector.searchFaster(
+          current.bank, () -> getSlowWaitMillis(current), timeoutMillis, nowMillis);
     } else if (!isDrainingBacklog(nowMillis)) {
       selector.searchBetter(current.bank, current.receiptHeight, nowMillis);
     }

@@ -250,9 +250,10 @@ final class ReplicaSelector {
   /**
    * Leaves {@code currentBank} if half of the probed replicas deliver receipts in much less than
    * {@code waitMillis}. A few always do while the cluster is short of processors, and clients that
-   * followed those would overload each in turn.
+   * followed those would overload each in turn. After {@code timeoutMillis} two suffice, because
+   * most of a sample can be faulty.
    */
-  void searchFaster(int currentBank, LongSupplier waitMillis, long nowMillis) {
+  void searchFaster(int currentBank, LongSupplier waitMillis, long timeoutMillis, long nowMillis) {
     if (nowMillis < nextComparisonMillis) {
       return;
     }
@@ -262,7 +263,8 @@ final class ReplicaSelector {
           List<ProbeRound.Answer> faster =
               probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
           if (faster.size() >= FASTER_REPLICA_COUNT
-              && 2 * faster.size() >= probes.getProbeCount()) {
+              && (2 * faster.size() >= probes.getProbeCount()
+                  || waitMillis.getAsLong() > timeoutMillis)) {
             recordFault(currentBank, caller.getLoop().getNowMillis());
             connectReplica(selectAnswer(faster, this::isNear));
           } else if (!faster.isEmpty()

@@ -30,6 +30,7 @@ import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
@@ -355,6 +356,7 @@ public final class FinalAudit {
   private static boolean isSkippedAsLate(Host host, Receipt receipt) {
     EpochHistory history = host.getReplica().getHead().history();
     return isInUncommittedSegment(host, receipt)
+        && receipt.outcome() == Outcome.APPLIED
         && receipt.content().operation() instanceof Operation.Transfer transfer
         && transfer.notAfterMillis() != null
         && transfer.notAfterMillis()
