@@ -54,3 +54,11 @@ segment, and walked the chain for each lookup, under the monitor that the log wr
 spread entries over 4,000 gateways and never showed it. Chaining by 256 consecutive numbers instead
 took one lookup among 200,000 entries from 1,151, 1,067 and 1,064 µs of CPU to 30 (cold), 3.4 and 4.4 µs.
 The retry has not been timed through the command since.
+
+## The reference of a return
+
+| Reference of a pacs.004 transaction | Result |
+|---|---|
+| The original UETR | Rejected. An intermediary sends both a payment and its return, so the rule for a repeated UETR would refuse the return. |
+| Derived from `RtrId` | Rejected. A regenerated return would be paid again. |
+| **Derived from the original UETR** | Chosen. A gateway returns a payment once, and the payee can compute the reference. The cost is that a second, partial return is refused. |

@@ -252,3 +252,8 @@ so epoch 1 rightly closes after 0.15 s. The test accepts any later epoch. It als
 | A bundle may have blocks without signatures. | Kept. Their content is verified against the results root, and the verdict counts them. |
 | `ConsortiumTest` waits for a checkpoint. | Kept. The test asserts a positive checkpoint height; `member ready` itself needs none. |
 | `PaymentReadersTest` knows pacs.004. | Kept. An unknown type is still refused, and so is pacs.008 content under that name. |
+
+## Port collisions
+
+Three fixtures and the testbed each probed a random port and bound it later, and `SessionTableTest` once lost its port to another process. Holding each port until its node starts
+does not cover a node that is stopped and started again. Now a process owns whole blocks of ports, by a lock port that it keeps bound. A detached cluster loses that lock when its command exits.
