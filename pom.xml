@@ -21,6 +21,7 @@
     reactor cycles.
   -->
   <modules>
+    <module>test-support</module>
     <module>protocol</module>
     <module>pkcs11</module>
     <module>io</module>
@@ -101,6 +102,12 @@
         <groupId>com.h2database</groupId>
         <artifactId>h2</artifactId>
         <version>2.4.240</version>
+      </dependency>
+      <dependency>
+        <groupId>org.zinnia</groupId>
+        <artifactId>zinnia-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.zinnia</groupId>

@@ -30,5 +30,9 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

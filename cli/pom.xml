@@ -45,5 +45,9 @@
       <artifactId>jaxb-impl</artifactId>
       <version>4.0.5</version>
     </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

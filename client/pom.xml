@@ -67,6 +67,10 @@
       <artifactId>h2</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>
@@ -110,6 +114,7 @@
                   <includes>
                     <include>org.zinnia:zinnia-protocol</include>
                     <include>org.zinnia:zinnia-io</include>
+                    <include>org.zinnia:zinnia-test-support:*:jar:test</include>
                   </includes>
                   <message>client may depend only on protocol and io.</message>
                 </bannedDependencies>

@@ -16,5 +16,9 @@
       <groupId>org.zinnia</groupId>
       <artifactId>zinnia-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -20,5 +20,9 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -16,6 +16,10 @@
       <groupId>org.zinnia</groupId>
       <artifactId>zinnia-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -56,6 +56,10 @@
       <artifactId>apache5-client</artifactId>
       <version>${aws.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

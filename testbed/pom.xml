@@ -34,6 +34,10 @@
       <version>1.5.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <profiles>

@@ -25,5 +25,9 @@
       <artifactId>bcpkix-jdk18on</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>org.zinnia</groupId>
+      <artifactId>zinnia-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

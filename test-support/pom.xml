@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.zinnia</groupId>
+    <artifactId>zinnia-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>zinnia-test-support</artifactId>
+  <description>JUnit extensions for the tests of the other modules.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

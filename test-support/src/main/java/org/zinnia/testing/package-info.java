@@ -1,0 +1,5 @@
+/** JUnit extensions for the tests of the other modules. */
+@NullMarked
+package org.zinnia.testing;
+
+import org.jspecify.annotations.NullMarked;
