@@ -6,42 +6,85 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A two-level radix table over non-negative indexes. Unlike a hash table it iterates in index order
- * and has no worst case that a bank could provoke by its choice of ids.
+ * A radix table over non-negative indexes, whose leaves store only their present elements. Unlike a
+ * hash table it iterates in index order and has no worst case in time or memory that a bank could
+ * provoke by its choice of ids.
  */
 final class SparseArray<T> {
   private static final int LEAF_BITS = 12;
   private static final int LEAF_MASK = (1 << LEAF_BITS) - 1;
-  private static final @Nullable Object[] EMPTY_LEAF = {};
 
-  private @Nullable Object[][] leaves = {};
+  /** The first {@code count} offsets ascend, and each has its value at the same position. */
+  private static final class Leaf {
+    short[] offsets = new short[2];
+    @Nullable Object[] values = new Object[2];
+    int count;
+
+    /** Returns the result of a binary search, which consecutive offsets do not need. */
+    int findPosition(int offset) {
+      int position = offset - offsets[0];
+      return position >= 0 && position < count && offsets[position] == offset
+          ? position
+          : Arrays.binarySearch(offsets, 0, count, (short) offset);
+    }
+
+    void insertValue(int position, int offset, Object value) {
+      if (count == offsets.length) {
+        offsets = Arrays.copyOf(offsets, 2 * count);
+        values = Arrays.copyOf(values, 2 * count);
+      }
+      moveTail(position, position + 1);
+      offsets[position] = (short) offset;
+      values[position] = value;
+    }
+
+    void removeValue(int position) {
+      moveTail(position + 1, position);
+      values[count] = null;
+    }
+
+    private void moveTail(int start, int newStart) {
+      System.arraycopy(offsets, start, offsets, newStart, count - start);
+      System.arraycopy(values, start, values, newStart, count - start);
+      count += newStart - start;
+    }
+  }
+
+  private @Nullable Leaf[] leaves = {};
   private int size;
 
   @SuppressWarnings("unchecked") // Only put stores elements.
   @Nullable T get(int index) {
     int leafIndex = index >>> LEAF_BITS;
-    if (leafIndex >= leaves.length) {
+    Leaf leaf = leafIndex < leaves.length ? leaves[leafIndex] : null;
+    if (leaf == null) {
       return null;
     }
-    @Nullable Object[] leaf = leaves[leafIndex];
-    int offset = index & LEAF_MASK;
-    return offset < leaf.length ? (T) leaf[offset] : null;
+    int position = leaf.findPosition(index & LEAF_MASK);
+    return position < 0 ? null : (T) leaf.values[position];
   }
 
   /** Removes the element if {@code value} is null. */
   void put(int index, @Nullable T value) {
     int leafIndex = index >>> LEAF_BITS;
-    int offset = index & LEAF_MASK;
     if (leafIndex >= leaves.length) {
-      int oldLength = leaves.length;
       leaves = Arrays.copyOf(leaves, computeCapacity(leafIndex));
-      Arrays.fill(leaves, oldLength, leaves.length, EMPTY_LEAF);
     }
-    if (offset >= leaves[leafIndex].length) {
-      leaves[leafIndex] = Arrays.copyOf(leaves[leafIndex], computeCapacity(offset));
+    Leaf leaf = leaves[leafIndex];
+    if (leaf == null) {
+      leaf = new Leaf();
+      leaves[leafIndex] = leaf;
     }
-    size += (value == null ? 0 : 1) - (leaves[leafIndex][offset] == null ? 0 : 1);
-    leaves[leafIndex][offset] = value;
+    int position = leaf.findPosition(index & LEAF_MASK);
+    if (position >= 0 && value != null) {
+      leaf.values[position] = value;
+    } else if (position >= 0) {
+      leaf.removeValue(position);
+      size--;
+    } else if (value != null) {
+      leaf.insertValue(-position - 1, index & LEAF_MASK, value);
+      size++;
+    }
   }
 
   int getSize() {
@@ -51,11 +94,9 @@ final class SparseArray<T> {
   @SuppressWarnings("unchecked") // Only put stores elements.
   List<T> listValues() {
     List<T> values = new ArrayList<>(size);
-    for (@Nullable Object[] leaf : leaves) {
-      for (Object value : leaf) {
-        if (value != null) {
-          values.add((T) value);
-        }
+    for (Leaf leaf : leaves) {
+      for (int position = 0; leaf != null && position < leaf.count; position++) {
+        values.add((T) leaf.values[position]);
       }
     }
     return values;
