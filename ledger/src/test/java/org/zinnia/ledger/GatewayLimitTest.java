@@ -127,6 +127,32 @@ class GatewayLimitTest {
         .containsExactly(APPLIED, REJECTED_LIMIT_EXCEEDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoesABlockInTheFormThatItWasNotExecutedIn(boolean isExecutedWhole) {
+    chain.executeEntries(limitPeriod(1, 30), createPayment(0, 20));
+    var snapshot = chain.ledger.takeSnapshot();
+    chain.timeMillis = 60_000;
+    Entry duplicate = createPayment(0, 20);
+    chain.executeEntries(
+        duplicate,
+        duplicate,
+        createPayment(1, 3),
+        createPayment(2, 4),
+        createLimit(new GatewayLimits(2, Role.PAYING, 0, -1, NONE, NONE, 0)),
+        createPayment(3, 5),
+        duplicate);
+    var whole = chain.chain.getLast();
+    var undone = isExecutedWhole ? whole.retainResults() : whole;
+    Ledger ledger = chain.restoreLedger(snapshot);
+
+    ledger.executeCertified(isExecutedWhole ? whole : whole.retainResults());
+    ledger.undo(undone.batches(), undone.getOutcomes());
+
+    assertThat(ledger.takeSnapshot().getControls(0)).isEqualTo(snapshot.getControls(0));
+    assertThat(ledger.takeSnapshot().getStateRoot()).isEqualTo(snapshot.getStateRoot());
+  }
+
   @Test
   void takesLimitsOnlyFromTheOwnAdminAndOnlyWithAHigherVersion() {
     Operation raise = limitPeriod(9, 99).content().operation();

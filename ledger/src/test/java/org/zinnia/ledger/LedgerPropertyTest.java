@@ -84,6 +84,24 @@ class LedgerPropertyTest {
     assertThat(chain.getStateRoot()).isEqualTo(roots.getFirst());
   }
 
+  @Property(tries = 300)
+  void undoesEitherFormOfABlockToOneState(@ForAll long seed) {
+    var random = new Random(seed);
+    var chain = new TestChain();
+    var follower = chain.restoreLedger(chain.ledger.takeSnapshot());
+    for (int step = 0; step < 8; step++) {
+      var parentRoot = chain.getStateRoot();
+      executeRandomBlock(random, chain);
+      var forms = List.of(chain.chain.getLast(), chain.chain.getLast().retainResults());
+      for (int index = 0; index < forms.size(); index++) {
+        follower.executeCertified(forms.get(index));
+        follower.undo(forms.get(1 - index).batches(), forms.get(1 - index).getOutcomes());
+        assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(parentRoot);
+      }
+      followChain(follower, chain);
+    }
+  }
+
   /**
    * The follower takes another route to the same chain: a restart, no undo, some content-only
    * blocks, and some replay indexes that are built ahead.

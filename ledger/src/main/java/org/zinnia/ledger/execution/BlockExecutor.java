@@ -87,14 +87,17 @@ public final class BlockExecutor {
   public byte[] executeEntries(List<Batch> batches, EntryRule rule) {
     byte[] outcomes = new byte[countEntries(batches)];
     int position = 0;
+    int resultCount = 0;
     for (Batch batch : batches) {
       int entryCount = batch.getEntryCount();
       for (int start = 0; start < entryCount; start += PREFETCH_ENTRY_COUNT) {
         int end = Math.min(entryCount, start + PREFETCH_ENTRY_COUNT);
         accounts.prefetchAccounts(batch, start, end);
         for (int index = start; index < end; index++, position++) {
-          undoLog.selectEntry(position);
-          outcomes[position] = rule.executeEntry(batch, index, position).getCode();
+          undoLog.selectEntry(resultCount);
+          Outcome outcome = rule.executeEntry(batch, index, position);
+          outcomes[position] = outcome.getCode();
+          resultCount += outcome.isSkipped() ? 0 : 1;
         }
       }
     }
@@ -190,17 +193,24 @@ public final class BlockExecutor {
     return outcome;
   }
 
+  /** The block may be whole or content-only, whichever form was executed. */
   public void undoBlock(long height, List<Batch> batches, byte[] outcomes) {
     undoLog.selectBlock(height);
     int position = outcomes.length;
+    int resultCount = 0;
+    for (byte code : outcomes) {
+      resultCount += Outcome.fromCode(code).isSkipped() ? 0 : 1;
+    }
     for (Batch batch : batches.reversed()) {
       for (int end = batch.getEntryCount(); end > 0; end -= PREFETCH_ENTRY_COUNT) {
         int start = Math.max(0, end - PREFETCH_ENTRY_COUNT);
         accounts.prefetchAccounts(batch, start, end);
         for (int index = end - 1; index >= start; index--) {
-          position--;
-          undoEntry(batch, index, position, Outcome.fromCode(outcomes[position]));
-          undoLog.runActions(position);
+          Outcome outcome = Outcome.fromCode(outcomes[--position]);
+          if (!outcome.isSkipped()) {
+            undoEntry(batch, index, --resultCount, outcome);
+          }
+          undoLog.runActions(resultCount);
         }
       }
     }
@@ -231,10 +241,7 @@ public final class BlockExecutor {
     };
   }
 
-  private void undoEntry(Batch batch, int index, int position, Outcome outcome) {
-    if (outcome.isSkipped()) {
-      return;
-    }
+  private void undoEntry(Batch batch, int index, int resultIndex, Outcome outcome) {
     Gateway gateway = state.getGateway(batch.getGatewayId(index));
     long sequence = batch.getSequence(index);
     if (!gateway.isUsed(sequence)) {
@@ -254,7 +261,7 @@ public final class BlockExecutor {
           batch.getCreditAccount(index), batch.getDebitAccount(index), batch.getAmount(index));
     } else {
       // The actions can refer to a gateway that the entry registered.
-      undoLog.runActions(position);
+      undoLog.runActions(resultIndex);
       adminExecutor.undoOperation(gateway, batch.getEntry(index).content().operation());
     }
   }

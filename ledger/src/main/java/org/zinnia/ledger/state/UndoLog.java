@@ -31,7 +31,10 @@ public final class UndoLog {
     position = -1;
   }
 
-  /** Selects the entry that is executed next. */
+  /**
+   * Selects the entry that is executed next. {@code entryPosition} counts only the earlier entries
+   * that were not skipped, so it is the same in a whole and in a content-only block.
+   */
   public void selectEntry(int entryPosition) {
     position = entryPosition;
   }
