@@ -165,6 +165,35 @@ class PaymentFileTest {
         .isEqualTo("750");
   }
 
+  @Test
+  void refusesAStatedReferenceOfAnotherPaidTransfer() throws IOException {
+    String reference = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
+    String header = "reference," + HEADER;
+    String row = reference + ",%s,0,BANKDEF1,0,%d,EUR\n";
+    Path file = directory.resolve("file.csv");
+
+    Files.writeString(file, header + row.formatted("a", 1) + row.formatted("b", 1));
+    consortium.assertError(1, SUBMIT_CSV, "\"a\" and \"b\" have the same reference");
+
+    // Another attempt after a final rejection keeps its reference.
+    Files.writeString(file, header + row.formatted("a", 99));
+    assertThat(consortium.runJson(1, SUBMIT_CSV).get("rejected_count").asInt()).isOne();
+    Files.writeString(file, header + row.formatted("b", 1));
+    assertThat(consortium.runJson(0, SUBMIT_CSV).get("repeated_count").asInt()).isZero();
+    assertThat(consortium.runJson(0, SUBMIT_CSV).get("repeated_count").asInt()).isOne();
+
+    Files.writeString(file, header + row.formatted("c", 1));
+    consortium.assertError(1, SUBMIT_CSV, "was paid under another id");
+    consortium.assertError(
+        1,
+        "transfer submit --from 0:0 --to 1:0 --amount 100 --timeout 120 --reference "
+            + reference
+            + CALLER,
+        "was paid under another id");
+    assertThat(consortium.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
+        .isEqualTo("900");
+  }
+
   private void writeCsv(String rows) throws IOException {
     Files.writeString(directory.resolve("file.csv"), HEADER + rows);
   }

@@ -78,13 +78,10 @@ public abstract class BaseCommand implements Callable<Integer> {
     void writeResult(Writer output) throws IOException;
   }
 
-  /** Throws if standard output fails, so that a truncated file does not pass for a whole one. */
   protected final void printFile(ResultWriter writer) throws IOException {
     PrintWriter output = spec.commandLine().getOut();
     writer.writeResult(output);
-    if (output.checkError() || System.out.checkError()) {
-      throw new IOException("cannot write to standard output");
-    }
+    output.flush();
   }
 
   /** Prints on standard error, so that standard output holds only the result. */

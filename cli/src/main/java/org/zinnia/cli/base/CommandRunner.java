@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -25,7 +26,19 @@ public final class CommandRunner {
 
   /** Runs {@code root} with {@code arguments}, and ends the process with its exit code. */
   public static void runAndExit(BaseCommand root, String[] arguments) {
-    System.exit(createCommandLine(root, arguments).execute(arguments));
+    // Formatted numbers become parts of class names, file names and results.
+    Locale.setDefault(Locale.ROOT);
+    CommandLine commandLine = createCommandLine(root, arguments);
+    for (int index = 0; index < arguments.length; index++) {
+      // The JVM replaces each byte that it cannot decode, which makes different arguments equal.
+      if (arguments[index].contains("\uFFFD")) {
+        String message =
+            "argument %d, \"%s\", is not valid in the locale's encoding %s; pass UTF-8 with LC_ALL=C.UTF-8"
+                .formatted(index + 1, arguments[index], Inputs.getArgumentEncoding());
+        System.exit(reportUsageError(new ParameterException(commandLine, message), arguments));
+      }
+    }
+    System.exit(commandLine.execute(arguments));
   }
 
   /**
@@ -36,10 +49,25 @@ public final class CommandRunner {
     return createCommandPath(root, List.of(arguments))
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(CommandRunner::executeAndCheckOutput)
         .setParameterExceptionHandler(CommandRunner::reportUsageError)
         .setExecutionExceptionHandler(
             (exception, commandLine, result) ->
                 reportError(commandLine, classifyException(exception), result.originalArgs()));
+  }
+
+  /** Fails if standard output does, so that a truncated result does not pass for a whole one. */
+  private static int executeAndCheckOutput(CommandLine.ParseResult result) {
+    int exitCode = new CommandLine.RunLast().execute(result);
+    CommandLine commandLine = result.asCommandLineList().getLast();
+    if (!commandLine.getOut().checkError() && !System.out.checkError()) {
+      return exitCode;
+    }
+    String message =
+        "cannot write to standard output, so the result is incomplete; the command itself ended with exit code "
+            + exitCode;
+    return reportError(
+        commandLine, new CommandException(ExitCodes.UNAVAILABLE, message), List.of());
   }
 
   /**

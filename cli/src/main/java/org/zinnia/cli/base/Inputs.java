@@ -1,7 +1,9 @@
 package org.zinnia.cli.base;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -57,6 +59,28 @@ public final class Inputs {
           "%s \"%s\" is not a time with an offset, such as 2027-01-07T18:00+01:00 or 2027-01-07T17:00:00Z"
               .formatted(name, text));
     }
+  }
+
+  /** Returns the name of the encoding in which the JVM has decoded the arguments. */
+  static String getArgumentEncoding() {
+    return System.getProperty("sun.jnu.encoding");
+  }
+
+  /** Accepts an argument only if every host that accepts it reads the same characters. */
+  public static String parseIdentifier(String name, String text) {
+    InvalidDataException.require(
+        StandardCharsets.US_ASCII.newEncoder().canEncode(text)
+            || getArgumentEncoding().equals("UTF-8"),
+        "%s \"%s\" is not ASCII, so it needs a UTF-8 locale such as LC_ALL=C.UTF-8, not %s",
+        name,
+        text,
+        getArgumentEncoding());
+    InvalidDataException.require(
+        Normalizer.isNormalized(text, Normalizer.Form.NFC),
+        "%s \"%s\" is not in Unicode normalization form C, so it differs from the same text as it is typed",
+        name,
+        text);
+    return text;
   }
 
   /** An account never changes its currency, so a misspelled code is refused. */

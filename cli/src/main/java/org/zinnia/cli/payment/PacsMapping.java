@@ -23,6 +23,8 @@ import org.zinnia.protocol.hash.Digest;
 record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields header) {
 
   private static final Pattern LEDGER_ACCOUNT = Pattern.compile("[0-9]+\\s*:\\s*[0-9]+");
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("(?i)NOT[ _-]?(PROVIDED|AVAILABLE)|NON?[ _-]?REF|N/?A|NONE|NULL|UNKNOWN|-+");
 
   PacsMapping {
     String method = header.getText("SttlmInf/SttlmMtd");
@@ -147,6 +149,17 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
       // RtrId can be a counter too, and two banks can use one OrgnlTxId.
       isUnique = transaction.hasElement("RtrId") && transaction.hasElement("OrgnlTxId");
       transactionId += "\0" + Objects.toString(transaction.findIdentifier("OrgnlTxId"), "");
+    }
+    if (isUnique && uetr == null) {
+      for (String element :
+          kind.isReturn() ? List.of("RtrId", "OrgnlTxId") : List.of("PmtId/TxId")) {
+        String text = transaction.getIdentifier(element);
+        InvalidDataException.require(
+            !PLACEHOLDER.matcher(text).matches(),
+            "%s is \"%s\" and there is no UETR, so a new payment cannot be told from a repeated one; unless the transaction was submitted before, make that element unique or omit it",
+            element,
+            text);
+      }
     }
     String parts =
         String.join(

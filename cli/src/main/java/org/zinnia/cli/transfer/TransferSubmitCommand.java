@@ -3,17 +3,21 @@ package org.zinnia.cli.transfer;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.payment.DebitAccountCheck;
 import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.payment.PaymentResult;
 import org.zinnia.cli.payment.PaymentRun;
 import org.zinnia.cli.payment.PaymentSummary;
+import org.zinnia.cli.payment.ReferenceCheck;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.SubmissionResult;
@@ -79,8 +83,8 @@ final class TransferSubmitCommand extends SubmissionCommand {
     @Option(
         names = "--reference",
         paramLabel = "UUID",
-        description = "Such as a UETR. Default: derived from the idempotency key.")
-    private @Nullable UUID reference;
+        description = "Such as a UETR. It is paid once. Default: derived from the idempotency key.")
+    private @Nullable String reference;
 
     @Option(
         names = "--not-after",
@@ -106,7 +110,9 @@ final class TransferSubmitCommand extends SubmissionCommand {
   private int submitTransfer(TransferOptions options) throws IOException, InterruptedException {
     InvalidDataException.require(options.amount > 0, "--amount %d is not positive", options.amount);
     String key =
-        options.idempotencyKey == null ? UUID.randomUUID().toString() : options.idempotencyKey;
+        options.idempotencyKey == null
+            ? UUID.randomUUID().toString()
+            : Inputs.parseIdentifier("--idempotency-key", options.idempotencyKey);
     Operation.Transfer transfer =
         new Operation.Transfer(
             IdParser.parseAccountId(options.debitAccount),
@@ -114,7 +120,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
             options.amount,
             options.reference == null
                 ? Payment.deriveReference(caller.getGatewayId(), key)
-                : options.reference);
+                : Payment.parseReference("--reference", options.reference));
     if (options.notAfter != null) {
       transfer = Payment.addDeadline(transfer, "--not-after", options.notAfter);
     }
@@ -126,6 +132,9 @@ final class TransferSubmitCommand extends SubmissionCommand {
             openClient(
                 runtime,
                 options.idempotencyKey == null ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE)) {
+      if (options.reference != null) {
+        new ReferenceCheck(client, getLookupTimeout()).checkTransfers(Map.of(key, transfer));
+      }
       return awaitResult(
           runtime, client, client.submit(key, transfer), SubmissionResult.Kind.APPLIED);
     }
@@ -157,6 +166,23 @@ final class TransferSubmitCommand extends SubmissionCommand {
         caller.createQueryClient(runtime));
   }
 
+  private Duration getLookupTimeout() {
+    return Comparators.max(wait.getTimeout(), MINIMUM_LOOKUP_TIMEOUT);
+  }
+
+  private void checkStatedReferences(GatewayClient client, List<Payment> payments)
+      throws InterruptedException {
+    int gatewayId = caller.getGatewayId();
+    Map<String, Operation.Transfer> transfersByKey = new LinkedHashMap<>();
+    for (Payment payment : payments) {
+      String key = payment.idempotencyKey();
+      if (!payment.transfer().reference().equals(Payment.deriveReference(gatewayId, key))) {
+        transfersByKey.put(key, payment.transfer());
+      }
+    }
+    new ReferenceCheck(client, getLookupTimeout()).checkTransfers(transfersByKey);
+  }
+
   private int submitPayments(
       ClientRuntime runtime,
       PaymentFileOptions options,
@@ -165,12 +191,11 @@ final class TransferSubmitCommand extends SubmissionCommand {
       throws IOException, InterruptedException {
     try (GatewayClient client = openClient(runtime, ExitCodes.UNAVAILABLE)) {
       checkPayments(runtime, content.payments());
+      if (content.message() == null) {
+        checkStatedReferences(client, content.payments());
+      }
       PaymentRun run =
-          new PaymentRun(
-              client,
-              content.payments(),
-              Comparators.max(wait.getTimeout(), MINIMUM_LOOKUP_TIMEOUT),
-              this::printProgress);
+          new PaymentRun(client, content.payments(), getLookupTimeout(), this::printProgress);
       wait.awaitSubmissions(run.listSubmissions(), this::printProgress);
       List<PaymentResult> results = run.listResults();
       PaymentSummary.putCounts(summary, results);

@@ -310,6 +310,25 @@ class PaymentReadersTest {
         .hasToString("769b7f15-7b2f-3a8e-8805-e8748b3a3b3f");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"NOTPROVIDED", "Not provided", "NONREF", "n/a"})
+  void refusesAPlaceholderThatWouldRemoveTheMessageIdFromTheKey(String placeholder)
+      throws IOException {
+    String transfer =
+        readExample("pacs.009.xml").replace("</PmtId>", "<TxId>" + placeholder + "</TxId></PmtId>");
+    String uetr = "<UETR>3f2b8c1e-5d47-4a96-b0c3-7e19d6a4f825</UETR></PmtId>";
+
+    assertThatThrownBy(() -> readMessage(transfer))
+        .hasMessageContaining("TxId is \"" + placeholder + "\"");
+    assertThat(readMessage(transfer.replace("</PmtId>", uetr))).hasSize(1);
+    for (String identifier : List.of("RETURN-1", "TRANSACTION-9")) {
+      String returned = readExample("pacs.004.xml").replace(identifier, placeholder);
+      assertThat(readMessage(returned)).hasSize(1);
+      assertThatThrownBy(() -> readMessage(returned.replaceFirst("<OrgnlUETR>.*", "")))
+          .hasMessageContaining("Id is \"" + placeholder + "\"");
+    }
+  }
+
   @Test
   void refusesAReturnWhoseTotalIsOfTheOriginalAmounts() throws IOException {
     String text = readExample("pacs.004.xml").replaceFirst("75.25", "80.00");

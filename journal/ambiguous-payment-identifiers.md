@@ -1,0 +1,15 @@
+# A new payment was taken for a repeated one
+
+**Found by** independent tests of payment files. Twice, a new payment was `ACSC` and unpaid:
+
+- A daily pacs.009 with the `TxId` `NOTPROVIDED`. Any `TxId` removes `MsgId` from the idempotency key, so each day had the same key.
+- CSV instalments with one `reference`, after a move to a standby journal. The log has no keys, so that journal recognizes a payment by its reference and values.
+
+**Fix.** `PacsMapping` refuses a placeholder where the key relies on the identifier. `ReferenceCheck` refuses a new key whose stated reference another row has, or another transfer has paid.
+Another attempt after a final failure keeps its reference, because the replay's repayment rule needs that.
+
+**Rejected.** Treating the placeholder as absent, or adding the settlement date to the key, changes existing keys, so a resubmitted file would be paid again.
+
+**Cost.** Such files are now invalid. A new stated reference waits for the journal's comparison with the log.
+
+**Tests.** `PaymentReadersTest.refusesAPlaceholderThatWouldRemoveTheMessageIdFromTheKey` and `PaymentFileTest.refusesAStatedReferenceOfAnotherPaidTransfer`.
