@@ -51,6 +51,7 @@ final class EntrySender implements ReplicaSelector.Handler {
 
   private long surveyStartMillis;
   private boolean isFlushScheduled;
+  private boolean isGatewayRefused;
   private boolean isClosed;
   private Wire.ReplicaState lastState = Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED;
   private String lastError = "";
@@ -99,6 +100,11 @@ final class EntrySender implements ReplicaSelector.Handler {
       isFlushScheduled = true;
       caller.getLoop().execute(this::flushOutbox);
     }
+  }
+
+  /** Returns whether a replica has refused the key or the bank since the last receipt. */
+  boolean isGatewayRefused() {
+    return isGatewayRefused;
   }
 
   boolean isFinalityDelayReported() {
@@ -271,6 +277,7 @@ final class EntrySender implements ReplicaSelector.Handler {
     if (current.lastReceiptMillis == nowMillis) {
       lastError = "";
       consecutiveTimeoutCount = 0;
+      isGatewayRefused = false;
       selector.recordProgress();
     }
     response.getUnusedSequencesList().forEach(outbox::acceptUnused);
@@ -330,6 +337,9 @@ final class EntrySender implements ReplicaSelector.Handler {
     if (stream != current) {
       return;
     }
+    isGatewayRefused |=
+        refusal.getReason() == Wire.Refusal.Reason.REASON_UNKNOWN_KEY
+            || refusal.getReason() == Wire.Refusal.Reason.REASON_BANK_SUSPENDED;
     List<Long> sequences = refusal.getSequencesList();
     String cause = "refused: " + refusal.getReason() + " in " + refusal.getState();
     if (!refusal.getRetryable() || sequences.isEmpty()) {
@@ -375,6 +385,7 @@ final class EntrySender implements ReplicaSelector.Handler {
   }
 
   private void handleClose(Status status) {
+    isGatewayRefused |= status.getCode() == Status.Code.UNAUTHENTICATED;
     int bank = getBank();
     long nowMillis = caller.getLoop().getNowMillis();
     recordError(bank, Caller.describeFailure(status.asRuntimeException()));

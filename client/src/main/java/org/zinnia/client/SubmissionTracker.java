@@ -51,6 +51,7 @@ final class SubmissionTracker
   private final EntrySender sender;
   private final ReceiptAuditor auditor;
   private final FinalReceiptAuditor finalAuditor;
+  private final ReversalResolver reversals;
   private final GapFiller gapFiller;
   private final DeadlineQueue deadlines = new DeadlineQueue();
 
@@ -99,6 +100,7 @@ final class SubmissionTracker
             caller, outbox, listener, options.order, options.preferredCount, options.timeoutMillis);
     auditor = new ReceiptAuditor(caller, this, options.order);
     finalAuditor = new FinalReceiptAuditor(caller, options.order, this::reopenSubmission);
+    reversals = new ReversalResolver(caller, outbox, listener);
     gapFiller = new GapFiller(caller, registry, gatewayId);
     status =
         new ClientStatus(
@@ -143,6 +145,7 @@ final class SubmissionTracker
     sender.close();
     auditor.close();
     finalAuditor.close();
+    reversals.close();
     if (check != null) {
       check.close();
     }
@@ -304,6 +307,7 @@ final class SubmissionTracker
           receipt.outcome() != Outcome.APPLIED
               || !receipt.content().equals(submission.getContent());
       displacedCount++;
+      reversals.addSubmission(submission);
     }
     lookUpReceipt(submission);
   }
@@ -406,6 +410,7 @@ final class SubmissionTracker
     // causes that, or a faulty one could cancel transfers early.
     deadlines.pollLateSubmissions(getWallClockMillis()).forEach(this::cancelSubmission);
     sender.runTasks(nowMillis);
+    reversals.runTasks(nowMillis, sender.isGatewayRefused());
     if ((check == null || check.hasSurveyed()) && !sender.isDrainingBacklog(nowMillis)) {
       auditor.runTasks(nowMillis, sender.getBank());
       finalAuditor.runTasks(nowMillis, sender.getBank());
