@@ -47,6 +47,7 @@ final class FinalIndex implements AutoCloseable {
   synchronized void openTables(List<RecordTable.Descriptor> descriptors) throws IOException {
     for (RecordTable.Descriptor descriptor : descriptors) {
       tables.add(new RecordTable(directory, descriptor));
+      tables.getLast().verifyRecords();
       nextTableNumber = descriptor.number() + 1;
     }
   }

@@ -1,10 +1,12 @@
 package org.zinnia.client.journal;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,7 +18,6 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.file.DirectoryLock;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.hash.Digest;
 
@@ -44,7 +45,8 @@ final class JournalFile implements Closeable {
   private final Path path;
   private final Digest chainId;
   private final int gatewayId;
-  private final DirectoryLock lock;
+  private final Path lockPath;
+  private final JournalLock lock;
   private @Nullable FileChannel file;
   private long compactedLength;
 
@@ -52,7 +54,8 @@ final class JournalFile implements Closeable {
   private int storedVersion;
 
   private JournalFile(Path directory, Digest chainId, int gatewayId) throws IOException {
-    lock = DirectoryLock.acquireLock(directory, "lock", "client");
+    lockPath = directory.resolve("lock");
+    lock = JournalLock.acquireLock(lockPath);
     this.directory = directory;
     this.path = directory.resolve("journal");
     this.chainId = chainId;
@@ -70,6 +73,7 @@ final class JournalFile implements Closeable {
    */
   boolean loadEntries(Visitor visitor) throws IOException {
     if (Files.notExists(path)) {
+      requireNewDirectory();
       DurableFiles.syncParentDirectory(directory);
       return false;
     }
@@ -82,6 +86,7 @@ final class JournalFile implements Closeable {
     // The previous process may have ended between a write or a rename and its sync.
     existing.force(false);
     DurableFiles.syncParentDirectory(path);
+    markInitialized();
     return storedVersion == FORMAT_VERSION;
   }
 
@@ -126,6 +131,7 @@ final class JournalFile implements Closeable {
     }
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncParentDirectory(path);
+    markInitialized();
     if (file != null) {
       file.close();
     }
@@ -138,6 +144,26 @@ final class JournalFile implements Closeable {
     try (lock;
         FileChannel unusedFile = file) {
       file = null;
+    }
+  }
+
+  /** A new journal would forget the keys of a missing main file, and overwrite its tables. */
+  private void requireNewDirectory() throws IOException {
+    try (DirectoryStream<Path> tables =
+        Files.newDirectoryStream(directory, RecordTable.FILE_PREFIX + "[0-9]*")) {
+      Path existing = Iterables.getFirst(tables, Files.size(lockPath) > 0 ? lockPath : null);
+      if (existing != null) {
+        throw new InvalidDataException(
+            "it has the file %s and lacks the file journal; restore the whole directory, or use an empty one"
+                .formatted(existing.getFileName()));
+      }
+    }
+  }
+
+  /** The lock file is empty only until the directory has a durable main file. */
+  private void markInitialized() throws IOException {
+    if (Files.size(lockPath) == 0) {
+      Files.write(lockPath, new byte[] {1}, StandardOpenOption.WRITE);
     }
   }
 

@@ -23,6 +23,7 @@ import org.zinnia.protocol.file.DurableFiles;
 /** An immutable file of {@link FinalRecord}s in the order of their keys, mapped into memory. */
 final class RecordTable implements AutoCloseable {
   static final String FILE_PREFIX = "keys-";
+  private static final int VERIFICATION_RECORD_COUNT = 1024;
 
   /** What the journal's header says of a table. */
   record Descriptor(long number, int recordCount, long highestSequence, long newestFinalMillis)
@@ -121,6 +122,20 @@ final class RecordTable implements AutoCloseable {
     return records;
   }
 
+  /** Throws {@link InvalidDataException} unless every record has its checksum. */
+  void verifyRecords() {
+    for (int start = 0; start < descriptor.recordCount; start += VERIFICATION_RECORD_COUNT) {
+      int count = Math.min(VERIFICATION_RECORD_COUNT, descriptor.recordCount - start);
+      ByteBuffer records =
+          bytes.copySlice((long) start * FinalRecord.LENGTH, count * FinalRecord.LENGTH);
+      for (int index = 0; index < count; index++) {
+        if (!FinalRecord.isIntact(records.slice(index * FinalRecord.LENGTH, FinalRecord.LENGTH))) {
+          throw new InvalidDataException(describeCorruption(start + index));
+        }
+      }
+    }
+  }
+
   Iterator<FinalRecord> iterateRecords() {
     return IntStream.range(0, descriptor.recordCount)
         .mapToObj(index -> FinalRecord.decode(readBytes(index)))
@@ -136,9 +151,12 @@ final class RecordTable implements AutoCloseable {
   private ByteBuffer readBytes(int index) {
     ByteBuffer record = bytes.copySlice((long) index * FinalRecord.LENGTH, FinalRecord.LENGTH);
     if (!FinalRecord.isIntact(record)) {
-      throw new UncheckedIOException(
-          new IOException("record " + index + " of " + path + " is corrupt"));
+      throw new UncheckedIOException(new IOException(describeCorruption(index)));
     }
     return record;
+  }
+
+  private String describeCorruption(int index) {
+    return "record " + index + " of " + path + " is corrupt";
   }
 }

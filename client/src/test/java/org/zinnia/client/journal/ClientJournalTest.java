@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -152,13 +154,47 @@ class ClientJournalTest {
     for (int offset = 0; offset < bytes.length; offset++) {
       byte[] damaged = bytes.clone();
       damaged[offset] ^= 1;
-      Files.write(table, damaged);
+      Files.write(table, bytes);
       try (var journal = openJournal()) {
+        Files.write(table, damaged, StandardOpenOption.WRITE);
         assertThatThrownBy(() -> journal.findFinalEntry("key-0")).hasMessageContaining("corrupt");
       }
+      assertThatThrownBy(this::openJournal)
+          .isInstanceOf(InvalidDataException.class)
+          .hasMessageContaining("keys-0 is corrupt");
     }
     Files.delete(table);
     assertThatThrownBy(this::openJournal).hasMessageContaining("keys-0 is missing");
+  }
+
+  @Test
+  void refusesADirectoryWithoutItsMainFileAndKeepsTheTables() throws IOException {
+    try (var journal =
+        new ClientJournal(
+            directory, Digest.ZERO, GATEWAY_ID, createOptions(Retention.DEFAULT), 0)) {
+      appendEntry(journal, createEntry(0, 1));
+    }
+    byte[] table = Files.readAllBytes(directory.resolve("keys-0"));
+    Files.delete(getFile());
+
+    assertThatThrownBy(this::openJournal)
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContaining("has the file keys-0 and lacks the file journal");
+    assertThat(directory.resolve("keys-0")).hasBinaryContent(table);
+  }
+
+  /** Earlier versions take the lock with {@link FileChannel#tryLock}. */
+  @Test
+  void keepsItsLockWhenTheProcessReadsTheLockFile() throws IOException {
+    try (var _ = openJournal()) {
+      Path lockFile = directory.resolve("lock");
+      Files.copy(lockFile, directory.resolve("backup"));
+
+      assertThatThrownBy(this::openJournal).hasMessageContaining("locked by another client");
+      try (var channel = FileChannel.open(lockFile, StandardOpenOption.WRITE)) {
+        assertThat(channel.tryLock()).isNull();
+      }
+    }
   }
 
   /** Version 0.1.0 wrote the resource. The second round reads the converted files. */
