@@ -185,12 +185,18 @@ final class SubmissionTracker
       cancelSubmission(replacement);
       return;
     }
-    if (submission.needsReceipt() && !submission.isCancelRequested && !submission.isHistorical) {
+    if (isClosed) {
+      return;
+    }
+    // Also with a receipt: it can be another journal's, or a recovery can displace it.
+    if (!submission.isCancelRequested && !submission.isHistorical) {
       submission.isCancelRequested = true;
-      submission.isRecorded = false;
-      submission.entry = null;
-      outbox.entries.removeSubmission(submission.getSequence());
-      recordEntry(submission);
+      if (!submission.getFinal().isDone()) {
+        submission.isRecorded = false;
+        submission.entry = null;
+        outbox.entries.removeSubmission(submission.getSequence());
+        recordEntry(submission);
+      }
     }
     releaseSubmission(submission);
   }
@@ -303,7 +309,7 @@ final class SubmissionTracker
       submission.isKnownUsed = false;
       // The application may have repeated a payment that did not apply, so only its number is
       // consumed.
-      submission.isCancelRequested =
+      submission.isCancelRequested |=
           receipt.outcome() != Outcome.APPLIED
               || !receipt.content().equals(submission.getContent());
       displacedCount++;

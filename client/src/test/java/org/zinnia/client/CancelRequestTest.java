@@ -1,6 +1,7 @@
 package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.nio.file.Path;
@@ -61,8 +62,8 @@ class CancelRequestTest {
       var submission = standby.submit("order", createTransfer(1));
       process.runFor(5_000);
 
-      assertThat(process.awaitFinal(standby.cancel(submission)).getOutcome())
-          .isEqualTo(SubmissionResult.Kind.CANCELLED);
+      assertThatThrownBy(() -> process.awaitFinal(standby.cancel(submission)))
+          .hasCauseInstanceOf(SequenceConflictException.class);
     }
     assertThat(cluster.chain.listOperations()).doesNotContain(createTransfer(1));
   }
