@@ -46,7 +46,7 @@ class ConventionsTest {
     "key generate @invalid, 1, already exists",
     "verify @invalid --genesis @invalid, 1, invalid JSON at line 1",
     "node start --config @invalid, 2, invalid TOML",
-    "node init --dir @node --genesis @invalid --transport-key @invalid, 2, --replica-key",
+    "node init --dir @node --genesis @invalid --member @invalid --transport-key @invalid, 2, --replica-key",
     "status --all, 2, requires --genesis",
     "status --operator nonsense, 1, host:port",
     "account get 7 --genesis @invalid --gateway 0:1 --key @invalid, 1, bank:index",

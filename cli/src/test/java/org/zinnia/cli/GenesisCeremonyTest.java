@@ -21,6 +21,7 @@ import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
 
@@ -67,7 +68,7 @@ class GenesisCeremonyTest {
   @Test
   void initializesNoNodeUntilEveryBankHasApproved() {
     String init =
-        "node init --dir @bank0 --genesis @draft.json --replica-key @bank0/replica.key --transport-key @bank0/transport.key";
+        "node init --dir @bank0 --genesis @draft.json --member @bank0/member.json --replica-key @bank0/replica.key --transport-key @bank0/transport.key";
     for (int bank = 0; bank < TestConsortium.BANK_COUNT; bank++) {
       assertThat(banks.runJson(1, "genesis verify @draft.json").at("/missing_approvals/0").asInt())
           .isEqualTo(bank);
@@ -103,6 +104,38 @@ class GenesisCeremonyTest {
     banks.assertError(1, "genesis sign @forged.json" + SIGN, "differ from");
     banks.assertError(
         1, "genesis merge @draft.json @forged.json --output @merged.json", "another genesis");
+  }
+
+  @Test
+  void refusesAGenesisThatOnlyTheCoordinatorsKeysApproved() throws IOException {
+    Genesis draft = Documents.readGenesis(directory.resolve("draft.json"));
+    List<SoftwareSigningKey> keys = new ArrayList<>();
+    List<Member> members = new ArrayList<>();
+    for (Member member : draft.members()) {
+      keys.add(SoftwareSigningKey.generate());
+      members.add(
+          new Member(member.name(), member.bic(), keys.getLast().getPublicKey(), member.replica()));
+    }
+    var substitute =
+        GenesisDocument.of(new Genesis(draft.name(), members, draft.gateways(), draft.accounts()));
+    for (SoftwareSigningKey key : keys) {
+      substitute = substitute.addApproval(key);
+    }
+    Documents.write(directory.resolve("substitute.json"), substitute);
+    String init =
+        "node init --dir @bank0 --genesis @substitute.json --replica-key @bank0/replica.key --transport-key @bank0/transport.key";
+
+    for (String command : List.of(init, "genesis verify @substitute.json")) {
+      banks.assertError(
+          1, command + " --member @bank0/member.json", "not the genesis that BANKDEF0 signed");
+    }
+    banks.assertError(2, init, "--member");
+    assertThat(directory.resolve("bank0/node.toml")).doesNotExist();
+
+    banks.approveDraft();
+    banks.runJson(0, "genesis verify @genesis.json --member @bank0/member.json");
+    banks.initializeNode("bank0", "");
+    assertThat(directory.resolve("bank0/node.toml")).content().doesNotContain("member_file");
   }
 
   @Test

@@ -19,7 +19,7 @@ import org.zinnia.protocol.document.MemberDocument;
 @Timeout(240)
 class NodeSetupTest {
   private static final String INIT =
-      "node init --dir @etc --replica-key @bank0/replica.key --transport-key @bank0/transport.key"
+      "node init --dir @etc --member @bank0/member.json --replica-key @bank0/replica.key --transport-key @bank0/transport.key"
           + GENESIS;
 
   @TempDir Path directory;
@@ -93,7 +93,9 @@ class NodeSetupTest {
             KeyFiles.read(directory.resolve("bank7/admin.key"))));
 
     banks.assertError(
-        1, INIT.replace("bank0", "bank7") + " --member @unknown.json", "not a bank of this chain");
+        1,
+        INIT.replace("bank0/member", "unknown").replace("bank0", "bank7"),
+        "not a bank of this chain");
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.entry.Currency;
 import tools.jackson.databind.JsonNode;
 
@@ -32,7 +33,7 @@ class SingleBankTest {
   private static final String CALLER = " --genesis @genesis.json --gateway 0:1 --key @gateway.key";
   private static final String CONFIG = " --config @node/node.toml";
   private static final String INIT =
-      "node init --genesis @genesis.json --replica-key @replica.key --transport-key @transport.key";
+      "node init --genesis @genesis.json --member @member.json --replica-key @replica.key --transport-key @transport.key";
 
   @TempDir Path directory;
   private Node node;
@@ -55,6 +56,10 @@ class SingleBankTest {
     Documents.write(
         directory.resolve("genesis.json"),
         GenesisDocument.of(genesis).addApproval(KeyFiles.read(directory.resolve("admin.key"))));
+    Documents.write(
+        directory.resolve("member.json"),
+        MemberDocument.sign(
+            genesis.members().getFirst(), KeyFiles.read(directory.resolve("admin.key"))));
     runJson(0, INIT + " --dir @node --operator-listen " + operatorAddress);
     var overrides =
         Map.of(

@@ -167,7 +167,9 @@ final class TestConsortium implements AutoCloseable {
             + GENESIS
             + " --operator-listen "
             + getAddress(machine, 2)
-            + extraArguments);
+            + (extraArguments.isEmpty()
+                ? " --member @" + machine + "/member.json"
+                : extraArguments));
   }
 
   /** Does what 'node start' does, with short intervals and without blocking. */

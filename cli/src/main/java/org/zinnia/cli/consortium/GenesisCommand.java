@@ -22,6 +22,7 @@ import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.GenesisDocument;
+import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.file.DurableFiles;
 import picocli.CommandLine.Command;
@@ -64,7 +65,7 @@ public final class GenesisCommand extends BaseCommand {
           new ArrayList<>(new GenesisText(document.genesis()).listSentences(ownBank));
       lines.add(
           missing.isEmpty()
-              ? "Every bank has approved " + file + "."
+              ? "Every admin key that " + file + " lists has approved it."
               : file + " lacks the approvals of banks " + missing + ".");
       ObjectNode json =
           createObject()
@@ -221,7 +222,7 @@ public final class GenesisCommand extends BaseCommand {
         "Check a genesis and show its content. Offline.",
         "Exit code 0: valid and approved by every bank. 1: invalid, or approvals are missing."
       },
-      footer = "  zinnia genesis verify genesis.json --bank 3")
+      footer = "  zinnia genesis verify genesis.json --member alpha.json")
   static final class Verify extends Reporting {
     @Parameters(paramLabel = "FILE", description = "The genesis file, or a trust anchor.")
     private Path file;
@@ -232,10 +233,20 @@ public final class GenesisCommand extends BaseCommand {
         description = "Also show this bank's gateway keys.")
     private @Nullable Integer bank;
 
+    @Option(
+        names = "--member",
+        paramLabel = "FILE",
+        description =
+            "The bank's own copy of its member file. Without it, only the chain id shows that this is the genesis that the bank signed.")
+    private @Nullable Path memberFile;
+
     @Override
     public Integer call() throws IOException {
       GenesisValidator.validate(Documents.readGenesis(file), LibraryVerifier.INSTANCE);
       GenesisDocument document = TrustAnchorDocument.readFile(file).toGenesisDocument();
+      if (memberFile != null) {
+        Documents.read(memberFile, MemberDocument.class).requireInGenesis(document.genesis());
+      }
       return printGenesis(file, document, Objects.requireNonNullElse(bank, -1))
           ? ExitCodes.SUCCESS
           : ExitCodes.INVALID;

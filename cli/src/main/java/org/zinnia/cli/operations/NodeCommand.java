@@ -23,6 +23,7 @@ import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.runner.NodeKeys;
 import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.file.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,7 +47,7 @@ public final class NodeCommand extends BaseCommand {
         "after a disk loss use 'node rejoin'."
       },
       footer = {
-        "  zinnia node init --dir bank0 --genesis genesis.json \\",
+        "  zinnia node init --dir bank0 --genesis genesis.json --member alpha.json \\",
         "    --replica-key replica.key --transport-key transport.key"
       })
   static final class Init extends BaseCommand {
@@ -78,16 +79,16 @@ public final class NodeCommand extends BaseCommand {
         description = "The key for votes. It must never have signed.")
     private @Nullable Path replicaKeyFile;
 
-    @Option(
-        names = "--observer",
-        description = "Follow the log without a replica key. Requires --member.")
+    @Option(names = "--observer", description = "Follow the log without a replica key.")
     private boolean isObserver;
 
     @Option(
         names = "--member",
+        required = true,
         paramLabel = "FILE",
-        description = "The member file of a node that is not in the genesis.")
-    private @Nullable Path memberFile;
+        description =
+            "The bank's own copy of this node's member file. It shows that the genesis is the one that the bank signed.")
+    private Path memberFile;
 
     @Option(
         names = "--peer-listen",
@@ -109,9 +110,8 @@ public final class NodeCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException {
-      if (isObserver ? replicaKeyFile != null || memberFile == null : replicaKeyFile == null) {
-        throw new CommandException(
-            ExitCodes.USAGE, "expected either --replica-key, or --observer with --member");
+      if (isObserver == (replicaKeyFile != null)) {
+        throw new CommandException(ExitCodes.USAGE, "expected either --replica-key or --observer");
       }
       // A second signer state for one key would let it sign proof against itself.
       Path marker =
@@ -124,12 +124,11 @@ public final class NodeCommand extends BaseCommand {
       }
       GenesisCommand.requireApprovals(genesis.file);
       Path configFile = initializeNode(marker);
+      String chainId = TrustAnchorDocument.readFile(genesis.file).chainId().toHex();
       printResult(
-          createObject().put("config", configFile.toString()),
-          "Created "
-              + configFile
-              + ". Start the node with: zinnia node start --config "
-              + configFile);
+          createObject().put("config", configFile.toString()).put("chain_id", chainId),
+          "Created %s for chain %s. Start the node with: zinnia node start --config %s"
+              .formatted(configFile, chainId, configFile));
       return ExitCodes.SUCCESS;
     }
 
@@ -171,8 +170,7 @@ public final class NodeCommand extends BaseCommand {
           "replica_key_files",
           replicaKeyFile == null ? List.of() : List.of(formatPath(replicaKeyFile)));
       options.put("operator_listen_address", operatorAddress);
-      Optional.ofNullable(memberFile)
-          .ifPresent(file -> options.put("member_file", formatPath(file)));
+      options.put("member_file", formatPath(memberFile));
       Optional.ofNullable(peerAddress)
           .ifPresent(address -> options.put("peer_listen_address", address));
       Optional.ofNullable(gatewayAddress)

@@ -72,6 +72,9 @@ public final class NodeLayout {
         NodeConfig.parseTable(NodeConfig.TOML.valueToTree(table), directory.toAbsolutePath());
     Genesis genesis = Documents.readGenesis(genesisFile);
     ReplicaIdentity identity = findIdentity(config, Documents.readAnchor(genesisFile));
+    if (hasGenesisSeat(genesis, identity)) {
+      table.remove("member_file");
+    }
     table.putIfAbsent("peer_listen_address", identity.peerAddress());
     table.putIfAbsent("gateway_listen_address", identity.gatewayAddress());
     table.putIfAbsent("operator_listen_address", config.operatorListenAddress());
@@ -135,15 +138,15 @@ public final class NodeLayout {
    * The peers admit a machine that is not in the genesis only by a bank's member file for their
    * chain. A known BIC suffices here, because the admin key can be newer than {@code anchor}.
    */
-  private static Member readMember(Path file, EpochHistory anchor, PublicKey transportKey)
-      throws IOException {
+  private static Member readMember(Path file, EpochHistory anchor) throws IOException {
     Genesis genesis = anchor.getGenesis();
     MemberDocument document = Documents.read(file, MemberDocument.class);
-    if (genesis.members().stream()
-        .noneMatch(member -> member.replica().transportKey().equals(transportKey))) {
+    Member member = document.member();
+    if (hasGenesisSeat(genesis, member.replica())) {
+      document.requireInGenesis(genesis);
+    } else {
       document.requireChain(genesis.computeChainId());
     }
-    Member member = document.member();
     InvalidDataException.require(
         anchor.getCommittee().getAdminKeys().contains(member.adminKey())
             || genesis.members().stream().anyMatch(bank -> bank.bic().equals(member.bic())),
@@ -153,13 +156,22 @@ public final class NodeLayout {
     return member;
   }
 
+  private static boolean hasGenesisSeat(Genesis genesis, ReplicaIdentity identity) {
+    return genesis.members().stream()
+        .map(Member::replica)
+        .anyMatch(
+            seat ->
+                seat.replicaKey().equals(identity.replicaKey())
+                    && seat.transportKey().equals(identity.transportKey()));
+  }
+
   private static ReplicaIdentity findIdentity(NodeConfig config, EpochHistory anchor)
       throws IOException {
     PublicKey transportKey = KeyFiles.read(config.transportKeyFile()).getPublicKey();
     List<Member> members =
         config.memberFile() == null
             ? anchor.getGenesis().members()
-            : List.of(readMember(config.memberFile(), anchor, transportKey));
+            : List.of(readMember(config.memberFile(), anchor));
     Path source = Objects.requireNonNullElse(config.memberFile(), Path.of("the genesis"));
     ReplicaIdentity identity =
         members.stream()

@@ -7,6 +7,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.codec.OmittedIfNull;
+import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SignatureVerifier;
@@ -79,5 +80,18 @@ public record MemberDocument(
 
   private static byte[] createSignedBytes(Member member, @Nullable Digest chainId) {
     return chainId == null ? member.createSignedBytes() : member.createSignedBytes(chainId);
+  }
+
+  /**
+   * Throws unless {@code genesis} has this member unchanged. Approvals are checked with the admin
+   * keys of the same file, so only a known key shows that the file is the one that its bank signed.
+   */
+  public void requireInGenesis(Genesis genesis) {
+    InvalidDataException.require(
+        genesis.members().contains(member),
+        "chain %s is not the genesis that %s signed: none of its members has the name, keys and addresses of this member file, with admin key %s",
+        genesis.computeChainId().toHex(),
+        member.bic(),
+        member.adminKey());
   }
 }
