@@ -56,7 +56,19 @@ public final class Backup {
   /** Reads every file. Throws an exception that names the first missing or corrupt one. */
   public static Summary verify(Path backupDirectory) throws IOException {
     DataDirectory backup = new DataDirectory(backupDirectory);
-    verifyManifest(backup);
+    if (!isBackup(backupDirectory)) {
+      throw new IOException(backup.root() + " is not a complete backup: it has no MANIFEST file");
+    }
+    try {
+      requireWholeLog(backup);
+      verifyFiles(backup);
+    } catch (InvalidDataException exception) {
+      throw new IOException(exception.getMessage(), exception);
+    }
+    return summarizeFiles(backup);
+  }
+
+  private static void verifyFiles(DataDirectory backup) throws IOException {
 
     SequenceFiles sequences =
         new SequenceFiles(backup.getIndexDirectory(), createSegmentFiles(backup, null));
@@ -74,7 +86,21 @@ public final class Backup {
             "snapshot " + path + " is corrupt: " + exception.getMessage(), exception);
       }
     }
-    return summarizeFiles(backup);
+  }
+
+  public static boolean isBackup(Path directory) {
+    return Files.exists(new DataDirectory(directory).getManifestFile());
+  }
+
+  /** A backup has no torn tail, so every file and its last record must be intact. */
+  static void requireWholeLog(DataDirectory backup) throws IOException {
+    String damage = findManifestMismatch(backup);
+    if (damage == null) {
+      damage = SegmentVerifier.findTailDamage(backup, createSegmentFiles(backup, null));
+    }
+    if (damage != null) {
+      throw new InvalidDataException(damage);
+    }
   }
 
   /**
@@ -208,22 +234,19 @@ public final class Backup {
         new Archive(DISK, ArchiveLocation.addRetries(archive)), directory.getLogDirectory());
   }
 
-  private static void verifyManifest(DataDirectory backup) throws IOException {
+  private static @Nullable String findManifestMismatch(DataDirectory backup) throws IOException {
     Path path = backup.getManifestFile();
-    if (!Files.exists(path)) {
-      throw new IOException(backup.root() + " is not a complete backup: it has no MANIFEST file");
-    }
     List<String> expectedLines = Files.readAllLines(path, StandardCharsets.ISO_8859_1);
     List<String> actualLines = createManifest(backup);
     for (int index = 0; index < Math.max(expectedLines.size(), actualLines.size()); index++) {
       String expected = index < expectedLines.size() ? expectedLines.get(index) : "";
       String actual = index < actualLines.size() ? actualLines.get(index) : "";
       if (!expected.equals(actual)) {
-        throw new IOException(
-            "%s lists \"%s\" in line %d, but the backup has \"%s\""
-                .formatted(path, expected, index + 1, actual));
+        return "%s lists \"%s\" in line %d, but the backup has \"%s\""
+            .formatted(path, expected, index + 1, actual);
       }
     }
+    return null;
   }
 
   private static List<String> createManifest(DataDirectory backup) throws IOException {

@@ -23,6 +23,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.file.DirectoryLock;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -97,6 +98,24 @@ public final class FileChainStore implements ChainStore, Closeable {
     DataDirectory directory = new DataDirectory(dataDirectory);
     StoreOptions options = StoreOptions.DEFAULTS.withArchive(ArchiveLocation.addRetries(archive));
     return openStore(directory, directory.readChainId(), options, false);
+  }
+
+  /**
+   * Like {@link #openReadOnly}, but throws {@link InvalidDataException} if damage would make the
+   * log look shorter than it is.
+   */
+  public static FileChainStore openWholeLog(Path dataDirectory, @Nullable ArchiveLocation archive)
+      throws IOException {
+    if (Backup.isBackup(dataDirectory)) {
+      Backup.requireWholeLog(new DataDirectory(dataDirectory));
+    }
+    FileChainStore store = openReadOnly(dataDirectory, archive);
+    if (store.recoveryReport.corruption() != null) {
+      store.close();
+      throw new InvalidDataException(
+          "log in " + dataDirectory + " is corrupt in " + store.recoveryReport.corruption());
+    }
+    return store;
   }
 
   private static FileChainStore openStore(

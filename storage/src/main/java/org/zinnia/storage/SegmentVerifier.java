@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.disk.DataDirectory;
@@ -21,21 +22,25 @@ import org.zinnia.storage.log.SegmentScanner;
 final class SegmentVerifier {
   private SegmentVerifier() {}
 
+  /** Returns a description unless valid records fill the whole newest segment. */
+  static @Nullable String findTailDamage(DataDirectory backup, SegmentFiles files)
+      throws IOException {
+    int segment = files.listSegments().last();
+    SegmentScanner scanner = new SegmentScanner(files, segment, false);
+    scanner.skipRecords();
+    return LogRecord.getOffset(scanner.getEndPosition()) == Files.size(files.getLocalPath(segment))
+        ? null
+        : "backup " + backup.root() + " is corrupt in " + scanner.describePosition();
+  }
+
   static void verifySegments(DataDirectory backup, Disk disk) throws IOException {
     SegmentFiles files = new SegmentFiles(new Archive(disk, null), backup.getLogDirectory());
     NavigableSet<Integer> segments = files.listSegments();
     Map<Integer, Boolean> hasOnlyDamagedBlocks = new TreeMap<>();
-    for (int segment : segments) {
-      boolean isSealed = segment != segments.last();
-      SegmentScanner scanner = new SegmentScanner(files, segment, isSealed);
+    for (int segment : segments.headSet(segments.last())) {
+      SegmentScanner scanner = new SegmentScanner(files, segment, true);
       scanner.skipRecords();
-      if (!isSealed
-          && LogRecord.getOffset(scanner.getEndPosition())
-              != Files.size(files.getLocalPath(segment))) {
-        throw new IOException(
-            "backup " + backup.root() + " is corrupt in " + scanner.describePosition());
-      }
-      if (isSealed && (!scanner.isAtEndMarker() || scanner.getSkippedBlockCount() > 0)) {
+      if (!scanner.isAtEndMarker() || scanner.getSkippedBlockCount() > 0) {
         hasOnlyDamagedBlocks.put(segment, scanner.isAtEndMarker());
       }
     }

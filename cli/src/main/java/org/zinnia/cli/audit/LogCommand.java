@@ -141,7 +141,7 @@ public final class LogCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException {
-      try (StoredChain chain = log.openChain()) {
+      try (StoredChain chain = log.openVerifiedChain()) {
         requireHistory(chain, 0);
         ThrottledProgress progress = new ThrottledProgress(this::printProgress);
         long tipHeight = chain.findCertifiedHeight();
@@ -228,10 +228,10 @@ public final class LogCommand extends BaseCommand {
 
     private static FileChainStore openStore(Path path) throws IOException {
       if (Files.isDirectory(path)) {
-        return FileChainStore.openReadOnly(path);
+        return FileChainStore.openWholeLog(path, null);
       }
       NodeConfig config = NodeConfig.read(path);
-      return FileChainStore.openReadOnly(config.dataDirectory(), config.archive());
+      return FileChainStore.openWholeLog(config.dataDirectory(), config.archive());
     }
   }
 

@@ -1,13 +1,16 @@
 package org.zinnia.cli.operations;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.ConfigOption;
+import org.zinnia.cli.option.LogOptions;
 import org.zinnia.history.audit.StoredChain;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.runner.NodeLayout;
@@ -61,19 +64,32 @@ public final class BackupCommand extends BaseCommand {
       return coverage.isComplete();
     }
 
-    static int selectExitCode(boolean isComplete) {
-      return isComplete ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
-    }
-
-    /** A backup that cannot be read completely is invalid, whatever the cause. */
     final Backup.Summary verifyBackup() throws IOException {
       printProgress("Reading every file of " + directory.toRealPath());
+      return LogOptions.verifyBackup(directory);
+    }
+  }
+
+  /**
+   * A command whose exit code 3 means that the backup restores, so no failure may have that code.
+   */
+  abstract static class CheckingVerb extends BackupVerb {
+    /** Prints the result, and returns whether the backup is complete. */
+    abstract boolean runCommand() throws IOException;
+
+    @Override
+    public final Integer call() throws NoSuchFileException {
       try {
-        return Backup.verify(directory);
-      } catch (AccessDeniedException exception) {
+        return runCommand() ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
+      } catch (CommandException | InvalidDataException | NoSuchFileException exception) {
         throw exception;
-      } catch (IOException | UncheckedIOException exception) {
-        throw new InvalidDataException(String.valueOf(exception.getMessage()));
+      } catch (AccessDeniedException exception) {
+        throw new CommandException(
+            ExitCodes.INVALID, exception.getMessage() + ": permission denied");
+      } catch (IOException | RuntimeException exception) {
+        throw new CommandException(
+            ExitCodes.INVALID,
+            Objects.requireNonNullElse(exception.getMessage(), exception.toString()));
       }
     }
   }
@@ -82,10 +98,10 @@ public final class BackupCommand extends BaseCommand {
       name = "create",
       description = {
         "Copy the log, indexes and snapshots of a running or stopped node to a new directory, and verify the copy.",
-        "Exit code 0: complete. 1: corrupt. 3: it can be restored, but lacks blocks that the node has not fetched yet."
+        "Exit code 0: complete. 1: failed or corrupt. 3: it can be restored, but lacks blocks that the node has not fetched yet."
       },
       footer = "  zinnia backup create /backup/monday --config bank0/node.toml")
-  static final class Create extends BackupVerb {
+  static final class Create extends CheckingVerb {
     @Mixin private ConfigOption node;
 
     @Option(
@@ -94,7 +110,7 @@ public final class BackupCommand extends BaseCommand {
     private boolean skipsVerification;
 
     @Override
-    public Integer call() throws IOException {
+    boolean runCommand() throws IOException {
       NodeConfig config = node.readConfig();
       printProgress("Copying " + config.dataDirectory());
       Backup.Summary summary = Backup.create(config.dataDirectory(), config.archive(), directory);
@@ -103,13 +119,12 @@ public final class BackupCommand extends BaseCommand {
       }
       boolean isShared =
           Files.getFileStore(directory).equals(Files.getFileStore(config.dataDirectory()));
-      return selectExitCode(
-          printSummary(
-              "Created",
-              summary,
-              isShared
-                  ? " It is on the node's own file system, so it does not protect against a disk fault."
-                  : ""));
+      return printSummary(
+          "Created",
+          summary,
+          isShared
+              ? " It is on the node's own file system, so it does not protect against a disk fault."
+              : "");
     }
   }
 
@@ -117,13 +132,13 @@ public final class BackupCommand extends BaseCommand {
       name = "verify",
       description = {
         "Check a backup's manifest and every checksum. 'zinnia log verify' also checks its signatures.",
-        "Exit code 0: complete. 1: corrupt, or files are missing. 3: it can be restored, but lacks blocks that the node had not fetched yet."
+        "Exit code 0: complete. 1: corrupt, unreadable, or files are missing. 3: it can be restored, but lacks blocks that the node had not fetched yet."
       },
       footer = "  zinnia backup verify /backup/monday")
-  static final class Verify extends BackupVerb {
+  static final class Verify extends CheckingVerb {
     @Override
-    public Integer call() throws IOException {
-      return selectExitCode(printSummary("Verified", verifyBackup(), ""));
+    boolean runCommand() throws IOException {
+      return printSummary("Verified", verifyBackup(), "");
     }
   }
 

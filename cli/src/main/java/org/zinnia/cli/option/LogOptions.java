@@ -1,6 +1,8 @@
 package org.zinnia.cli.option;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,9 +13,11 @@ import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.history.audit.StoredChain;
 import org.zinnia.node.config.NodeConfig;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.storage.Backup;
 import picocli.CommandLine.Option;
 
 /** The options that name a stored log: a node's, running or stopped, or a backup. */
@@ -43,6 +47,25 @@ public final class LogOptions {
       }
     }
     return keys;
+  }
+
+  /** A backup that cannot be read completely is invalid, whatever the cause. */
+  public static Backup.Summary verifyBackup(Path directory) throws IOException {
+    try {
+      return Backup.verify(directory);
+    } catch (AccessDeniedException exception) {
+      throw exception;
+    } catch (IOException | UncheckedIOException exception) {
+      throw new InvalidDataException(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  /** Like {@link #openChain}, but first checks every file of a backup. */
+  public StoredChain openVerifiedChain() throws IOException {
+    if (dataDirectory != null && Backup.isBackup(dataDirectory)) {
+      verifyBackup(dataDirectory);
+    }
+    return openChain();
   }
 
   public StoredChain openChain() throws IOException {

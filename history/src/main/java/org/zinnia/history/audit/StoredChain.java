@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
@@ -49,7 +48,7 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
   public static StoredChain open(
       Path dataDirectory, @Nullable ArchiveLocation archive, EpochHistory anchor)
       throws IOException {
-    FileChainStore store = FileChainStore.openReadOnly(dataDirectory, archive);
+    FileChainStore store = FileChainStore.openWholeLog(dataDirectory, archive);
     try {
       InvalidDataException.require(
           store.getChainId().equals(anchor.getChainId()),
@@ -84,9 +83,17 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
 
   /** Returns the highest height that a stored certificate or an epoch record commits. */
   public long findCertifiedHeight() {
-    return listCertificates().stream()
-        .mapToLong(certificate -> certificate.getBlockId().height())
-        .reduce(findWinnerHeight(history), Math::max);
+    return findCertifiedHeight(store, history.getRecords());
+  }
+
+  /** The same for a {@code store} whose epoch {@code records} are not verified. */
+  public static long findCertifiedHeight(FileChainStore store, List<EpochRecord> records) {
+    return Stream.concat(
+            listCertificates(store).stream().map(Certificate::getBlockId),
+            records.stream().map(record -> record.decision().winner().computeId()))
+        .filter(id -> Branch.isCommitted(store, id))
+        .mapToLong(BlockId::height)
+        .reduce(0, Math::max);
   }
 
   /**
@@ -112,21 +119,28 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
 
   /** Returns the stored certificates of the committed chain, without verifying them. */
   List<Certificate> listCertificates() {
-    return Stream.of(findCommitCertificate(), findFinalCertificate(), findCheckpointCertificate())
-        .filter(Objects::nonNull)
+    return listCertificates(store);
+  }
+
+  private static List<Certificate> listCertificates(FileChainStore store) {
+    return Stream.of(
+            StoredDocument.COMMIT_CERTIFICATE,
+            StoredDocument.FINAL_CERTIFICATE,
+            StoredDocument.CHECKPOINT_CERTIFICATE)
+        .flatMap(document -> Stream.ofNullable(findCertificate(store, document)))
         .toList();
   }
 
   @Nullable Certificate findCommitCertificate() {
-    return findCertificate(StoredDocument.COMMIT_CERTIFICATE);
+    return findCertificate(store, StoredDocument.COMMIT_CERTIFICATE);
   }
 
   @Nullable Certificate findFinalCertificate() {
-    return findCertificate(StoredDocument.FINAL_CERTIFICATE);
+    return findCertificate(store, StoredDocument.FINAL_CERTIFICATE);
   }
 
   @Nullable Certificate findCheckpointCertificate() {
-    return findCertificate(StoredDocument.CHECKPOINT_CERTIFICATE);
+    return findCertificate(store, StoredDocument.CHECKPOINT_CERTIFICATE);
   }
 
   List<Proof> listProofs() {
@@ -206,7 +220,8 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
   }
 
   /** Returns null unless the certificate's block is on the committed chain. */
-  private @Nullable Certificate findCertificate(StoredDocument<Certificate> document) {
+  private static @Nullable Certificate findCertificate(
+      FileChainStore store, StoredDocument<Certificate> document) {
     Certificate certificate = document.loadValue(store);
     return certificate != null && Branch.isCommitted(store, certificate.getBlockId())
         ? certificate

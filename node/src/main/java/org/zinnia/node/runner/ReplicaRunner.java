@@ -39,6 +39,7 @@ import org.zinnia.transport.api.TransportStatus;
  */
 public final class ReplicaRunner implements ReplicaHost {
   private static final long STATUS_INTERVAL_MILLIS = 100;
+  private static final long LOG_SYNC_INTERVAL_MILLIS = 250;
   private static final int MAXIMUM_LOAD_ATTEMPT_COUNT = 5;
   private static final long MINIMUM_RELOAD_DELAY_MILLIS = 1_000;
   private static final long MAXIMUM_RELOAD_DELAY_MILLIS = 16_000;
@@ -88,6 +89,9 @@ public final class ReplicaRunner implements ReplicaHost {
             0,
             STATUS_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);
+    threads
+        .coreLoop()
+        .scheduleWithFixedDelay(this::syncLog, 0, LOG_SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Core thread only. The storage is closed by the time that the sync executor has terminated. */
@@ -201,6 +205,12 @@ public final class ReplicaRunner implements ReplicaHost {
       result.complete(task.apply(replica));
     } catch (InvalidDataException exception) {
       result.completeExceptionally(exception);
+    }
+  }
+
+  private void syncLog() {
+    if (session != null) {
+      session.syncLog();
     }
   }
 

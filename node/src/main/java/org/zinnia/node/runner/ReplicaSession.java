@@ -41,6 +41,7 @@ final class ReplicaSession implements Environment {
   private @Nullable TrustState unsavedTrust;
   private boolean hasEnded;
   private boolean isRunQueued;
+  private boolean isLogSyncQueued;
 
   ReplicaSession(
       NodeStorage storage,
@@ -82,6 +83,19 @@ final class ReplicaSession implements Environment {
   void handleEvent(Consumer<Replica> event) {
     runGuarded(event);
     requestRun();
+  }
+
+  /** Syncs the records that no signature has made durable, as are all of an observer's. */
+  void syncLog() {
+    if (!isLogSyncQueued && !hasEnded) {
+      isLogSyncQueued = true;
+      runElsewhere(
+          threads.syncExecutor(),
+          () -> {
+            storage.sync(null);
+            return () -> isLogSyncQueued = false;
+          });
+    }
   }
 
   @Override

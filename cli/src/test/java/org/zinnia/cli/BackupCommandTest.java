@@ -1,0 +1,134 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.cli.base.FileTrees;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.storage.FileChainStore;
+
+/** What a backup command prints is what a restore or an export then delivers. */
+class BackupCommandTest {
+  private static final String CREATE = "backup create @backup --config @bank0/node.toml";
+  private static final String BACKUP = " --data-dir @backup" + TestConsortium.GENESIS;
+
+  @TempDir Path directory;
+  private TestConsortium banks;
+  private long transferHeight;
+
+  @BeforeEach
+  void startChain() throws IOException {
+    banks = new TestConsortium(directory);
+    banks.startChain();
+    transferHeight = payFinally("bank0");
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    banks.close();
+  }
+
+  @Test
+  void backsUpTheFinalBlocksOfARunningObserver() throws IOException {
+    banks.createMachine(0, "standby", "admin.key");
+    banks.initializeNode("standby", "");
+    banks.startNode("standby");
+    // The first snapshot syncs the log, and the next one is due after minutes.
+    Path snapshots = directory.resolve("standby/data/snapshots");
+    TestConsortium.waitUntil(
+        () ->
+            snapshots.toFile().list((_, name) -> name.matches("[0-9a-f-]+\\.snapshot")).length > 0);
+    long height = payFinally("standby");
+    IntStream.range(0, TestConsortium.BANK_COUNT).forEach(bank -> banks.stopNode("bank" + bank));
+
+    AtomicInteger backupCount = new AtomicInteger();
+    await()
+        .pollInterval(Duration.ofSeconds(1))
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              String command =
+                  "backup create @backup%d --config @standby/node.toml --json"
+                      .formatted(backupCount.incrementAndGet());
+              assertThat(
+                      CommandRun.execute(directory, command).parseOutput().path("height").asLong(0))
+                  .isGreaterThanOrEqualTo(height);
+            });
+  }
+
+  @Test
+  void printsTheCertifiedHeightOfANodeThatIsCatchingUp() throws IOException {
+    var source = (FileChainStore) banks.getHost("bank0").getStore();
+    // A catch-up stores the certificate only when it reaches its target.
+    try (var store = FileChainStore.open(directory.resolve("behind"), source.getChainId())) {
+      for (long height = 0; height <= transferHeight; height++) {
+        BlockId id = source.getCommittedId(height);
+        store.commitBlock(id, source.getBlock(id));
+      }
+    }
+    banks.stopNode("bank0");
+    FileTrees.copyTree(directory.resolve("behind"), directory.resolve("bank0/data"));
+
+    long printedHeight = banks.runJson(0, CREATE).get("height").asLong();
+
+    String export =
+        "backup export-accounts @backup --output @balances.csv" + TestConsortium.GENESIS;
+    assertThat(printedHeight).isEqualTo(banks.runJson(0, export).get("height").asLong());
+  }
+
+  @Test
+  void refusesALogThatCorruptionHasShortened() throws IOException {
+    banks.stopNode("bank0");
+    flipByte("bank0/data/log/0000000000.log", 1000);
+
+    banks.assertError(1, CREATE, "corrupt");
+    banks.assertError(1, "log verify --config @bank0/node.toml", "corrupt");
+  }
+
+  @Test
+  void refusesADamagedBackupInEveryCommand() throws IOException {
+    banks.stopNode("bank0");
+    banks.runJson(0, CREATE);
+    Path segment = directory.resolve("backup/log/0000000000.log");
+    byte[] content = Files.readAllBytes(segment);
+    List<String> commands =
+        List.of(
+            "log verify" + BACKUP,
+            "log export @entries.csv" + BACKUP,
+            "log compare @backup @bank0/data");
+
+    flipByte("backup/log/0000000000.log", content.length - 1);
+    commands.forEach(command -> banks.assertError(1, command, "corrupt"));
+    Files.write(segment, Arrays.copyOf(content, content.length / 2));
+    commands.forEach(command -> banks.assertError(1, command, "MANIFEST"));
+    Files.write(segment, content);
+    commands.forEach(command -> banks.runJson(0, command));
+  }
+
+  /** Returns the transfer's height once {@code machine} has a checkpoint at or above it. */
+  private long payFinally(String machine) {
+    String submit =
+        "transfer submit --from 0:0 --to 1:0 --amount 7 --gateway 0:1 --key @bank0/gateway.key";
+    long height = banks.runJson(0, submit + TestConsortium.GENESIS).get("height").asLong();
+    TestConsortium.waitUntil(() -> banks.getHost(machine).getStatus().checkpointHeight() >= height);
+    return height;
+  }
+
+  private void flipByte(String file, int offset) throws IOException {
+    byte[] content = Files.readAllBytes(directory.resolve(file));
+    content[offset] ^= 1;
+    Files.write(directory.resolve(file), content);
+  }
+}
