@@ -1,85 +1,95 @@
 package org.zinnia.cli.operations;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.zinnia.ledger.api.Account;
+import org.zinnia.cli.consortium.SignedFiles;
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.history.audit.StoredChain;
+import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReceiptDocument;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
-import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 
-/** A backup's accounts, with the effects of the verified receipts of higher blocks. */
+/** Verifies the receipts of blocks above a backup, and applies each entry once to its accounts. */
 final class LaterReceipts {
-  private record EntryId(int gatewayId, long sequence) {}
+  private record EntryId(int gatewayId, long sequence) {
+    EntryId(Receipt receipt) {
+      this(receipt.content().gatewayId(), receipt.content().sequence());
+    }
+  }
 
+  private final StoredChain chain;
+  private final EpochHistory history;
   private final LedgerSnapshot state;
   private final BlockHeader backupTip;
+  private final LaterAccounts accounts;
   private final NavigableMap<Long, BlockHeader> headers = new TreeMap<>();
   private final Map<EntryId, Long> entryHeights = new HashMap<>();
-  private final Map<Long, Long> balanceChanges = new TreeMap<>();
-  private final Map<Long, Account> openedAccounts = new TreeMap<>();
+  private final Map<Path, Receipt> unprovenReceipts = new LinkedHashMap<>();
 
-  /**
-   * The highest that a bank has approved since the backup. It bounds a debt, but is not exported.
-   */
-  private final Map<Long, Long> creditLimits = new HashMap<>();
-
-  /** {@code state} is that after the block {@code backupTip}. */
-  LaterReceipts(LedgerSnapshot state, BlockHeader backupTip) {
-    this.state = state;
-    this.backupTip = backupTip;
+  private LaterReceipts(StoredChain chain, EpochHistory history) {
+    this.chain = chain;
+    this.history = history;
+    state = chain.computeNewestState();
+    backupTip = chain.readCommittedBlock(state.getHeight()).getHeader();
+    accounts = new LaterAccounts(state, history);
     headers.put(backupTip.height(), backupTip);
   }
 
-  /** Reads each of {@code paths}, or every JSON file below it. A receipt may occur repeatedly. */
-  void addFiles(List<Path> paths, EpochHistory backupHistory) throws IOException {
-    List<Path> files = new ArrayList<>();
-    for (Path path : paths) {
-      try (Stream<Path> tree = Files.walk(path)) {
-        tree.filter(Files::isRegularFile)
-            .filter(file -> file.equals(path) || file.toString().endsWith(".json"))
-            .sorted()
-            .forEach(files::add);
-      }
-    }
+  /**
+   * A receipt may occur repeatedly.
+   *
+   * @param confirmedFiles receipts of entries that their senders accept as executed
+   */
+  static LaterReceipts applyFiles(StoredChain chain, List<Path> files, List<Path> confirmedFiles)
+      throws IOException {
     // An epoch record in any file can displace the receipt of another.
-    EpochHistory history = backupHistory;
-    for (Path file : files) {
-      history = history.mergeRecords(Documents.read(file, ReceiptDocument.class).epochRecords());
-    }
-    requireSurvivingBackup(history, backupHistory.getEpoch());
-    for (Path file : files) {
+    EpochHistory history = chain.newestHistory();
+    for (Path file : Stream.concat(confirmedFiles.stream(), files.stream()).toList()) {
       ReceiptDocument document = Documents.read(file, ReceiptDocument.class);
-      try {
-        Documents.requireChain(document.chainId(), history);
-        addReceipt(document.receipt(), document.receipt().verify(history));
-      } catch (InvalidDataException exception) {
-        throw new InvalidDataException(file + ": " + exception.getMessage());
-      }
+      EpochHistory known = history;
+      history =
+          SignedFiles.verifyFile(
+              file,
+              () -> {
+                Documents.requireChain(document.chainId(), known);
+                return known.mergeRecords(document.epochRecords());
+              });
     }
-    balanceChanges.keySet().forEach(this::requireCoveredAccount);
+    LaterReceipts receipts = new LaterReceipts(chain, history);
+    receipts.requireSurvivingBackup();
+    receipts.addFiles(confirmedFiles, true);
+    receipts.addFiles(files, false);
+    receipts.unprovenReceipts.forEach(receipts::requireOtherReceipt);
+    receipts.accounts.resolveAccounts(receipts.countMissingEntries() > 0);
+    return receipts;
   }
 
-  Stream<Account> streamAccounts() {
-    return Stream.concat(state.streamAccounts(), openedAccounts.values().stream())
-        .map(this::applyChange);
+  EpochHistory getHistory() {
+    return history;
+  }
+
+  LaterAccounts getAccounts() {
+    return accounts;
+  }
+
+  BlockHeader getBackupTip() {
+    return backupTip;
   }
 
   /** Returns the highest block of a receipt, or the backup's tip. */
@@ -96,82 +106,84 @@ final class LaterReceipts {
     return getHighestHeader().entryCount() - backupTip.entryCount() - getReceiptCount();
   }
 
-  private void requireSurvivingBackup(EpochHistory history, int backupEpoch) {
-    if (history.getEpoch() > backupEpoch) {
-      Decision decision = history.getRecords().get(backupEpoch).decision();
-      long keptHeight =
-          decision.displaced().stream()
-              .filter(DisplacedSegment::isCommitted)
-              .mapToLong(DisplacedSegment::forkHeight)
-              .reduce(decision.findAttestedHeight(), Math::min);
-      InvalidDataException.require(
-          backupTip.height() <= keptHeight,
-          "epoch %d has closed, and its recovery may have displaced the backup's blocks above height %d; use an older backup",
-          backupEpoch,
-          keptHeight);
+  private void requireSurvivingBackup() {
+    int epoch = chain.history().getEpoch();
+    InvalidDataException.require(
+        epoch == history.getEpoch()
+            || backupTip.equals(history.getStartHeader(epoch))
+            || ClosedEpochBlocks.isKept(history.getRecords().get(epoch), backupTip.computeId()),
+        "epoch %d has closed, and its recovery may have displaced the backup's block at height %d; use an older backup",
+        epoch,
+        backupTip.height());
+  }
+
+  private void addFiles(List<Path> files, boolean isConfirmed) throws IOException {
+    for (Path file : files) {
+      Receipt receipt = Documents.read(file, ReceiptDocument.class).receipt();
+      if (!SignedFiles.verifyFile(file, () -> addReceipt(receipt, isConfirmed))) {
+        unprovenReceipts.put(file, receipt);
+      }
     }
   }
 
-  private void addReceipt(Receipt receipt, BlockVerdict verdict) {
-    BlockHeader header = receipt.blockProof().header();
-    if (header.height() <= backupTip.height()) {
-      return;
+  /** Returns false if the receipt's block may not be in the history. */
+  private boolean addReceipt(Receipt receipt, boolean isConfirmed) {
+    BlockProof proof = receipt.blockProof();
+    BlockHeader header = proof.header();
+    boolean isClosed = receipt.verify(history) == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
+    // The backup has the result of that epoch's recovery, whatever became of the entry.
+    if (header.epoch() < chain.history().getEpoch()
+        || header.height() < chain.store().getLowestHeight()
+        || Branch.isCommitted(chain.store(), header.computeId())) {
+      return true;
     }
+    if (isClosed
+        && (isConfirmed
+            ? ClosedEpochBlocks.isDisplaced(
+                history.getRecords().get(receipt.getEpoch()), header.computeId())
+            : !ClosedEpochBlocks.isKept(history, proof))) {
+      return false;
+    }
+    GatewayState sender = state.getGateway(receipt.content().gatewayId());
     InvalidDataException.require(
-        verdict != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH,
-        "nothing shows that the block at height %d survived the end of epoch %d; remove the file, or use a later receipt of that entry",
-        header.height(),
-        receipt.getEpoch());
-    BlockHeader known = headers.putIfAbsent(header.height(), header);
-    Long knownHeight =
-        entryHeights.putIfAbsent(
-            new EntryId(receipt.content().gatewayId(), receipt.content().sequence()),
-            header.height());
-    InvalidDataException.require(
-        (known == null || known.equals(header))
-            && (knownHeight == null || knownHeight == header.height()),
-        "the block at height %d contradicts another receipt, so the log has forked; use only the receipts of one branch",
+        header.height() > backupTip.height()
+            && (sender == null || !sender.isUsed(receipt.content().sequence())),
+        "the block at height %d contradicts the backup, so the log has forked; use the backup and receipts of one branch",
         header.height());
-    if (knownHeight == null && receipt.outcome() == Outcome.APPLIED) {
-      applyOperation(receipt.content().operation());
-    }
-  }
-
-  private void applyOperation(Operation operation) {
-    if (operation instanceof Operation.Transfer transfer) {
-      balanceChanges.merge(transfer.debitAccount(), -transfer.amount(), Math::addExact);
-      balanceChanges.merge(transfer.creditAccount(), transfer.amount(), Math::addExact);
-    } else if (operation instanceof Operation.OpenAccount(long accountId, int currency)) {
-      openedAccounts.put(accountId, new Account(accountId, currency, 0, 0));
-    } else if (operation instanceof Operation.ApproveCreditLimit approval) {
-      creditLimits.merge(approval.accountId(), approval.creditLimit(), Math::max);
-    }
-  }
-
-  private void requireCoveredAccount(long accountId) {
-    Account account = openedAccounts.getOrDefault(accountId, state.getAccount(accountId));
-    if (account == null) {
-      throw new InvalidDataException(
-          "a receipt names account %s, which neither the backup nor a receipt opens"
-              .formatted(Ids.formatAccountId(accountId)));
-    }
-    long balance = applyChange(account).balance();
-    // A lowered credit limit can have left the backup's balance below it.
+    Long knownHeight = entryHeights.putIfAbsent(new EntryId(receipt), header.height());
+    Map.Entry<Long, BlockHeader> higher = headers.higherEntry(header.height());
     InvalidDataException.require(
-        balance
-            >= Math.min(
-                account.balance(),
-                -Math.max(account.creditLimit(), creditLimits.getOrDefault(accountId, 0L))),
-        "account %s would have the balance %d, below its credit limit; the receipt of a credit to it is missing",
-        Ids.formatAccountId(accountId),
-        balance);
+        canExtend(headers.floorEntry(header.height()).getValue(), header)
+            && (higher == null || canExtend(header, higher.getValue()))
+            && (knownHeight == null || knownHeight == header.height()),
+        "the block at height %d contradicts another receipt or the backup, so the log has forked; use only the receipts of one branch",
+        header.height());
+    headers.put(header.height(), header);
+    if (knownHeight == null && receipt.outcome() == Outcome.APPLIED) {
+      accounts.applyEntry(receipt, isConfirmed);
+    }
+    return true;
   }
 
-  private Account applyChange(Account account) {
-    return new Account(
-        account.accountId(),
-        account.currency(),
-        Math.addExact(account.balance(), balanceChanges.getOrDefault(account.accountId(), 0L)),
-        account.creditLimit());
+  private static boolean canExtend(BlockHeader lower, BlockHeader higher) {
+    if (lower.height() == higher.height()) {
+      return lower.equals(higher);
+    }
+    return lower.height() + 1 == higher.height()
+        ? higher.getParentId().equals(lower.computeId())
+        : lower.entryCount() <= higher.entryCount() - higher.resultCount();
+  }
+
+  private void requireOtherReceipt(Path file, Receipt receipt) {
+    BlockId id = receipt.blockProof().header().computeId();
+    InvalidDataException.require(
+        entryHeights.containsKey(new EntryId(receipt)),
+        "%s: nothing shows that the block at height %d survived the end of epoch %d. %s",
+        file,
+        id.height(),
+        receipt.getEpoch(),
+        ClosedEpochBlocks.isDisplaced(history.getRecords().get(receipt.getEpoch()), id)
+            ? "It is displaced: add a later receipt of that entry, or remove the file"
+            : "Add a later receipt of that entry, or name the file with --confirmed-receipts if its sender accepts it as executed");
   }
 }

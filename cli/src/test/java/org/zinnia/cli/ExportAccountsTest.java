@@ -1,0 +1,176 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.cli.TestConsortium.GENESIS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.entry.Ids;
+
+/** Exports the accounts of a backup that is older than every transfer. */
+class ExportAccountsTest {
+  private static final String GATEWAY = " --gateway 0:1 --key @bank0/gateway.key" + GENESIS;
+  private static final String EXPORT =
+      "backup export-accounts @backup --receipts @receipts --output @balances.csv";
+
+  @TempDir Path directory;
+  private TestConsortium banks;
+
+  @BeforeEach
+  void createBackup() throws IOException {
+    banks = new TestConsortium(directory);
+    banks.startChain();
+    TestConsortium.waitUntil(() -> banks.getHost("bank0").getStatus().checkpointHeight() > 0);
+    assertThat(
+            CommandRun.execute(directory, "backup create @backup --config @bank0/node.toml")
+                .exitCode())
+        .isIn(0, 3);
+    Files.createDirectory(directory.resolve("receipts"));
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    banks.close();
+  }
+
+  @Test
+  void readsOrReportsEveryPath() throws IOException {
+    Path share = Files.createDirectory(directory.resolve("share"));
+    Files.createSymbolicLink(directory.resolve("receipts/bank0"), share);
+    payAmount("0:0", "1:0", 1, "share/first.json");
+    payAmount("0:0", "1:0", 20, "receipts/SECOND.JSON");
+    payAmount("0:0", "1:0", 300, "receipts/third");
+    Files.writeString(share.resolve("README"), "text");
+
+    assertThat(banks.runJson(0, EXPORT + GENESIS).path("skipped_paths").toString())
+        .contains("README");
+    assertThat(takeRows()).contains("BANKDEF1,0,EUR,0,bank 1,1321");
+
+    Files.move(share, directory.resolve("unmounted"));
+    banks.assertError(1, EXPORT + GENESIS, "dangling");
+    Files.createDirectory(share);
+    banks.assertError(1, EXPORT + GENESIS + " --receipts @share", "has no receipt");
+  }
+
+  @Test
+  void trustsAClosedEpochsReceiptOnlyWhileItsSignersHaveSeats() throws IOException {
+    long height = payAmount("0:0", "1:0", 700, "receipts/first.json");
+    long certifiedHeight =
+        Documents.read(directory.resolve("receipts/first.json"), ReceiptDocument.class)
+            .receipt()
+            .blockProof()
+            .getCertifiedHeader()
+            .height();
+    TestConsortium.waitUntil(
+        () -> banks.getHost("bank0").getStatus().checkpointHeight() > certifiedHeight);
+    rotateReplicaKeys(0, 3);
+    payAmount("0:0", "1:0", 50, "second.json");
+
+    banks.runJson(0, EXPORT + " --receipts @second.json" + GENESIS);
+    assertThat(takeRows()).contains("BANKDEF1,0,EUR,0,bank 1,1750");
+
+    rotateReplicaKeys(1, 1, 2);
+    banks.runJson(0, "trust export @anchor.json" + GENESIS);
+    String export = EXPORT + " --genesis @anchor.json";
+    banks.assertError(1, export, "nothing shows that the block at height " + height);
+    banks.runJson(0, export + " --confirmed-receipts @receipts/first.json");
+    assertThat(takeRows()).contains("BANKDEF1,0,EUR,0,bank 1,1700");
+  }
+
+  @Test
+  void keepsThePaymentsOfAccountsThatWereOpenedAfterTheBackup() throws IOException {
+    executeProposal("funding-account 0:9000 --currency EUR --credit-limit 9000", "funding.json");
+    payAmount("0:9000", "0:0", 5000, "receipts/funding.json");
+
+    assertThat(banks.runJson(0, EXPORT + GENESIS).get("uncertain_accounts").toString())
+        .isEqualTo("[\"0:9000\"]");
+    assertThat(takeRows())
+        .contains("BANKDEF0,9000,EUR,5000,bank 0,-5000", "BANKDEF0,0,EUR,0,bank 0,6000");
+
+    fetchApprovals();
+    assertThat(banks.runJson(0, EXPORT + GENESIS).get("uncertain_accounts")).isEmpty();
+    assertThat(takeRows()).contains("BANKDEF0,9000,EUR,9000,bank 0,-5000");
+
+    executeProposal("credit-limit 0:9000 --credit-limit 7000", "limit.json");
+    fetchApprovals();
+    banks.runJson(0, EXPORT + GENESIS);
+    assertThat(takeRows()).contains("BANKDEF0,9000,EUR,7000,bank 0,-5000");
+
+    Files.delete(directory.resolve("receipts/funding.json"));
+    payAmount("0:0", "1:0", 4000, "receipts/debit.json");
+    banks.assertError(1, EXPORT + GENESIS, "the receipt of a credit to it is missing");
+    banks.runJson(0, EXPORT + GENESIS + " --confirmed-receipts @receipts/debit.json");
+    assertThat(takeRows()).contains("BANKDEF0,0,EUR,3000,bank 0,-3000");
+  }
+
+  private long payAmount(
+      String debitAccount, String creditAccount, int amount, String receiptFile) {
+    String submit =
+        "transfer submit --from %s --to %s --amount %d --receipt @%s"
+            .formatted(debitAccount, creditAccount, amount, receiptFile);
+    return banks.runJson(0, submit + GATEWAY).get("height").asLong();
+  }
+
+  private void fetchApprovals() {
+    long height = payAmount("0:1", "1:1", 1, "unshared.json");
+    ReplicaHost host = banks.getHost("bank0");
+    TestConsortium.waitUntil(() -> host.getHead().checkpoint().snapshot().getHeight() >= height);
+    for (int bank = 0; bank < TestConsortium.BANK_COUNT; bank++) {
+      var admin = host.getHead().checkpoint().snapshot().getGateway(Ids.createGatewayId(bank, 0));
+      for (var interval : admin.usedIntervals()) {
+        for (long sequence = interval.start(); sequence < interval.end(); sequence++) {
+          String options =
+              "--sender %d:0 --gateway %d:1 --key @bank%d/gateway.key --receipt @receipts/%d-"
+                  + sequence
+                  + ".json";
+          banks.runJson(
+              0, "transfer get " + sequence + TestConsortium.formatEach(options, bank) + GENESIS);
+        }
+      }
+    }
+  }
+
+  private void rotateReplicaKeys(int epoch, int... rotatedBanks) throws IOException {
+    for (int bank : rotatedBanks) {
+      String machine = "bank" + bank;
+      banks.stopNode(machine);
+      banks.createMember(
+          bank, machine, "admin.key", banks.generateKey(machine + "/second.key"), "second.json");
+      Path config = directory.resolve(machine + "/node.toml");
+      Files.writeString(
+          config, Files.readString(config).replace("'replica.key'", "'replica.key', 'second.key'"));
+      banks.startNode(machine);
+      banks.waitUntilSigning(epoch, TestConsortium.BANK_COUNT);
+      String options = "@bank%d/second.json --config @bank%d/node.toml --output @seat%d.json";
+      banks.runJson(
+          0, "member ready --continued" + TestConsortium.formatEach(options, bank) + GENESIS);
+    }
+    executeProposal(
+        "committee-change" + TestConsortium.formatEach("@seat%d.json", rotatedBanks),
+        "change" + epoch + ".json");
+    banks.waitUntilSigning(epoch + 1, TestConsortium.BANK_COUNT);
+  }
+
+  private void executeProposal(String arguments, String file) {
+    banks.runJson(0, "proposal create " + arguments + " --output @" + file + GENESIS);
+    banks.signProposal(file, 0, 1, 2, 3);
+    banks.runJson(0, "proposal submit @" + file + GENESIS);
+  }
+
+  /** Deletes the exported table, and returns its rows without quotation marks. */
+  private List<String> takeRows() throws IOException {
+    Path file = directory.resolve("balances.csv");
+    List<String> rows = Files.readString(file).replace("\"", "").lines().toList();
+    Files.delete(file);
+    return rows;
+  }
+}
