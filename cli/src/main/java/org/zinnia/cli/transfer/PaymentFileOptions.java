@@ -1,6 +1,7 @@
 package org.zinnia.cli.transfer;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -102,26 +103,40 @@ final class PaymentFileOptions {
       if (Files.exists(output) && !Files.isRegularFile(output)) {
         throw new CommandException(ExitCodes.USAGE, output + " is not a regular file");
       }
-      Path directory = Objects.requireNonNull(output.toAbsolutePath().getParent()).toRealPath();
-      if (!Files.isWritable(directory) || !usedPaths.add(directory.resolve(output.getFileName()))) {
+      Path target = Files.exists(output) ? output.toRealPath() : output;
+      Path directory = Objects.requireNonNull(target.toAbsolutePath().getParent()).toRealPath();
+      if (!Files.isWritable(directory) || !usedPaths.add(directory.resolve(target.getFileName()))) {
         throw new CommandException(
             ExitCodes.USAGE,
             output
                 + " is not writable or is another file of this command; see --results and --status-report");
       }
+      resolveOutput(output);
     }
   }
 
   /** Adds the name of each file to {@code summary}. */
   void writeResults(Content content, List<PaymentResult> results, ObjectNode summary)
       throws IOException {
-    DurableFiles.replaceFile(getResultsFile(), ResultsCsv.formatResults(results));
+    DurableFiles.replaceFile(resolveOutput(getResultsFile()), ResultsCsv.formatResults(results));
     summary.put("results", getResultsFile().toString());
     if (content.message != null) {
       DurableFiles.replaceFile(
-          getStatusReportFile(), StatusReport.formatResults(content.message, results));
+          resolveOutput(getStatusReportFile()),
+          StatusReport.formatResults(content.message, results));
       summary.put("status_report", getStatusReportFile().toString());
     }
+  }
+
+  /** A repeated run replaces its earlier output, also after a spreadsheet has saved that. */
+  private Path resolveOutput(Path output) throws IOException {
+    boolean isResults = output.equals(getResultsFile());
+    String pattern = isResults ? "(?s)\\W*id\\W+status\\W+outcome\\W.*" : "(?s).*FIToFIPmtStsRpt.*";
+    return DurableFiles.resolveOutput(
+        output,
+        isResults ? "results" : "pacs.002",
+        1024,
+        content -> new String(content, StandardCharsets.ISO_8859_1).matches(pattern));
   }
 
   private boolean isXml() {

@@ -32,6 +32,7 @@ abstract class ResultCommand extends BaseCommand {
 
   @Option(
       names = "--receipt",
+      converter = ReceiptFileConverter.class,
       paramLabel = "FILE",
       description = "Write the receipt, for 'zinnia verify'.")
   @Nullable Path receiptFile;

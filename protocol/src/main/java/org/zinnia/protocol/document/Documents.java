@@ -90,9 +90,25 @@ public final class Documents {
     DurableFiles.createFile(file, format(document));
   }
 
-  /** Creates or atomically replaces {@code file}. */
+  /** Creates {@code file}, or atomically replaces what {@link #resolveOutput} allows. */
   public static void write(Path file, Document document) throws IOException {
-    DurableFiles.replaceFile(file, format(document));
+    DurableFiles.replaceFile(resolveOutput(file, document.getClass()), format(document));
+  }
+
+  /** Throws if {@code file} exists and is neither empty nor a document of {@code type}. */
+  public static Path resolveOutput(Path file, Class<? extends Document> type) throws IOException {
+    String typeName = getTypeName(type);
+    return DurableFiles.resolveOutput(
+        file,
+        typeName,
+        MAXIMUM_LENGTH,
+        content -> {
+          try {
+            return parseJson(content).path("type").asString("").equals(typeName);
+          } catch (InvalidDataException exception) {
+            return false;
+          }
+        });
   }
 
   /** Reads a document of any type in this package. */

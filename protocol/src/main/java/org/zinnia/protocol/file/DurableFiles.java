@@ -1,15 +1,19 @@
 package org.zinnia.protocol.file;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** Writes small files that are on disk, with their directory entry, when the call returns. */
 public final class DurableFiles {
@@ -45,6 +49,29 @@ public final class DurableFiles {
       Files.deleteIfExists(temporaryFile);
     }
     syncParentDirectory(file);
+  }
+
+  /**
+   * Returns the path to which a user's output {@code file} is written, after any symbolic link.
+   * Throws {@link FileAlreadyExistsException} unless that is absent, or is a regular file that is
+   * empty or already of this {@code kind}.
+   *
+   * @param isOfKind tests up to {@code maximumLength} bytes of the present content
+   */
+  public static Path resolveOutput(
+      Path file, String kind, int maximumLength, Predicate<byte[]> isOfKind) throws IOException {
+    if (!Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+      return file;
+    }
+    if (Files.isRegularFile(file)) {
+      try (InputStream input = Files.newInputStream(file)) {
+        byte[] content = input.readNBytes(maximumLength);
+        if (content.length == 0 || isOfKind.test(content)) {
+          return file.toRealPath();
+        }
+      }
+    }
+    throw new FileAlreadyExistsException(file + ", which is no " + kind + " file");
   }
 
   /** Makes the directory entry of {@code file} durable. */
