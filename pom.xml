@@ -104,6 +104,11 @@
         <version>2.4.240</version>
       </dependency>
       <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.13</version>
+      </dependency>
+      <dependency>
         <groupId>org.zinnia</groupId>
         <artifactId>zinnia-test-support</artifactId>
         <version>${project.version}</version>

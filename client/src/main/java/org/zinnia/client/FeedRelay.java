@@ -114,7 +114,7 @@ public final class FeedRelay implements AutoCloseable {
     queries.awaitCheckpoint();
     AccountListing point = queries.listProvenAccounts();
     while (true) {
-      Optional<Reconciliation> result = compareBalances(point);
+      Optional<Reconciliation> result = compareBalances(point, timeout);
       if (result.isPresent()) {
         return result.get();
       }
@@ -193,12 +193,14 @@ public final class FeedRelay implements AutoCloseable {
         books.bookTransfer(connection, transfer, receipt);
       }
     }
+    Sql.requireNoRollback(table.readPosition(connection).equals(next));
     return true;
   }
 
   /** Returns nothing unless the feed is booked up to {@code point}. */
-  Optional<Reconciliation> compareBalances(AccountListing point) throws SQLException {
-    return Sql.readSnapshot(database, connection -> readBalancesAt(connection, point))
+  Optional<Reconciliation> compareBalances(AccountListing point, Duration timeout)
+      throws SQLException {
+    return Sql.readSnapshot(database, timeout, connection -> readBalancesAt(connection, point))
         .map(
             differences -> {
               for (AccountProof proof : point.getAccounts()) {

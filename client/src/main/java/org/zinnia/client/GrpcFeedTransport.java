@@ -16,8 +16,7 @@ import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /** Makes a feed's calls on the runtime's shared connections. */
-record GrpcFeedTransport(ClientRuntime runtime, Caller caller, Credentials credentials)
-    implements FeedTransport {
+record GrpcFeedTransport(ClientRuntime runtime, Caller caller) implements FeedTransport {
   @Override
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
     ReplicaIdentity replica = runtime.getReplica(bank);
@@ -28,10 +27,7 @@ record GrpcFeedTransport(ClientRuntime runtime, Caller caller, Credentials crede
             GatewayServiceGrpc.getWatchEventsMethod(),
             CallOptions.DEFAULT.withExecutor(runtime.getWorkers()));
     QueuedCall queued = new QueuedCall(call, caller.getLoop());
-    call.start(
-        queued,
-        credentials.createHeaders(
-            getHistory().getChainId(), replica, runtime.getClock().instant()));
+    call.start(queued, caller.createHeaders(replica));
     call.request(1);
     call.sendMessage(request);
     call.halfClose();

@@ -31,13 +31,12 @@ public final class OrderRelay implements AutoCloseable {
   private final DataSource database;
   private final Handler handler;
   private final RelayLoop loop = new RelayLoop();
+  private final LastOrderFile lastOrder;
   private @Nullable OrderSession session;
 
-  /** It outlasts a session, because a failover of the database ends that. */
-  private OrderTable.@Nullable RowId lastSentRow;
-
   /**
-   * @param epochsFile this host's file for {@link ClientRuntime#persistEpochs}
+   * @param epochsFile this host's file for {@link ClientRuntime#persistEpochs}; a file beside it
+   *     records the newest order
    * @param database a connection pool
    */
   public OrderRelay(
@@ -52,13 +51,15 @@ public final class OrderRelay implements AutoCloseable {
     this.database = database;
     this.handler = handler;
     runtime.persistEpochs(epochsFile);
+    lastOrder =
+        new LastOrderFile(epochsFile, runtime.getHistory().getChainId(), credentials.gatewayId());
   }
 
   /**
    * Runs until {@link #close}. It retries after an {@link SQLException} and through an outage of
    * the log. An unchecked exception of the handler ends it.
    *
-   * @throws JournalBehindException if the database lacks an order that a relay has sent
+   * @throws JournalBehindException if the database lacks an order that a relay has seen
    * @throws InvalidDataException if the database is of another chain, or the key is refused
    * @throws UnavailableException if an epoch has two successors
    */
@@ -75,7 +76,7 @@ public final class OrderRelay implements AutoCloseable {
   /** One step of {@link #run}. It does not wait for the log. */
   long pollDatabase() throws SQLException {
     if (session == null) {
-      session = new OrderSession(runtime, credentials, database, handler, lastSentRow);
+      session = new OrderSession(runtime, credentials, database, handler, lastOrder);
     }
     if (!session.pollDatabase()) {
       closeSession();
@@ -85,7 +86,6 @@ public final class OrderRelay implements AutoCloseable {
 
   void closeSession() {
     if (session != null) {
-      lastSentRow = session.getLastSentRow();
       session.close();
     }
     session = null;

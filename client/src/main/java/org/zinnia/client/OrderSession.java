@@ -1,6 +1,5 @@
 package org.zinnia.client;
 
-import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -13,6 +12,8 @@ import java.util.concurrent.Future;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -21,13 +22,14 @@ import org.zinnia.protocol.receipt.Receipt;
  * <p>A database that was restored from a backup gives used numbers to new orders, and may accept a
  * paid order again. So a session first sends only the orders whose numbers the log has used, which
  * cannot pay anything, and the others once those have their own receipts. A lost order that is
- * still in flight is not in the log, so the relay also checks that the database has the last one
- * that it sent.
+ * still in flight is not in the log, so the relay also checks that the database has the newest one
+ * that it has seen.
  */
 final class OrderSession implements AutoCloseable {
   private static final int WINDOW_SIZE = 32_768;
   private static final int TRANSACTION_ORDER_COUNT = 1_024;
   private static final long CANCEL_POLL_MILLIS = 250;
+  private static final long OUTCOME_CHECK_MILLIS = 1_000;
 
   private static final long KEY_CHECK_MILLIS = 10_000;
 
@@ -39,6 +41,7 @@ final class OrderSession implements AutoCloseable {
   private final DataSource database;
   private final OrderRelay.Handler handler;
   private final OrderTable table;
+  private final LastOrderFile lastOrder;
   private final GatewayClient client;
   private final Caller caller;
   private final int gatewayId;
@@ -48,7 +51,8 @@ final class OrderSession implements AutoCloseable {
   /** Numbers commit in ascending order, because each transaction locks the counter. */
   private long cursor;
 
-  private OrderTable.@Nullable RowId lastSentRow;
+  /** The number of outcomes in the next transaction. A long one loses every conflict. */
+  private int groupSize = TRANSACTION_ORDER_COUNT;
 
   /** When the log last showed that the database accounts for its entries. */
   private long lastCurrentMillis;
@@ -57,6 +61,7 @@ final class OrderSession implements AutoCloseable {
   private @Nullable CompletableFuture<SequenceSurvey.Result> keyCheck;
   private long nextKeyCheckMillis;
   private long nextCancelPollMillis;
+  private long nextOutcomeCheckMillis;
   private boolean isDatabaseVerified;
 
   OrderSession(
@@ -64,8 +69,8 @@ final class OrderSession implements AutoCloseable {
       Credentials credentials,
       DataSource database,
       OrderRelay.Handler handler,
-      OrderTable.@Nullable RowId lastSentRow) {
-    this.lastSentRow = lastSentRow;
+      LastOrderFile lastOrder) {
+    this.lastOrder = lastOrder;
     gatewayId = credentials.gatewayId();
     this.runtime = runtime;
     this.database = database;
@@ -76,13 +81,13 @@ final class OrderSession implements AutoCloseable {
     survey = startSurvey();
   }
 
-  OrderTable.@Nullable RowId getLastSentRow() {
-    return lastSentRow;
-  }
-
   /** Returns false if a new session must compare the database with the log. */
   boolean pollDatabase() throws SQLException {
-    if (!survey.isDone()) {
+    // The counter is read afterwards, so that it covers every number that the survey counts.
+    boolean isSurveyDone = survey.isDone();
+    boolean hasSurvey = isSurveyDone && !survey.isCompletedExceptionally();
+    OrderTable.Counter counter = verifyCounter(hasSurvey ? survey.resultNow().nextSequence() : 0);
+    if (!isSurveyDone) {
       return true;
     }
     requireAcceptedKey(survey);
@@ -90,17 +95,9 @@ final class OrderSession implements AutoCloseable {
       throw new UnavailableException(Caller.describeFailure(survey.exceptionNow()));
     }
     SequenceSurvey.Result used = survey.resultNow();
-    // After the survey, so that every number that it counts has been committed.
-    OrderTable.Counter counter =
-        Sql.runTransaction(database, connection -> table.readCounter(connection, lastSentRow));
-    if (counter.nextSequence() < used.nextSequence() || counter.hasLostOrders()) {
-      long nextSequence = Math.max(used.nextSequence(), counter.lostSequence());
-      throw new JournalBehindException(
-          "the database has next_sequence=%d, and has lost orders up to sequence number %d"
-              .formatted(counter.nextSequence(), nextSequence - 1),
-          nextSequence);
+    if (!storeOutcomes(counter.skippedSequence()) || hasLostOutcome()) {
+      return false;
     }
-    storeOutcomes(counter.skippedSequence());
     if (!isDatabaseVerified
         && cursor >= used.nextSequence()
         && sentOrders.values().stream()
@@ -121,6 +118,46 @@ final class OrderSession implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  /** Needs no replica, so that an outage of the log cannot hide a loss from the other hosts. */
+  private OrderTable.Counter verifyCounter(long logSequence) throws SQLException {
+    OrderTable.Counter counter = Sql.runTransaction(database, this::recordLastOrder);
+    if (counter.nextSequence() < logSequence || counter.hasLostOrders()) {
+      long nextSequence = Math.max(logSequence, counter.lostSequence());
+      throw new JournalBehindException(
+          "the database has next_sequence=%d, and has lost orders up to sequence number %d"
+              .formatted(counter.nextSequence(), nextSequence - 1),
+          nextSequence);
+    }
+    return counter;
+  }
+
+  private OrderTable.Counter recordLastOrder(Connection connection) throws SQLException {
+    OrderTable.Counter counter = table.readCounter(connection, lastOrder.getRow());
+    if (!counter.hasLostOrders() && counter.nextSequence() > lastOrder.getNextSequence()) {
+      long sequence = counter.nextSequence() - 1;
+      lastOrder.storeRow(
+          Objects.requireNonNullElse(
+              table.findRowId(connection, sequence), new OrderTable.RowId(sequence, 0)));
+    }
+    return counter;
+  }
+
+  /** Each transaction checks this, because each connection can lead to another database server. */
+  private boolean hasLostOrders(Connection connection) throws SQLException {
+    return table.readCounter(connection, lastOrder.getRow()).hasLostOrders();
+  }
+
+  /** Returns whether an order that the cursor has passed as final is open again. */
+  private boolean hasLostOutcome() throws SQLException {
+    if (!isDatabaseVerified || runtime.getNowMillis() < nextOutcomeCheckMillis) {
+      return false;
+    }
+    nextOutcomeCheckMillis = runtime.getNowMillis() + OUTCOME_CHECK_MILLIS;
+    return Sql.runTransaction(database, connection -> table.listOpenOrders(connection, 0, 1))
+        .stream()
+        .anyMatch(order -> order.sequence() < cursor && !sentOrders.containsKey(order.sequence()));
   }
 
   private CompletableFuture<SequenceSurvey.Result> startSurvey() {
@@ -199,20 +236,12 @@ final class OrderSession implements AutoCloseable {
     cursor = orders.size() < count ? Math.max(cursor, end) : cursor;
   }
 
-  /** The check of the last row and the query use one connection, and so one database server. */
   private List<Order> readOpenOrders(Connection connection, int count) throws SQLException {
-    OrderTable.Counter counter = table.readCounter(connection, lastSentRow);
-    if (counter.hasLostOrders()) {
-      return List.of();
-    }
-    List<Order> orders = table.listOpenOrders(connection, cursor, count);
-    if (isDatabaseVerified && !orders.isEmpty()) {
-      OrderTable.RowId last = table.findRowId(connection, orders.getLast().sequence());
-      if (last != null && (lastSentRow == null || last.sequence() > lastSentRow.sequence())) {
-        lastSentRow = last;
-      }
-    }
-    return orders;
+    return hasLostOrders(connection)
+        ? List.of()
+        : table.listOpenOrders(connection, cursor, count).stream()
+            .filter(order -> order.sequence() < lastOrder.getNextSequence())
+            .toList();
   }
 
   private void sendCancels() throws SQLException {
@@ -229,8 +258,8 @@ final class OrderSession implements AutoCloseable {
     }
   }
 
-  /** Rows are locked by ascending number, so two relays do not deadlock on them. */
-  private void storeOutcomes(long skippedSequence) throws SQLException {
+  /** Returns false if the database has lost orders. */
+  private boolean storeOutcomes(long skippedSequence) throws SQLException {
     List<FinalOrder> finished = new ArrayList<>();
     for (SentOrder sent : sentOrders.values()) {
       Future<SubmissionResult> result = sent.submission.getFinal();
@@ -238,23 +267,77 @@ final class OrderSession implements AutoCloseable {
         finished.add(createFinalOrder(sent.order, result, skippedSequence));
       }
     }
-    for (List<FinalOrder> group : Lists.partition(finished, TRANSACTION_ORDER_COUNT)) {
-      Sql.runTransaction(
-          database,
-          connection -> {
-            Sql.setIdleTimeout(connection);
-            for (FinalOrder next : group) {
-              if (table.finishOrder(connection, next.order)) {
-                handler.onFinal(connection, next.order, next.receipt);
-              }
-            }
-            return group;
-          });
-    }
-    if (!finished.isEmpty()) {
+    for (int index = 0; index < finished.size(); ) {
+      List<FinalOrder> remaining = finished.subList(index, finished.size());
+      List<FinalOrder> group =
+          Sql.runTransaction(
+              database, connection -> storeGroup(connection, remaining, skippedSequence));
+      if (group.isEmpty()) {
+        return false;
+      }
+      groupSize = Math.min(TRANSACTION_ORDER_COUNT, 2 * group.size());
       lastCurrentMillis = runtime.getNowMillis();
+      group.forEach(next -> sentOrders.remove(next.order.sequence()));
+      index += group.size();
     }
-    finished.forEach(next -> sentOrders.remove(next.order.sequence()));
+    return true;
+  }
+
+  /**
+   * Returns the first of {@code remaining}, which it has stored. Rows are locked by ascending
+   * number, so two relays do not deadlock on them.
+   */
+  private List<FinalOrder> storeGroup(
+      Connection connection, List<FinalOrder> remaining, long skippedSequence) throws SQLException {
+    List<FinalOrder> group = remaining.subList(0, Math.min(groupSize, remaining.size()));
+    // This applies to the next attempt, unless the transaction commits.
+    groupSize = Math.max(1, group.size() / 4);
+    Sql.setIdleTimeout(connection);
+    // Reading the counter would make a SERIALIZABLE transaction conflict with every new order.
+    OrderTable.RowId lastRow = Objects.requireNonNull(lastOrder.getRow());
+    if (!lastRow.equals(table.findRowId(connection, lastRow.sequence()))
+        && hasLostOrders(connection)) {
+      return List.of();
+    }
+    Order first = null;
+    for (FinalOrder next : group) {
+      Order order =
+          isForeignCancel(connection, next)
+              ? supersedeOrder(next.order, skippedSequence)
+              : next.order;
+      if (table.finishOrder(connection, order)) {
+        first = first == null ? order : first;
+        handler.onFinal(connection, order, next.receipt);
+      }
+    }
+    // The handler may have deleted the row.
+    Order stored = first == null ? null : table.findOrder(connection, first.idempotencyKey());
+    Sql.requireNoRollback(stored == null || stored.state() != Order.State.OPEN);
+    return group;
+  }
+
+  /**
+   * A cancel names no order. But a relay sends one only on request, for a deadline, or after a
+   * recovery, so any other belongs to an order that the database has lost.
+   */
+  private boolean isForeignCancel(Connection connection, FinalOrder next) throws SQLException {
+    if (next.order.state() != Order.State.CANCELLED
+        || next.order.operation() instanceof Operation.Cancel
+        || (next.order.operation() instanceof Operation.Transfer transfer
+            && transfer.notAfterMillis() != null)
+        || runtime.getHistory().getRecords().stream()
+            .limit(next.receipt.blockProof().header().epoch())
+            .anyMatch(OrderSession::mayHaveDisplacedBlocks)) {
+      return false;
+    }
+    Order stored = table.findOrder(connection, next.order.idempotencyKey());
+    return stored != null && stored.state() == Order.State.OPEN && !stored.isCancelRequested();
+  }
+
+  private static boolean mayHaveDisplacedBlocks(EpochRecord record) {
+    return !record.getAllProofs().isEmpty()
+        || !record.decision().displaced().isEmpty()
+        || record.waiver() != null;
   }
 
   private FinalOrder createFinalOrder(
@@ -268,12 +351,17 @@ final class OrderSession implements AutoCloseable {
     if (!(future.exceptionNow() instanceof SequenceConflictException conflict)) {
       throw new UnavailableException(Caller.describeFailure(future.exceptionNow()));
     }
+    return new FinalOrder(supersedeOrder(order, skippedSequence), conflict.getReceipt());
+  }
+
+  /** Throws unless the operator has accepted that another entry has the number of {@code order}. */
+  private Order supersedeOrder(Order order, long skippedSequence) {
     if (order.sequence() >= skippedSequence) {
       throw new JournalBehindException(
           "the log has another entry under sequence number %d of order \"%s\""
               .formatted(order.sequence(), order.idempotencyKey()),
           Math.max(survey.resultNow().nextSequence(), order.sequence() + 1));
     }
-    return new FinalOrder(order.withState(Order.State.SUPERSEDED), conflict.getReceipt());
+    return order.withState(Order.State.SUPERSEDED);
   }
 }

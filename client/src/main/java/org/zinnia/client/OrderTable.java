@@ -54,7 +54,7 @@ public final class OrderTable {
   /**
    * The gateway's row.
    *
-   * @param lostSequence the number after the highest that a relay has sent and the database has
+   * @param lostSequence the number after the highest that a relay has seen and the database has
    *     lost, or 0
    * @param skippedSequence the log can have entries without an order only below it
    */
@@ -64,7 +64,10 @@ public final class OrderTable {
     }
   }
 
-  /** Identifies one insertion. An order that is lost and added again has another nonce. */
+  /**
+   * Identifies one insertion. An order that is lost and added again has another nonce. The nonce 0
+   * stands for a row that the application had deleted before a relay saw it.
+   */
   record RowId(long sequence, long nonce) {}
 
   private final Digest chainId;
@@ -100,7 +103,6 @@ public final class OrderTable {
       throw new IllegalArgumentException("connection has autoCommit=true, expected a transaction");
     }
     // The lock comes first, so that the lookup sees the order of a concurrent transaction.
-    Sql.setIdleTimeout(connection);
     advanceCounter(connection, 1);
     Order previous = findOrder(connection, idempotencyKey);
     if (previous != null) {
@@ -159,21 +161,21 @@ public final class OrderTable {
   }
 
   /**
-   * Like the other overload. If the database has lost the order of {@code lastSent}, it first
+   * Like the other overload. If the database has lost the order of {@code lastSeen}, it first
    * records that, so that the relays of all hosts stop, also after a restart. A database loses its
    * newest commits, so one that has this row has all earlier ones.
    */
-  Counter readCounter(Connection connection, @Nullable RowId lastSent) throws SQLException {
+  Counter readCounter(Connection connection, @Nullable RowId lastSeen) throws SQLException {
     Counter counter = readCounter(connection);
-    if (lastSent == null || lastSent.sequence < counter.skippedSequence) {
+    if (lastSeen == null || lastSeen.sequence < counter.skippedSequence) {
       return counter;
     }
     // The application may have deleted the row of a final order.
-    RowId stored = findRowId(connection, lastSent.sequence);
-    if (stored == null ? lastSent.sequence < counter.nextSequence : stored.equals(lastSent)) {
+    RowId stored = findRowId(connection, lastSeen.sequence);
+    if (stored == null ? lastSeen.sequence < counter.nextSequence : stored.equals(lastSeen)) {
       return counter;
     }
-    raiseColumn(connection, "lost_sequence", lastSent.sequence + 1);
+    raiseColumn(connection, "lost_sequence", lastSeen.sequence + 1);
     return readCounter(connection);
   }
 
@@ -255,8 +257,9 @@ public final class OrderTable {
   }
 
   private void advanceCounter(Connection connection, int difference) throws SQLException {
-    Sql.executeUpdate(
+    Sql.updateContendedRow(
         connection,
+        "gateway " + gatewayId,
         "UPDATE zinnia_gateways SET next_sequence = next_sequence + ? WHERE gateway_id = ?",
         difference,
         gatewayId);

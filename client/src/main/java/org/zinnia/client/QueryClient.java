@@ -443,10 +443,7 @@ public final class QueryClient {
         .getLoop()
         .execute(() -> runtime.getDistances().surveyReplicas(caller, runtime.getNowMillis()));
     return new EventFeed(
-        new GrpcFeedTransport(runtime, caller, credentials),
-        router::listFeedBanks,
-        tracker,
-        includeSaved);
+        new GrpcFeedTransport(runtime, caller), router::listFeedBanks, tracker, includeSaved);
   }
 
   /** The replica of {@code listing} may be the first that has its checkpoint. */

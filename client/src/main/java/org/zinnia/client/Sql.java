@@ -1,9 +1,13 @@
 package org.zinnia.client;
 
+import com.google.common.primitives.Ints;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
+import java.sql.Savepoint;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import javax.sql.DataSource;
@@ -25,33 +29,109 @@ final class Sql {
         WHERE current_setting('idle_in_transaction_session_timeout') = '0'\
       """;
 
+  /**
+   * Far below the idle timeout. It has no row if the administrator limits the wait, or if the
+   * transaction has already locked the row that both parameters name.
+   */
+  private static final String SET_LOCK_TIMEOUT =
+      """
+      SELECT set_config('lock_timeout', '1s', true), set_config('zinnia.locked_row', ?, true)
+        WHERE current_setting('lock_timeout') = '0' AND current_setting('statement_timeout') = '0'
+        AND current_setting('zinnia.locked_row', true) IS DISTINCT FROM ?\
+      """;
+
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+  private static final String SERIALIZATION_FAILURE = "40001";
+  private static final String DEADLOCK_DETECTED = "40P01";
+  private static final int MAXIMUM_ATTEMPT_COUNT = 16;
+  private static final int NETWORK_TIMEOUT_MILLIS = 30_000;
+
   interface SqlFunction<T, R> {
     R apply(T argument) throws SQLException;
   }
 
   private Sql() {}
 
-  /** Commits if {@code body} returns, and rolls back if it throws. */
+  /**
+   * Commits if {@code body} returns, and rolls back if it throws. It repeats {@code body} at once
+   * after a serialization failure or a deadlock. The pool's isolation level is never lowered,
+   * because the application's callbacks may rely on it.
+   */
   static <T> T runTransaction(DataSource database, SqlFunction<Connection, T> body)
       throws SQLException {
-    try (Connection connection = database.getConnection()) {
-      return runTransaction(connection, body);
+    for (int attemptCount = 1; ; attemptCount++) {
+      try (Connection connection = database.getConnection()) {
+        return runWithNetworkTimeout(
+            connection,
+            NETWORK_TIMEOUT_MILLIS,
+            // PostgreSQL reads no uncommitted row at any level.
+            unused ->
+                isPostgres(connection)
+                    ? runTransaction(connection, body)
+                    : runAtLevel(connection, Connection.TRANSACTION_READ_COMMITTED, body));
+      } catch (SQLException exception) {
+        String state = exception.getSQLState();
+        boolean isConflict = SERIALIZATION_FAILURE.equals(state) || DEADLOCK_DETECTED.equals(state);
+        if (!isConflict || attemptCount == MAXIMUM_ATTEMPT_COUNT) {
+          throw exception;
+        }
+      }
     }
   }
 
-  /** All of the queries of {@code body} read one committed state, and it must not write. */
-  static <T> T readSnapshot(DataSource database, SqlFunction<Connection, T> body)
+  /**
+   * All of the queries of {@code body} read one committed state, and it must not write. Each may
+   * take at least {@code timeout}.
+   */
+  static <T> T readSnapshot(DataSource database, Duration timeout, SqlFunction<Connection, T> body)
       throws SQLException {
     try (Connection connection = database.getConnection()) {
-      int isolationLevel = connection.getTransactionIsolation();
-      // At REPEATABLE READ, H2 takes a separate snapshot for each table.
-      connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+      return runWithNetworkTimeout(
+          connection,
+          Math.max(NETWORK_TIMEOUT_MILLIS, Ints.saturatedCast(timeout.toMillis())),
+          unused -> readSnapshot(connection, body));
+    }
+  }
+
+  /**
+   * Throws unless {@code hasFirstWrite}, which the caller reads back after the application's
+   * callbacks. A database can roll back after an error that a callback ignores, and the commit then
+   * succeeds.
+   */
+  static void requireNoRollback(boolean hasFirstWrite) throws SQLException {
+    if (!hasFirstWrite) {
+      throw new SQLTransactionRollbackException(
+          "the transaction was rolled back during a callback, which must not ignore an SQLException");
+    }
+  }
+
+  /**
+   * Like {@link #updateSharedRow}, for a row that many threads of one host can wait for. If that
+   * host pauses, each would get the lock in turn and keep it for the idle timeout. So on PostgreSQL
+   * a waiter leaves the queue every second, and only a running host enters it again.
+   */
+  static void updateContendedRow(
+      Connection connection, String rowName, String sql, Object... parameters) throws SQLException {
+    setIdleTimeout(connection);
+    if (!isPostgres(connection)
+        || queryRows(connection, 0, row -> true, SET_LOCK_TIMEOUT, rowName, rowName).isEmpty()) {
+      executeUpdate(connection, sql, parameters);
+      return;
+    }
+    Savepoint savepoint = connection.setSavepoint();
+    while (true) {
       try {
-        return runTransaction(connection, body);
-      } finally {
-        connection.setTransactionIsolation(isolationLevel);
+        executeUpdate(connection, sql, parameters);
+        break;
+      } catch (SQLException exception) {
+        if (!LOCK_NOT_AVAILABLE.equals(exception.getSQLState())) {
+          throw exception;
+        }
+        connection.rollback(savepoint);
       }
     }
+    connection.releaseSavepoint(savepoint);
+    executeUpdate(connection, "SET LOCAL lock_timeout = 0");
   }
 
   /**
@@ -66,7 +146,7 @@ final class Sql {
 
   /** Lasts until the end of the transaction; see {@link #updateSharedRow}. */
   static void setIdleTimeout(Connection connection) throws SQLException {
-    if (connection.getMetaData().getDatabaseProductName().equals("PostgreSQL")) {
+    if (isPostgres(connection)) {
       queryRows(connection, 0, row -> true, SET_IDLE_TIMEOUT);
     }
   }
@@ -113,6 +193,57 @@ final class Sql {
         "the database is for chain %s, but the genesis is chain %s",
         row.getString("chain_id"),
         chainId.toHex());
+  }
+
+  private static boolean isPostgres(Connection connection) throws SQLException {
+    return connection.getMetaData().getDatabaseProductName().equals("PostgreSQL");
+  }
+
+  private static <T> T readSnapshot(Connection connection, SqlFunction<Connection, T> body)
+      throws SQLException {
+    if (!isPostgres(connection)) {
+      // At REPEATABLE READ, H2 takes a separate snapshot for each table.
+      return runAtLevel(connection, Connection.TRANSACTION_SERIALIZABLE, body);
+    }
+    // The driver would set the level for the session, which a pooler changes between transactions.
+    return runTransaction(
+        connection,
+        unused -> {
+          executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+          return body.apply(connection);
+        });
+  }
+
+  /** By default, a driver waits for ever for a server that has stopped answering. */
+  private static <T> T runWithNetworkTimeout(
+      Connection connection, int timeoutMillis, SqlFunction<Connection, T> body)
+      throws SQLException {
+    if (connection.getNetworkTimeout() != 0) {
+      return body.apply(connection);
+    }
+    connection.setNetworkTimeout(Runnable::run, timeoutMillis);
+    try {
+      return body.apply(connection);
+    } finally {
+      if (!connection.isClosed()) {
+        connection.setNetworkTimeout(Runnable::run, 0);
+      }
+    }
+  }
+
+  private static <T> T runAtLevel(
+      Connection connection, int minimumLevel, SqlFunction<Connection, T> body)
+      throws SQLException {
+    int poolLevel = connection.getTransactionIsolation();
+    if (poolLevel >= minimumLevel) {
+      return runTransaction(connection, body);
+    }
+    connection.setTransactionIsolation(minimumLevel);
+    try {
+      return runTransaction(connection, body);
+    } finally {
+      connection.setTransactionIsolation(poolLevel);
+    }
   }
 
   private static <T> T runTransaction(Connection connection, SqlFunction<Connection, T> body)

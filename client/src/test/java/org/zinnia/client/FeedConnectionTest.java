@@ -10,6 +10,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.util.internal.PlatformDependent;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -23,6 +24,10 @@ import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.io.TlsIdentity;
+import org.zinnia.protocol.crypto.KeyUnavailableException;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.hash.Digest;
 
 @Timeout(60)
@@ -110,6 +115,33 @@ class FeedConnectionTest {
 
     assertThat(initialBytes).isPositive();
     assertThat(PlatformDependent.usedDirectMemory() - initialBytes).isLessThan(32 << 20);
+  }
+
+  /** A relay retries after an {@link UnavailableException}, and ends after any other. */
+  @Test
+  void isUnavailableWhileTheKeysDeviceIsDown() {
+    SigningKey unavailableKey =
+        new SigningKey() {
+          @Override
+          public PublicKey getPublicKey() {
+            return MockChain.createCredentials().key().getPublicKey();
+          }
+
+          @Override
+          public Signature sign(byte[] message) {
+            throw new KeyUnavailableException("the device is down", new IOException());
+          }
+        };
+    var queries =
+        new QueryClient(cluster.runtime, new Credentials(MockChain.GATEWAY_ID, unavailableKey));
+
+    assertThatThrownBy(
+            () -> {
+              try (var feed = queries.watchEvents(Wire.EventCursor.getDefaultInstance(), false)) {
+                feed.readBatch();
+              }
+            })
+        .isInstanceOf(UnavailableException.class);
   }
 
   private EventFeed openFeed() {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -36,6 +37,7 @@ class FeedRelayTest implements FeedRelay.Books {
   private final ClientRuntime runtime = new ClientRuntime(replicas.getHistory());
   private final EventTable table = new EventTable(replicas.getHistory().getChainId(), 0);
   private int remainingFailureCount;
+  private int remainingRollbackCount;
   private Runnable beforeReadingBalances = () -> {};
 
   @BeforeEach
@@ -115,6 +117,19 @@ class FeedRelayTest implements FeedRelay.Books {
   }
 
   @Test
+  void booksOnceAfterARollbackThatTheBooksIgnore() throws Exception {
+    var relay = createRelay();
+    replicas.addTransfers(2);
+    remainingRollbackCount = 1;
+    assertThatThrownBy(() -> pollFeed(relay, 2)).isInstanceOf(SQLException.class);
+
+    relay.closeFeed();
+    pollFeed(relay, 4);
+
+    assertThat(database.listBookings()).containsExactly("1", "2");
+  }
+
+  @Test
   void reversesABookingOnceWhoseFinalBlockIsDisplaced() throws Exception {
     var relay = createRelay();
     replicas.addTransfers(2);
@@ -156,7 +171,7 @@ class FeedRelayTest implements FeedRelay.Books {
                     .build(),
                 replicas.getHistory());
 
-    assertThat(createRelay().compareBalances(point).orElseThrow().differences())
+    assertThat(createRelay().compareBalances(point, Duration.ZERO).orElseThrow().differences())
         .isEqualTo(Map.of(Ids.createAccountId(0, 1), -1L));
     assertThat(database.listBookings()).containsExactly("1", "2", "3");
   }
@@ -164,6 +179,9 @@ class FeedRelayTest implements FeedRelay.Books {
   @Override
   public void bookTransfer(Connection connection, Operation.Transfer transfer, Receipt receipt)
       throws SQLException {
+    if (remainingRollbackCount-- > 0) {
+      connection.rollback();
+    }
     TestDatabase.addBooking(connection, Long.toString(transfer.amount()));
     if (remainingFailureCount-- > 0) {
       throw new SQLException("deadlock");

@@ -2,16 +2,21 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import javax.sql.ConnectionPoolDataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,16 +33,18 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Hosts that share only a database. An order's key and reference follow from its amount. */
 class OrderRelayTest {
   @RegisterExtension final MockCluster cluster = new MockCluster();
   @TempDir Path directory;
-  private final TestDatabase database = new TestDatabase(OrderTable.SCHEMA);
+  private TestDatabase database = new TestDatabase(OrderTable.SCHEMA);
   private final List<Host> hosts = new ArrayList<>();
   private OrderTable table;
   private int remainingFailureCount;
   private boolean isDeviceDown;
+  private OrderRelay.Handler afterBooking = (_, _, _) -> {};
 
   private final class DeviceKey implements SigningKey {
     private final SigningKey key = MockChain.createCredentials().key();
@@ -61,14 +68,20 @@ class OrderRelayTest {
     final OrderRelay relay;
 
     Host() throws IOException {
+      this(hosts.size());
+    }
+
+    /** Has the files of the host at {@code index}. */
+    Host(int index) throws IOException {
       relay =
           new OrderRelay(
               process.runtime,
               new Credentials(MockChain.GATEWAY_ID, new DeviceKey()),
-              directory.resolve("epochs" + hosts.size()),
+              directory.resolve("epochs" + index),
               database.pool,
-              (connection, order, _) -> {
+              (connection, order, receipt) -> {
                 TestDatabase.addBooking(connection, order.idempotencyKey() + " " + order.state());
+                afterBooking.onFinal(connection, order, receipt);
                 if (remainingFailureCount-- > 0) {
                   throw new SQLException("deadlock");
                 }
@@ -301,6 +314,157 @@ class OrderRelayTest {
   }
 
   @Test
+  void stopsIfTheDatabaseLosesAnOrderThatWasFinalBeforeItStarted() throws Exception {
+    addOrders(1);
+    finishOrders(new Host());
+    var paused = new Host();
+    runHosts(1_000, paused);
+    loseAllOrders();
+    addOrders(2, 1);
+
+    assertThatThrownBy(() -> runHosts(5_000, paused)).isInstanceOf(JournalBehindException.class);
+    assertPaidOnce(1);
+  }
+
+  @Test
+  void recordsALostOrderDuringAnOutageOfTheLog() throws Exception {
+    Host host = loseOrdersInFlight();
+    isDeviceDown = true;
+    cluster.replicas.forEach(replica -> replica.refusesCredentials = true);
+
+    assertThatThrownBy(() -> runHosts(1_000, host)).isInstanceOf(JournalBehindException.class);
+    assertThat(database.runTransaction(table::readCounter).hasLostOrders()).isTrue();
+  }
+
+  @Test
+  void remembersItsOrdersInFlightAcrossARestart() throws Exception {
+    loseOrdersInFlight();
+
+    assertThatThrownBy(() -> runHosts(5_000, new Host(0)))
+        .isInstanceOf(JournalBehindException.class);
+    cluster.chain.executeEntry(signTransfer(1, 2));
+    assertPaidOnce(2);
+  }
+
+  @Test
+  @ExpectedFailure("payments of the lost order")
+  void paysALostOrderInFlightOnceFromAHostThatHasNeverSeenIt() throws Exception {
+    loseOrdersInFlight();
+
+    catchThrowable(() -> runHosts(5_000, new Host()));
+    cluster.chain.executeEntry(signTransfer(1, 2));
+
+    assertThat(cluster.chain.listOperations())
+        .as("payments of the lost order")
+        .containsOnlyOnce(createTransfer(2));
+  }
+
+  @Test
+  void stopsIfANewOrderGetsTheNumberOfALostCancel() throws Exception {
+    addOrders(1);
+    database.runTransaction(next -> table.requestCancel(next, "1"));
+    finishOrders(new Host());
+    loseAllOrders();
+    addOrders(2);
+    var host = new Host();
+
+    assertThatThrownBy(() -> finishOrders(host)).isInstanceOf(JournalBehindException.class);
+    host.relay.closeSession();
+    database.runTransaction(
+        connection -> {
+          table.skipSequences(connection, 1);
+          return null;
+        });
+    finishOrders(host);
+
+    assertThat(database.listBookings()).containsExactly("1 CANCELLED", "2 SUPERSEDED");
+  }
+
+  @Test
+  void acceptsAnotherHostsCancelOfARejectionThatARecoveryDisplaced() throws Exception {
+    var first = new Host();
+    addOrders(MockChain.BALANCE + 1);
+    MockChain loser = cluster.chain.copyBranch();
+    cluster.replicas.forEach(replica -> replica.chain = loser);
+    runHosts(2_000, first);
+    assertThat(loser.listOperations()).hasSize(1);
+    cluster.chain.recoverFromFork(0);
+    cluster.replicas.forEach(replica -> replica.chain = cluster.chain);
+    for (int step = 0; step < 400 && cluster.chain.listOperations().isEmpty(); step++) {
+      runHosts(250, first);
+    }
+
+    finishOrders(new Host());
+
+    assertThat(database.listBookings()).containsExactly("1001 CANCELLED");
+  }
+
+  @Test
+  void storesAnOutcomeAgainWhoseCommitWasLost() throws Exception {
+    var host = new Host();
+    addOrders(1);
+    finishOrders(host);
+    database.executeUpdate("UPDATE zinnia_orders SET state = 'OPEN'");
+    database.executeUpdate("DELETE FROM bookings");
+
+    finishOrders(host);
+
+    assertThat(database.listBookings()).containsExactly("1 APPLIED");
+    assertPaidOnce(1);
+  }
+
+  @Test
+  void sendsNoUncommittedOrderFromAPoolThatReadsUncommittedRows() throws Exception {
+    replaceDatabase(
+        TestDatabase.createMemorySource(
+            ";INIT=SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ UNCOMMITTED"));
+    var host = new Host();
+    try (var connection = database.pool.getConnection()) {
+      connection.setAutoCommit(false);
+      table.addOrder(connection, "1", createTransfer(1));
+      runHosts(2_000, host);
+      connection.rollback();
+    }
+
+    assertThat(cluster.chain.listOperations()).isEmpty();
+  }
+
+  @Test
+  void noticesThatPostgresRollsBackAfterAnErrorThatTheHandlerIgnores() throws Exception {
+    try (var server = new PostgresServer()) {
+      replaceDatabase(server.createDataSource("-c idle_in_transaction_session_timeout=1h"));
+      assertRollbackIsNoticed(
+          (connection, order, _) -> {
+            if (order.idempotencyKey().equals("2")) {
+              catchThrowable(() -> Sql.executeUpdate(connection, "invalid"));
+            }
+          });
+    }
+  }
+
+  /** H2 does this to the victim of a deadlock, and then accepts further statements. */
+  @Test
+  void noticesARollbackDuringTheHandler() throws Exception {
+    assertRollbackIsNoticed((connection, _, _) -> connection.rollback());
+  }
+
+  @Test
+  void storesOutcomesInSmallerTransactionsAfterSerializationFailures() throws Exception {
+    Set<Connection> connections = new HashSet<>();
+    afterBooking =
+        (connection, _, _) -> {
+          if (!connections.add(connection)) {
+            throw new SQLException("could not serialize access", "40001");
+          }
+        };
+    addOrders(LongStream.rangeClosed(1, 20).toArray());
+
+    finishOrders(new Host());
+
+    assertThat(database.listBookings()).hasSize(20).doesNotHaveDuplicates();
+  }
+
+  @Test
   void continuesAfterItsLastOrderIsDeleted() throws Exception {
     var host = new Host();
     addOrders(1);
@@ -357,6 +521,43 @@ class OrderRelayTest {
                 database.runTransaction(
                     next -> otherGateway.addOrder(next, "1", createTransfer(1))))
         .hasMessageContaining("no row for gateway 0:2");
+  }
+
+  private void assertRollbackIsNoticed(OrderRelay.Handler handler) throws Exception {
+    var host = new Host();
+    addOrders(1, 2);
+    afterBooking = handler;
+    assertThatThrownBy(() -> finishOrders(host)).isInstanceOf(SQLException.class);
+
+    afterBooking = (_, _, _) -> {};
+    host.relay.closeSession();
+    finishOrders(host);
+    assertThat(database.listBookings()).containsExactly("1 APPLIED", "2 APPLIED");
+  }
+
+  private void replaceDatabase(ConnectionPoolDataSource source) {
+    database.close();
+    database = new TestDatabase(source, OrderTable.SCHEMA);
+    addGateway();
+  }
+
+  /** Order 2 is in flight as number 1, and is added again as number 0. Returns its sender. */
+  private Host loseOrdersInFlight() throws Exception {
+    var host = new Host();
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    addOrders(1, 2);
+    runHosts(2_000, host);
+    assertThat(cluster.replicas.get(0).entryCount).hasPositiveValue();
+    host.relay.closeSession();
+    loseAllOrders();
+    addOrders(2);
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
+    return host;
+  }
+
+  private void loseAllOrders() {
+    database.executeUpdate("DELETE FROM zinnia_orders");
+    database.executeUpdate("UPDATE zinnia_gateways SET next_sequence = 0");
   }
 
   private Entry signTransfer(long sequence, long amount) {

@@ -4,16 +4,28 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
+import javax.sql.ConnectionPoolDataSource;
 import org.h2.jdbcx.JdbcConnectionPool;
+import org.h2.jdbcx.JdbcDataSource;
 
-/** An in-memory database with the library's tables, and a table that handlers append to. */
+/** A database with the library's tables, and a table that handlers append to. */
 final class TestDatabase implements AutoCloseable {
-  final JdbcConnectionPool pool =
-      JdbcConnectionPool.create("jdbc:h2:mem:" + UUID.randomUUID() + ";LOCK_TIMEOUT=60000", "", "");
+  final JdbcConnectionPool pool;
 
   TestDatabase(List<String> schema) {
+    this(createMemorySource(""), schema);
+  }
+
+  TestDatabase(ConnectionPoolDataSource source, List<String> schema) {
+    pool = JdbcConnectionPool.create(source);
     schema.forEach(this::executeUpdate);
     executeUpdate("CREATE TABLE bookings (id BIGINT GENERATED ALWAYS AS IDENTITY, text VARCHAR)");
+  }
+
+  static ConnectionPoolDataSource createMemorySource(String settings) {
+    var source = new JdbcDataSource();
+    source.setURL("jdbc:h2:mem:" + UUID.randomUUID() + ";LOCK_TIMEOUT=60000" + settings);
+    return source;
   }
 
   <T> T runTransaction(Sql.SqlFunction<Connection, T> body) {

@@ -1,0 +1,61 @@
+package org.zinnia.client;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.file.DurableFiles;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * The newest order of a gateway that this host has seen. It is kept outside the database, so that
+ * it shows a lost commit also after a restart.
+ *
+ * <p>The file has a version byte, the order's sequence number and its nonce, in big-endian order.
+ */
+final class LastOrderFile {
+  private static final byte FORMAT_VERSION = 1;
+  private static final int FILE_LENGTH = 1 + 2 * Long.BYTES;
+
+  private final Path file;
+  private OrderTable.@Nullable RowId row;
+
+  LastOrderFile(Path epochsFile, Digest chainId, int gatewayId) throws IOException {
+    String chainPrefix = chainId.toHex().substring(0, 16);
+    file = Path.of(epochsFile + ".last-order-" + chainPrefix + "-" + gatewayId);
+    MoreFiles.createParentDirectories(file);
+    if (!Files.notExists(file)) {
+      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+      InvalidDataException.require(
+          content.remaining() == FILE_LENGTH && content.get() == FORMAT_VERSION,
+          "%s is damaged or not of format version %d; delete it if the database has lost no commit",
+          file,
+          FORMAT_VERSION);
+      row = new OrderTable.RowId(content.getLong(), content.getLong());
+    }
+  }
+
+  OrderTable.@Nullable RowId getRow() {
+    return row;
+  }
+
+  /** Returns the number after the recorded order's. No order from it on may be sent yet. */
+  long getNextSequence() {
+    return row == null ? 0 : row.sequence() + 1;
+  }
+
+  /** Throws {@link UnavailableException} unless {@code newRow} is on disk. */
+  void storeRow(OrderTable.RowId newRow) {
+    ByteBuffer content = ByteBuffer.allocate(FILE_LENGTH);
+    content.put(FORMAT_VERSION).putLong(newRow.sequence()).putLong(newRow.nonce());
+    try {
+      DurableFiles.replaceFile(file, content.array());
+    } catch (IOException exception) {
+      throw new UnavailableException("cannot write " + file + ": " + exception);
+    }
+    row = newRow;
+  }
+}
