@@ -249,6 +249,12 @@ function createEffect(incident, ownBank, members) {
     .map(({ amount, currency }) => formatAmount(amount, currency, incident.minor_digits[currency]));
   return createPanel(
     "Displaced entries",
+    incident.incomplete_reason !== null &&
+      createElement(
+        "p",
+        { class: "abnormal" },
+        `The figures are incomplete: ${incident.incomplete_reason}.`,
+      ),
     createFigures([
       ["Kept", formatInteger(summary.kept_count)],
       ["Replayed", formatInteger(summary.replayed_count)],

@@ -66,11 +66,16 @@ function createDownloads(id, hasBookings) {
   );
 }
 
-function createList(id, { count, counts, payments, has_bookings: hasBookings }) {
+function createList(id, table) {
+  const { count, counts, payments, has_bookings: hasBookings, incomplete_reason: reason } = table;
+  const warning =
+    reason !== null &&
+    createElement("p", { class: "abnormal" }, `The list is incomplete: ${reason}.`);
   if (count === 0) {
-    return [createElement("p", {}, "No payment of this bank has changed.")];
+    return [warning || createElement("p", {}, "No payment of this bank has changed.")];
   }
   return [
+    warning,
     createElement(
       "ul",
       { class: "kinds" },
@@ -99,7 +104,7 @@ function createList(id, { count, counts, payments, has_bookings: hasBookings }) 
         `The table has the first ${payments.length} of ${formatCount(count, "row")}. `,
       "This is the present state, so it omits an entry that has since executed with its old outcome.",
     ),
-    createDownloads(id, hasBookings),
+    !warning && createDownloads(id, hasBookings),
   ];
 }
 
@@ -157,7 +162,9 @@ async function loadPayments(id, key) {
 /** Loads the list again only when the incident's summary changes. */
 export function renderPayments(incident, status) {
   const hasList = incident?.cause === "FORK" && incident.summary !== null && status.bank !== null;
-  const key = hasList ? JSON.stringify([incident.id, incident.summary]) : null;
+  const key = hasList
+    ? JSON.stringify([incident.id, incident.summary, incident.incomplete_reason])
+    : null;
   document.getElementById("payments").hidden = !hasList;
   if (key !== requestKey) {
     requestKey = key;

@@ -11,11 +11,13 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.cli.base.FileTrees;
 import org.zinnia.history.audit.BundleFile;
@@ -173,6 +175,56 @@ class VerifyCommandTest {
     assertThat(result.at("/uncertified/0/from_height").asString()).isEqualTo("156");
     assertThat(result.get("findings").toString())
         .contains("displaced heights 156 to", "lower bound");
+  }
+
+  @Test
+  void findsTheDisplacedReceiptOfACaseInItsBundle() throws IOException {
+    var reversal =
+        Documents.read(directory.resolve("released/reversal.json"), ReversalDocument.class);
+    Documents.write(
+        directory.resolve("receipt.json"),
+        new ReceiptDocument(reversal.chainId(), reversal.reversal().displacedReceipt(), List.of()));
+
+    JsonNode result =
+        runJson(
+            0, "verify @released/incident-0.bundle @receipt.json --genesis @released/genesis.json");
+
+    assertThat(result.get("findings").toString())
+        .contains("receipt.json is displaced", "receipt.json is reverted");
+  }
+
+  @Test
+  void writesNoReversalFileForAnInvalidCase() throws IOException {
+    Files.writeString(directory.resolve("receipt.json"), "{}");
+
+    runJson(
+        1,
+        "verify @released/incident-0.bundle @receipt.json --genesis @released/genesis.json --reversals-dir @tables");
+
+    assertThat(directory.resolve("tables/bank-0.csv")).doesNotExist();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void readsEachPipeOfACaseOnceAndRefusesAPipedBundle() throws IOException, InterruptedException {
+    createPipe("first", "vectors/valid/receipt-saved.json");
+    createPipe("second", "vectors/valid/receipt-final.json");
+    runJson(0, "verify @first @second --genesis @vectors/genesis.json");
+
+    createPipe("bundle", "released/incident-0.bundle");
+    assertThat(
+            runJson(2, "verify @bundle --genesis @released/genesis.json").get("error").asString())
+        .contains("regular file");
+  }
+
+  private void createPipe(String name, String sourceFile) throws IOException, InterruptedException {
+    Path pipe = directory.resolve(name);
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            new FutureTask<>(
+                () -> Files.write(pipe, Files.readAllBytes(directory.resolve(sourceFile)))));
   }
 
   private static void removeCommitCertificates(Path file) throws IOException {

@@ -3,11 +3,16 @@ package org.zinnia.node;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.io.PortRanges;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -16,6 +21,8 @@ import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
 
 /**
  * The keys, loopback addresses and genesis of a few banks, each with one gateway and two accounts.
@@ -83,6 +90,25 @@ public record TestNetwork(List<Bank> banks, Genesis genesis) {
     SoftwareSigningKey adminKey = banks.get(bank).adminKey;
     return MemberDocument.sign(
         observer.createMember(adminKey.getPublicKey()), genesis.computeChainId(), adminKey);
+  }
+
+  public Proof createEquivocation(int epoch, int... banks) {
+    Digest chainId = genesis.computeChainId();
+    List<Statement> statements =
+        Stream.of(chainId, Digest.ZERO)
+            .map(id -> BlockHeader.createRoot(id, epoch, Instance.MAIN))
+            .map(header -> Statement.forBlock(StatementKind.PREPARE, header))
+            .toList();
+    List<Proof.Culprit> culprits = new ArrayList<>();
+    for (int bank : banks) {
+      var key = this.banks.get(bank).replicaKey();
+      culprits.add(
+          new Proof.Culprit(
+              key.getPublicKey(),
+              key.sign(statements.get(0).createSignedBytes(chainId)),
+              key.sign(statements.get(1).createSignedBytes(chainId))));
+    }
+    return new Proof(statements.get(0), statements.get(1), null, culprits);
   }
 
   public static void waitUntil(String description, BooleanSupplier condition) {

@@ -20,6 +20,7 @@ import org.zinnia.protocol.document.EvidenceDocument;
 import org.zinnia.protocol.document.Findings;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -158,10 +159,12 @@ public final class EvidenceCommand extends BaseCommand {
     private static void submitToMembers(ClientRuntime runtime, Document document) {
       Documents.verify(document, runtime.getHistory());
       QueryClient client = new QueryClient(runtime, null);
-      if (document instanceof ReceiptDocument receipt) {
-        client.submitReceipt(receipt.receipt());
-      } else {
+      if (!(document instanceof ReceiptDocument)) {
         Documents.extractProofs(document).forEach(client::submitProof);
+      }
+      Receipt receipt = ReceiptDocument.findSavedReceipt(document);
+      if (receipt != null) {
+        client.submitReceipt(receipt);
       }
     }
   }

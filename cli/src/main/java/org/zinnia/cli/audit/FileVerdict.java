@@ -56,7 +56,9 @@ record FileVerdict(ObjectNode json, List<String> lines) {
     FileVerdict result =
         createValid(
             "incident",
-            bundle.isConfirmed() ? "" : ", with unconfirmed figures",
+            (bundle.isConfirmed() ? "" : ", with unconfirmed figures")
+                + (bundle.coverage().missingHeights().isEmpty() ? "" : ", with a missing branch")
+                + (bundle.hasEnoughCulprits() ? "" : ", with missing culprits"),
             bundle.findings(),
             anchor);
     IncidentSummary summary = bundle.manifest().summary();
@@ -65,6 +67,7 @@ record FileVerdict(ObjectNode json, List<String> lines) {
         .json
         .put("incident", bundle.manifest().incident())
         .put("finality", bundle.finality().name())
+        .put("missing_culprits", !bundle.hasEnoughCulprits())
         .set(bundle.isConfirmed() ? "summary" : "unconfirmed_summary", RecordMapper.toJson(summary))
         .setAll(RecordMapper.toJson(bundle.coverage()))
         .put("checksum", bundle.checksum().toHex());

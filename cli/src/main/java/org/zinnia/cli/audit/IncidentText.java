@@ -75,6 +75,10 @@ final class IncidentText {
                       ? "committed"
                       : "no commit certificate was reported"));
     }
+    if (incident.hasNonNull("incomplete_reason")) {
+      lines.add(
+          "The figures are incomplete: " + incident.path("incomplete_reason").asString() + ".");
+    }
     if (incident.hasNonNull("summary")) {
       IncidentSummary summary =
           RecordMapper.fromJson(incident.path("summary"), IncidentSummary.class);

@@ -59,7 +59,7 @@ final class ReversalFiles implements Consumer<Reversal>, Closeable {
     if (files.isEmpty()) {
       return;
     }
-    EntryContent content = reversal.entry().previous().getContent();
+    EntryContent content = reversal.getContent();
     int sender = Ids.getGatewayBank(content.gatewayId());
     int payee =
         content.operation() instanceof Operation.Transfer transfer
@@ -87,12 +87,12 @@ final class ReversalFiles implements Consumer<Reversal>, Closeable {
   private void writeRow(Reversal reversal, int bank, int counterparty) {
     ResultReader.Result previous = reversal.entry().previous();
     ResultReader.Result current = reversal.entry().current();
-    List<Object> cells = EntryColumns.listCells(previous.getContent());
+    List<Object> cells = EntryColumns.listCells(reversal.getContent());
     Collections.addAll(
         cells,
         counterparty >= 0 && counterparty < members.size() ? members.get(counterparty).name() : "",
         previous.getOutcome().name(),
-        describeCurrentOutcome(previous, current),
+        describeCurrentOutcome(reversal.getContent(), current),
         reversal.direction() == 0 ? "" : Currency.formatCode(reversal.currency()),
         reversal.computeNetChange(bank),
         previous.getHeader().height(),
@@ -116,11 +116,11 @@ final class ReversalFiles implements Consumer<Reversal>, Closeable {
   }
 
   private static String describeCurrentOutcome(
-      ResultReader.Result previous, ResultReader.@Nullable Result current) {
+      EntryContent content, ResultReader.@Nullable Result current) {
     if (current == null) {
       return "SEQUENCE_UNUSED";
     }
-    return current.getContent().equals(previous.getContent())
+    return current.getContent().equals(content)
         ? current.getOutcome().name()
         : "SEQUENCE_USED_BY_OTHER_CONTENT";
   }

@@ -1,16 +1,17 @@
 package org.zinnia.cli.audit;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.history.audit.BundleFile;
-import org.zinnia.history.audit.BundleManifest;
 import org.zinnia.history.audit.BundleVerifier;
 import org.zinnia.history.audit.CaseAudit;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -51,10 +52,11 @@ public final class VerifyCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException {
-    int bundleCount = 0;
+    List<CaseFile> inputs = new ArrayList<>();
     for (Path file : files) {
-      bundleCount += isBundle(file) ? 1 : 0;
+      inputs.add(CaseFile.openFile(file));
     }
+    long bundleCount = inputs.stream().filter(CaseFile::isBundle).count();
     if (bundleCount != 1 && bundle.hasReversalDirectory()) {
       throw new CommandException(
           ExitCodes.USAGE,
@@ -64,22 +66,29 @@ public final class VerifyCommand extends BaseCommand {
     EpochHistory anchor = Documents.readAnchor(genesisFile);
     FileVerdict verdict =
         files.size() == 1
-            ? verifyFile(files.getFirst(), anchor, anchor, new CaseAudit(anchor))
-            : verifyCase(anchor);
+            ? verifyFile(inputs.getFirst(), anchor, anchor, new CaseAudit(anchor), true)
+            : verifyCase(inputs, anchor);
     printResult(verdict.json(), verdict.lines());
     return verdict.isValid() ? ExitCodes.SUCCESS : ExitCodes.INVALID;
   }
 
-  private FileVerdict verifyCase(EpochHistory anchor) throws IOException {
-    EpochHistory known = mergeRecords(anchor);
+  private FileVerdict verifyCase(List<CaseFile> inputs, EpochHistory anchor) throws IOException {
+    EpochHistory known = mergeRecords(inputs, anchor);
     CaseAudit audit = new CaseAudit(known);
     ObjectNode json = createObject().put("type", "case").put("epoch", known.getEpoch());
     ArrayNode results = json.putArray("files");
     List<String> lines = new ArrayList<>();
     int invalidCount = 0;
-    for (Path file : files) {
-      FileVerdict verdict = verifyFile(file, anchor, known, audit);
+    // The documents come first, so that a bundle's entries can be compared with their receipts.
+    Map<Path, FileVerdict> verdicts = new HashMap<>();
+    for (CaseFile input :
+        inputs.stream().sorted(Comparator.comparing(CaseFile::isBundle)).toList()) {
+      FileVerdict verdict = verifyFile(input, anchor, known, audit, invalidCount == 0);
       invalidCount += verdict.isValid() ? 0 : 1;
+      verdicts.put(input.path(), verdict);
+    }
+    for (Path file : files) {
+      FileVerdict verdict = Objects.requireNonNull(verdicts.get(file));
       results.addObject().put("file", file.toString()).setAll(verdict.json());
       Collections.addAll(lines, "", file + ":");
       verdict.lines().forEach(line -> lines.add("  " + line));
@@ -110,15 +119,12 @@ public final class VerifyCommand extends BaseCommand {
   }
 
   /** Returns the longest history of the files. Of two that contradict each other, the first. */
-  private EpochHistory mergeRecords(EpochHistory anchor) throws IOException {
+  private static EpochHistory mergeRecords(List<CaseFile> inputs, EpochHistory anchor)
+      throws IOException {
     EpochHistory known = anchor;
-    for (Path file : files) {
+    for (CaseFile input : inputs) {
       try {
-        known =
-            known.mergeRecords(
-                isBundle(file)
-                    ? BundleManifest.readFile(file).epochRecords()
-                    : Documents.read(file).epochRecords());
+        known = known.mergeRecords(input.readEpochRecords());
       } catch (InvalidDataException _) {
         // The verification of this file fails with the same cause, and reports it.
       }
@@ -127,24 +133,31 @@ public final class VerifyCommand extends BaseCommand {
   }
 
   private FileVerdict verifyFile(
-      Path file, EpochHistory anchor, EpochHistory known, CaseAudit audit) throws IOException {
+      CaseFile input,
+      EpochHistory anchor,
+      EpochHistory known,
+      CaseAudit audit,
+      boolean arePreviousValid)
+      throws IOException {
+    String name = input.path().toString();
     try {
-      if (isBundle(file)) {
+      if (input.isBundle()) {
         BundleVerifier.Result result =
-            bundle.verifyBundle(file, anchor, known, this::printProgress);
-        audit.addBundle(file.toString(), result.manifest());
+            bundle.verifyBundle(
+                input.path(),
+                anchor,
+                known,
+                this::printProgress,
+                audit,
+                arePreviousValid && audit.getDisagreements().isEmpty());
         return FileVerdict.ofBundle(result, anchor);
       }
-      Document document = Documents.read(file);
+      Document document = input.readDocument();
       Verdict verdict = Documents.createVerdict(document, anchor, known);
-      audit.addDocument(file.toString(), document, verdict);
+      audit.addDocument(name, document, verdict);
       return FileVerdict.ofDocument(document, verdict, anchor);
     } catch (InvalidDataException exception) {
       return FileVerdict.ofError(exception);
     }
-  }
-
-  private static boolean isBundle(Path file) throws IOException {
-    return Files.isRegularFile(file) && BundleFile.isBundle(file);
   }
 }

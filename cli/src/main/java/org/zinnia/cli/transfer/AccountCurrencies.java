@@ -2,8 +2,8 @@ package org.zinnia.cli.transfer;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.zinnia.cli.payment.GenesisAccounts;
 import org.zinnia.client.QueryClient;
+import org.zinnia.node.report.GenesisAccounts;
 import org.zinnia.protocol.committee.Genesis;
 
 /** The currencies of the caller's accounts, from the genesis or else from an account proof. */

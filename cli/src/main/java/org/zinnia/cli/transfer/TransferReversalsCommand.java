@@ -47,7 +47,7 @@ final class TransferReversalsCommand extends BaseCommand {
 
   @Mixin private CallerOptions caller;
 
-  private record Listing(Set<String> proofFiles, ChangedPayments payments) {}
+  private record Listing(Set<String> proofFiles, ChangedPayments payments, boolean isComplete) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -72,9 +72,13 @@ final class TransferReversalsCommand extends BaseCommand {
             "Rejected or cancelled before, and now applied: %d. Check first whether these were paid again."
                 .formatted(appliedCount));
       }
-      printResult(json.setAll(files), lines);
+      if (!listing.isComplete) {
+        lines.add(
+            "The list is incomplete: the replica lacks the blocks or the proofs of a saved branch. Repeat the command when the other replicas are back.");
+      }
+      printResult(json.put("complete", listing.isComplete).setAll(files), lines);
+      return listing.isComplete ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
     }
-    return ExitCodes.SUCCESS;
   }
 
   /** Replaces the lists of an earlier run, and returns their names. */
@@ -106,6 +110,7 @@ final class TransferReversalsCommand extends BaseCommand {
     ChangedPayments payments =
         new ChangedPayments(
             Ids.getGatewayBank(caller.getGatewayId()),
+            runtime.getHistory().getGenesis(),
             new AccountCurrencies(runtime.getHistory().getGenesis(), client)::findCurrency);
     ThrottledProgress progress = new ThrottledProgress(this::printProgress);
     try (FeedScan feed = new FeedScan(runtime, client, 0)) {
@@ -125,8 +130,8 @@ final class TransferReversalsCommand extends BaseCommand {
           payments.addProof(proof);
         }
         progress.accept("Wrote " + files.size() + " proofs");
-      } while (batch.hasMoreReversals());
+      } while (batch.hasMoreReversals() && batch.completeHeight() == 0);
+      return new Listing(files, payments, !batch.hasMoreReversals());
     }
-    return new Listing(files, payments);
   }
 }

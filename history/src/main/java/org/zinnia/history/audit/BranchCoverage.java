@@ -7,6 +7,7 @@ import java.util.Set;
 import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 
@@ -17,13 +18,18 @@ import org.zinnia.protocol.epoch.DisplacedSegment;
  *     The exporter may have withheld one, so the bundle's counts are lower bounds.
  * @param unlisted certified blocks that the record does not list. The keys of the closed epoch can
  *     have signed them at any later time.
+ * @param missingHeights those of the presented commit certificates whose blocks the bundle lacks
  */
-public record BranchCoverage(List<HeightRange> uncertified, List<HeightRange> unlisted) {
+public record BranchCoverage(
+    List<HeightRange> uncertified, List<HeightRange> unlisted, List<Long> missingHeights) {
   public record HeightRange(long fromHeight, long toHeight) {}
 
   /** {@code blocks} has the header of every block that {@code decision} lists. */
   static BranchCoverage computeCoverage(
-      Decision decision, List<DisplacedBranch> branches, BlockSource blocks) {
+      Decision decision,
+      List<DisplacedBranch> branches,
+      List<Certificate> missingCertificates,
+      BlockSource blocks) {
     Set<BlockId> certifiedIds = new HashSet<>();
     branches.forEach(branch -> certifiedIds.addAll(branch.chain()));
     Set<BlockId> listedIds = new HashSet<>();
@@ -38,7 +44,12 @@ public record BranchCoverage(List<HeightRange> uncertified, List<HeightRange> un
     }
     List<HeightRange> unlisted = new ArrayList<>();
     branches.forEach(branch -> addRemainder(branch.listOwnBlocks(), listedIds, unlisted));
-    return new BranchCoverage(uncertified, unlisted);
+    return new BranchCoverage(
+        uncertified,
+        unlisted,
+        missingCertificates.stream()
+            .map(certificate -> certificate.getBlockId().height())
+            .toList());
   }
 
   List<String> listFindings() {
@@ -52,6 +63,11 @@ public record BranchCoverage(List<HeightRange> uncertified, List<HeightRange> un
       findings.add(
           "Unconfirmed: the displaced heights %d to %d are counted, but the epoch record does not list them. The keys of the closed epoch can have signed them later."
               .formatted(range.fromHeight, range.toHeight));
+    }
+    if (!missingHeights.isEmpty()) {
+      findings.add(
+          "Incomplete: the exporter lacked the blocks of presented receipts at the heights %s. Their entries are not counted."
+              .formatted(missingHeights));
     }
     return findings;
   }

@@ -25,6 +25,7 @@ import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
@@ -56,6 +57,7 @@ public final class BundleExporter {
         epoch,
         history.getEpoch());
     decision = history.getRecords().get(epoch).decision();
+    IncidentScope.requireBackfill(store, history, epoch);
     scope = IncidentScope.find(history, epoch, LateCertificates.load(store::getDocument), store);
     firstHeight = decision.winner().height();
     Stream.concat(
@@ -134,6 +136,13 @@ public final class BundleExporter {
       }
     }
     headerIds.removeAll(displacedIds);
+    List<Certificate> missingCertificates =
+        LateCertificates.load(store::getDocument).stream()
+            .filter(
+                late ->
+                    late.statement().epoch() == scope.epoch()
+                        && DisplacedBranch.hasGap(late.getBlockId(), store))
+            .toList();
     return new BundleManifest(
         history.getChainId(),
         scope.epoch(),
@@ -142,6 +151,7 @@ public final class BundleExporter {
         IncidentProofs.selectProofs(history, scope.epoch(), chain.listProofs()),
         history.getRecords(),
         scope.branches().stream().map(DisplacedBranch::certificate).toList(),
+        missingCertificates.isEmpty() ? null : missingCertificates,
         MerkleFrontier.load(store::getHistoryNodeOrZero, firstHeight),
         endProof,
         findEndPath(reader),

@@ -14,6 +14,7 @@ import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -26,10 +27,12 @@ import org.zinnia.protocol.hash.Digest;
  */
 public final class BundleFile {
   private static final String NAME = "zinnia-incident-bundle ";
-  private static final byte[] HEADER = (NAME + "2\n").getBytes(StandardCharsets.US_ASCII);
 
-  /** Version 1 has no content-only block, no end path, and only the original ledger rules. */
-  private static final byte[] FIRST_HEADER = (NAME + "1\n").getBytes(StandardCharsets.US_ASCII);
+  /**
+   * Version 1 has no content-only block, no end path, and only the original ledger rules. Versions
+   * 1 and 2 have no missing certificates, and their net changes omit cancels.
+   */
+  private static final int VERSION = 3;
 
   private static final int BUFFER_LENGTH = 1 << 16;
 
@@ -49,8 +52,17 @@ public final class BundleFile {
   /** Returns whether {@code file} starts as a bundle of any version. */
   public static boolean isBundle(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      return NAME.equals(new String(input.readNBytes(NAME.length()), StandardCharsets.US_ASCII));
+      return isBundle(input);
     }
+  }
+
+  /** Consumes the first bytes of {@code input}. */
+  public static boolean isBundle(InputStream input) throws IOException {
+    return NAME.equals(new String(input.readNBytes(NAME.length()), StandardCharsets.US_ASCII));
+  }
+
+  private static byte[] formatHeader(int version) {
+    return (NAME + version + "\n").getBytes(StandardCharsets.US_ASCII);
   }
 
   public static final class Writer {
@@ -61,7 +73,7 @@ public final class BundleFile {
       output =
           new DataOutputStream(
               new DigestOutputStream(new BufferedOutputStream(target, BUFFER_LENGTH), hasher));
-      output.write(HEADER);
+      output.write(formatHeader(VERSION));
     }
 
     public void writeFrame(FrameType type, byte[] payload) throws IOException {
@@ -88,15 +100,25 @@ public final class BundleFile {
   public static final class Reader {
     private final MessageDigest hasher = Digest.createHasher();
     private final InputStream input;
+    private final int version;
     private Frame next;
 
     public Reader(InputStream source) throws IOException {
       input = new DigestInputStream(new BufferedInputStream(source, BUFFER_LENGTH), hasher);
-      byte[] header = input.readNBytes(HEADER.length);
-      InvalidDataException.require(
-          Arrays.equals(header, HEADER) || Arrays.equals(header, FIRST_HEADER),
-          "the file is not an incident bundle of format version 1 or 2");
+      byte[] header = input.readNBytes(formatHeader(VERSION).length);
+      version =
+          IntStream.rangeClosed(1, VERSION)
+              .filter(known -> Arrays.equals(header, formatHeader(known)))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new InvalidDataException(
+                          "the file is not an incident bundle of format version 1 to " + VERSION));
       next = readFrame(input);
+    }
+
+    int getVersion() {
+      return version;
     }
 
     /** Returns the payload of the next frame, or null if that frame has another type. */

@@ -26,6 +26,7 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  *
  * @param incident the epoch that the change closed
  * @param commitCertificates one for each displaced branch, also if the epoch record lacks it
+ * @param missingCertificates presented commit certificates whose blocks the exporter lacked
  * @param ancestors the history tree below the first surviving block
  * @param endProof commits the last surviving block, and with it the ones before
  * @param endPath the path of that block in the history of the winner of its own epoch, if that
@@ -43,6 +44,7 @@ public record BundleManifest(
     List<Proof> proofs,
     List<EpochRecord> epochRecords,
     List<Certificate> commitCertificates,
+    @OmittedIfNull @Nullable List<Certificate> missingCertificates,
     MerkleFrontier ancestors,
     BlockProof endProof,
     @OmittedIfNull @Nullable List<Digest> endPath,
@@ -66,6 +68,24 @@ public record BundleManifest(
       throw new InvalidDataException("the bundle has no manifest");
     }
     return RecordMapper.fromJson(Documents.parseJson(json), BundleManifest.class);
+  }
+
+  BundleManifest withSummary(IncidentSummary recomputed) {
+    return new BundleManifest(
+        chainId,
+        incident,
+        timeline,
+        recomputed,
+        proofs,
+        epochRecords,
+        commitCertificates,
+        missingCertificates,
+        ancestors,
+        endProof,
+        endPath,
+        anchors,
+        headers,
+        checkpoint);
   }
 
   byte[] format() {

@@ -6,7 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.history.incident.IncidentAnalysis;
@@ -23,7 +26,9 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.document.Attribution;
 import org.zinnia.protocol.document.Culprit;
@@ -51,6 +56,9 @@ public final class BundleVerifier {
    *
    * @param finality the verdict of the last surviving block
    * @param isConfirmed false if the summary rests on what only a closed epoch's keys have certified
+   * @param hasEnoughCulprits false if a saved block is displaced, and the proofs name no more keys
+   *     than the epoch tolerated
+   * @param displacedIds the displaced blocks whose entries are counted
    * @param findings one sentence for each element
    */
   public record Result(
@@ -58,7 +66,9 @@ public final class BundleVerifier {
       Attribution attribution,
       BlockVerdict finality,
       boolean isConfirmed,
+      boolean hasEnoughCulprits,
       BranchCoverage coverage,
+      Set<BlockId> displacedIds,
       Digest checksum,
       List<String> findings) {
     public List<Culprit> culprits() {
@@ -67,7 +77,7 @@ public final class BundleVerifier {
   }
 
   private final BundleFile.Reader reader;
-  private final BundleManifest manifest;
+  private BundleManifest manifest;
   private final EpochHistory anchor;
   private final EpochHistory history;
   private final FileChainStore store;
@@ -135,7 +145,11 @@ public final class BundleVerifier {
   private Result verifyIncident(Consumer<Reversal> reversals) throws IOException {
     int epoch = manifest.incident();
     List<Proof> proofs = verifyProofs();
-    for (Certificate certificate : manifest.commitCertificates()) {
+    List<Certificate> missingCertificates =
+        Objects.requireNonNullElse(manifest.missingCertificates(), List.of());
+    for (Certificate certificate :
+        Stream.concat(manifest.commitCertificates().stream(), missingCertificates.stream())
+            .toList()) {
       ChainChecker.verifyCertificate(certificate, StatementKind.COMMIT, history);
     }
     BlockVerdict finality = EndAudit.verifyEnd(manifest, history);
@@ -151,7 +165,10 @@ public final class BundleVerifier {
     verifySummary(scope, state, reversals.andThen(stateAudit::checkCurrencies));
     BranchCoverage coverage =
         BranchCoverage.computeCoverage(
-            history.getRecords().get(epoch).decision(), scope.branches(), blocks);
+            history.getRecords().get(epoch).decision(),
+            scope.branches(),
+            missingCertificates,
+            blocks);
     Attribution culprits =
         Attribution.of(Culprit.listSeated(proofs, history, epoch), history, anchor);
 
@@ -169,14 +186,38 @@ public final class BundleVerifier {
     }
     findings.add(stateAudit.verifyBalances(scope.end()));
     findings.addAll(Findings.describeProofs(proofs, culprits));
+    Committee committee = history.getCommittee(epoch);
+    int requiredCount = Thresholds.getFaultBound(committee.getSize()) + 1;
+    boolean hasEnoughCulprits =
+        scope.branches().isEmpty()
+            || committee.findBanks(Proof.collectKeys(proofs)).size() >= requiredCount;
+    if (!hasEnoughCulprits) {
+      findings.add(
+          "Incomplete: displacing a saved block takes %d faulty seats, and the proofs name fewer. Ask another bank for its bundle."
+              .formatted(requiredCount));
+    }
     findings.add("The timeline is the exporting replica's own account and cannot be verified.");
     findings.add(Findings.describeTrust(history, anchor));
     boolean isConfirmed =
         finality != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH && !stateAudit.hasUnconfirmedCurrency();
-    return new Result(manifest, culprits, finality, isConfirmed, coverage, checksum, findings);
+    return new Result(
+        manifest,
+        culprits,
+        finality,
+        isConfirmed,
+        hasEnoughCulprits,
+        coverage,
+        scope.branches().stream()
+            .flatMap(branch -> branch.chain().stream())
+            .collect(Collectors.toSet()),
+        checksum,
+        findings);
   }
 
-  /** Returns the proofs that belong to this incident. */
+  /**
+   * Returns the proofs that belong to this incident. The exporter can omit any but those of the
+   * signed decision, so these count whatever their epoch.
+   */
   private List<Proof> verifyProofs() {
     manifest.proofs().forEach(proof -> proof.verify(history.getVerifier()));
     List<Proof> proofs =
@@ -184,7 +225,11 @@ public final class BundleVerifier {
     InvalidDataException.require(
         manifest.proofs().containsAll(proofs),
         "the bundle's proofs differ from those that its epoch record and its epoch require");
-    return proofs;
+    return Stream.concat(
+            proofs.stream(),
+            history.getRecords().get(manifest.incident()).decision().proofs().stream())
+        .distinct()
+        .toList();
   }
 
   private void importSurvivingBlocks() throws IOException {
@@ -290,6 +335,13 @@ public final class BundleVerifier {
             state,
             entryCount -> progress.accept("Examined " + entryCount + " displaced entries"),
             reversals);
+    IncidentSummary stated = manifest.summary();
+    if (reader.getVersion() < 3 && !stated.netChanges().equals(summary.netChanges())) {
+      findings.add(
+          "The net changes are recomputed. They differ from those that this bundle of format version %d states."
+              .formatted(reader.getVersion()));
+      manifest = manifest.withSummary(stated.withNetChanges(summary.netChanges()));
+    }
     ObjectNode claimed = RecordMapper.toJson(manifest.summary());
     RecordMapper.toJson(summary)
         .forEachEntry(

@@ -3,11 +3,13 @@ package org.zinnia.history.audit;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.zinnia.history.incident.IncidentSummary;
-import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Findings;
 import org.zinnia.protocol.document.ReceiptDocument;
@@ -21,6 +23,7 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -33,6 +36,10 @@ public final class CaseAudit {
   private record NamedSummary(String name, IncidentSummary summary) {}
 
   private record UnusedSequence(String name, UnusedSequenceDocument document, boolean isUnusable) {
+    Sequence getSequence() {
+      return new Sequence(document.gatewayId(), document.sequence());
+    }
+
     /** Returns whether the proof and {@code receipt} cannot be of one history. */
     boolean contradictsReceipt(Receipt receipt) {
       return receipt.blockProof().header().height() <= document.header().height()
@@ -45,7 +52,9 @@ public final class CaseAudit {
   private final List<NamedReceipt> finalReceipts = new ArrayList<>();
   private final Map<Sequence, NamedReceipt> currentReceipts = new HashMap<>();
   private final List<NamedReceipt> closedReceipts = new ArrayList<>();
-  private final Map<BlockHeader, String> reversalNames = new HashMap<>();
+  private final Map<BlockId, String> reversalNames = new HashMap<>();
+  private final Set<Digest> closedResults = new HashSet<>();
+  private final Map<Digest, String> revertingBundleNames = new HashMap<>();
   private final Map<Integer, NamedSummary> summaries = new HashMap<>();
   private final List<String> disagreements = new ArrayList<>();
 
@@ -57,7 +66,8 @@ public final class CaseAudit {
     if (document instanceof ReceiptDocument receipt) {
       addReceipt(new NamedReceipt(name, receipt.receipt()), verdict);
     } else if (document instanceof ReversalDocument(_, _, ReversalProof reversal, _)) {
-      reversalNames.putIfAbsent(reversal.displacedReceipt().blockProof().header(), name);
+      reversalNames.putIfAbsent(
+          reversal.displacedReceipt().blockProof().header().computeId(), name);
       if (reversal.current() != null) {
         addReceipt(new NamedReceipt(name, reversal.current()), verdict);
       }
@@ -68,7 +78,21 @@ public final class CaseAudit {
     }
   }
 
-  public void addBundle(String name, BundleManifest manifest) {
+  /** Returns whether a receipt that only a closed epoch certified has this result hash. */
+  public boolean hasClosedResult(Digest resultHash) {
+    return closedResults.contains(resultHash);
+  }
+
+  /**
+   * {@code revertedResults} are the bundle's reverted ones for which {@link #hasClosedResult}
+   * holds.
+   */
+  public void addBundle(String name, BundleVerifier.Result bundle, Set<Digest> revertedResults) {
+    bundle.displacedIds().forEach(id -> reversalNames.putIfAbsent(id, name));
+    if (bundle.isConfirmed()) {
+      revertedResults.forEach(resultHash -> revertingBundleNames.putIfAbsent(resultHash, name));
+    }
+    BundleManifest manifest = bundle.manifest();
     NamedSummary other =
         summaries.putIfAbsent(manifest.incident(), new NamedSummary(name, manifest.summary()));
     if (other != null && !hasSameFigures(other.summary, manifest.summary())) {
@@ -133,12 +157,26 @@ public final class CaseAudit {
   public List<String> describeClosedReceipts() {
     List<String> findings = new ArrayList<>();
     for (NamedReceipt closed : closedReceipts) {
-      String reversalName = reversalNames.get(closed.receipt.blockProof().header());
+      String reversalName = reversalNames.get(closed.receipt.blockProof().header().computeId());
       NamedReceipt current = currentReceipts.get(getSequence(closed.receipt));
       if (reversalName != null) {
         findings.add(
             "The block of the receipt in %s is displaced, as %s shows."
                 .formatted(closed.name, reversalName));
+      }
+      String bundleName = revertingBundleNames.get(hashResult(closed.receipt));
+      if (reversalName != null && bundleName != null) {
+        findings.add(
+            "The result in %s is reverted as of the end of the replay, as %s shows."
+                .formatted(closed.name, bundleName));
+      }
+      for (UnusedSequence unused : unusedSequences) {
+        if (unused.getSequence().equals(getSequence(closed.receipt))
+            && unused.contradictsReceipt(closed.receipt)) {
+          findings.add(
+              "The receipt in %s is not in the history, as %s shows."
+                  .formatted(closed.name, unused.name));
+        }
       }
       if (current != null) {
         findings.add(
@@ -155,9 +193,7 @@ public final class CaseAudit {
   private List<String> describeUses(boolean areContradictory) {
     List<String> findings = new ArrayList<>();
     for (UnusedSequence unused : unusedSequences) {
-      NamedReceipt use =
-          currentReceipts.get(
-              new Sequence(unused.document.gatewayId(), unused.document.sequence()));
+      NamedReceipt use = currentReceipts.get(unused.getSequence());
       if (use != null && unused.contradictsReceipt(use.receipt) == areContradictory) {
         findings.add(
             (areContradictory
@@ -172,6 +208,7 @@ public final class CaseAudit {
   private void addReceipt(NamedReceipt added, Verdict verdict) {
     if (verdict.finality() == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH) {
       closedReceipts.add(added);
+      closedResults.add(hashResult(added.receipt));
       return;
     }
     if (verdict.finality() == BlockVerdict.FINAL) {
@@ -192,6 +229,10 @@ public final class CaseAudit {
 
   private static Sequence getSequence(Receipt receipt) {
     return new Sequence(receipt.content().gatewayId(), receipt.content().sequence());
+  }
+
+  private static Digest hashResult(Receipt receipt) {
+    return receipt.content().hashResult(receipt.outcome());
   }
 
   private static boolean hasSameResult(Receipt first, Receipt second) {

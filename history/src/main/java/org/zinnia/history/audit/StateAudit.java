@@ -40,8 +40,7 @@ final class StateAudit {
   /** Notes whether the currency of a net change rests only on a closed epoch's state. */
   void checkCurrencies(Reversal reversal) {
     if (reversal.direction() != 0
-        && reversal.entry().previous().getContent().operation()
-            instanceof Operation.Transfer transfer) {
+        && reversal.getContent().operation() instanceof Operation.Transfer transfer) {
       hasUnconfirmedCurrency |= !isConfirmedCurrency(transfer, reversal.currency());
     }
   }

@@ -142,7 +142,13 @@ public final class BranchRegistry {
         }
       }
     }
-    current.lateCertificates.forEach(late -> collectGap(late.getBlockId(), store, foundGaps));
+    List<Certificate> missingLateCertificates = new ArrayList<>();
+    for (Certificate late : current.lateCertificates) {
+      if (collectGap(late.getBlockId(), store, foundGaps)
+          && late.statement().epoch() < history.getEpoch()) {
+        missingLateCertificates.add(late);
+      }
+    }
     Map<DisplacedBranch, BranchReader> known = new HashMap<>();
     listing.views().forEach(view -> known.put(view.getBranch(), view));
     listing =
@@ -150,7 +156,8 @@ public final class BranchRegistry {
             DisplacedBranch.listBranches(history, current.lateCertificates, store).stream()
                 .map(branch -> known.getOrDefault(branch, new BranchReader(branch, chain)))
                 .toList(),
-            missingTips);
+            missingTips,
+            missingLateCertificates);
     gaps = foundGaps;
     inputs = current;
   }

@@ -83,6 +83,11 @@ public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int 
     return index >= 0 && index < chain.size() && chain.get((int) index).equals(id);
   }
 
+  /** Returns whether a block between {@code tip} and the committed chain is not readable. */
+  public static boolean hasGap(BlockId tip, BlockSource blocks) {
+    return findGap(tip, blocks, _ -> {}) != null;
+  }
+
   private static List<BlockId> readChain(BlockId tip, BlockSource blocks) {
     List<BlockId> descending = new ArrayList<>();
     return findGap(tip, blocks, descending::add) == null

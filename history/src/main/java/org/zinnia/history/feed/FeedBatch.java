@@ -20,7 +20,10 @@ public record FeedBatch(
     CURRENT,
     /** Reversals remain, or a recovery is not finished. */
     REVERSING,
-    /** Like {@link #CURRENT}, except for a displaced branch whose culprits are not proven yet. */
+    /**
+     * Like {@link #CURRENT}, except for a displaced branch whose culprits are not proven yet, or of
+     * which the replica has only a presented certificate.
+     */
     UNPROVEN_REVERSALS,
     /** The replica has not committed the cursor's block. */
     BEHIND

@@ -21,6 +21,7 @@ import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
@@ -70,12 +71,17 @@ final class ReversalReader {
       return FeedBatch.createEmpty(FeedBatch.State.CURRENT);
     }
     for (BlockId tip : listing.missingTips()) {
-      if (tip.height() > Math.max(startHeight, getPosition(tip).height())) {
+      if (isUndelivered(tip)) {
         throw new DataUnavailableException(
             "the replica does not hold the displaced branch up to height " + tip.height() + " yet");
       }
     }
-    FeedBatch.State state = FeedBatch.State.CURRENT;
+    FeedBatch.State state =
+        listing.missingLateCertificates().stream()
+                .map(Certificate::getBlockId)
+                .anyMatch(this::isUndelivered)
+            ? FeedBatch.State.UNPROVEN_REVERSALS
+            : FeedBatch.State.CURRENT;
     for (BranchReader view : listing.views()) {
       DisplacedBranch branch = view.getBranch();
       BlockId id = findNextBlock(branch, listing);
@@ -94,6 +100,10 @@ final class ReversalReader {
     }
     finishedListing = state == FeedBatch.State.CURRENT ? listing : null;
     return FeedBatch.createEmpty(state);
+  }
+
+  private boolean isUndelivered(BlockId tip) {
+    return tip.height() > Math.max(startHeight, getPosition(tip).height());
   }
 
   private @Nullable BlockId findNextBlock(DisplacedBranch branch, BranchListing listing) {

@@ -7,11 +7,13 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.branch.BranchListing;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.branch.ChainSource;
+import org.zinnia.history.incident.IncidentScope;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /** Reads the reversals that a bank's final feed delivers from height 0, without its transfers. */
 public final class ReversalScan {
+  private final ChainSource chain;
   private final ChainHead head;
   private final BranchListing listing;
   private final ReversalReader reader;
@@ -21,9 +23,21 @@ public final class ReversalScan {
     if (!chain.createReader(head).isReconciled()) {
       throw new DataUnavailableException("the epoch change is not finished");
     }
+    this.chain = chain;
     this.head = head;
     listing = new BranchRegistry(chain).listBranches(head);
     reader = new ReversalReader(chain, new FeedFilter(bank, false, true), 0, Map.of());
+  }
+
+  /**
+   * Returns why the scan lacks reversals of {@code epoch}, or null if no cause is known. Throws
+   * {@link DataUnavailableException} during a backfill of that epoch.
+   */
+  public @Nullable String findIncompleteReason(int epoch) {
+    IncidentScope.requireBackfill(chain.getStore(), head.history(), epoch);
+    return listing.hasSavedBranch(epoch) && chain.createReader(head).findCauses(epoch) == null
+        ? "this replica cannot prove yet who displaced a saved branch"
+        : listing.describeMissingBranches(epoch);
   }
 
   /** Returns the next proofs, which may be none, or null at the end. */

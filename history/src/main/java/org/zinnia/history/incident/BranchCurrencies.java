@@ -12,8 +12,12 @@ import org.zinnia.protocol.entry.Outcome;
 /** The currency of an account, which a displaced branch may have opened differently or alone. */
 final class BranchCurrencies {
   private final LedgerSnapshot survivingState;
+
+  /**
+   * By the last applied opening or approval. Once an account is open, only an approval of its own
+   * currency applies.
+   */
   private final Long2IntMap openedAccounts = new Long2IntOpenHashMap();
-  private final Long2IntMap approvedAccounts = new Long2IntOpenHashMap();
 
   BranchCurrencies(LedgerSnapshot survivingState) {
     this.survivingState = survivingState;
@@ -28,7 +32,7 @@ final class BranchCurrencies {
               case Operation.OpenAccount opening ->
                   openedAccounts.put(opening.accountId(), opening.currency());
               case Operation.ApproveFundingAccount approval ->
-                  approvedAccounts.put(approval.accountId(), approval.currency());
+                  openedAccounts.put(approval.accountId(), approval.currency());
               default -> {}
             }
           }
@@ -36,12 +40,8 @@ final class BranchCurrencies {
   }
 
   int findDisplacedCurrency(long accountId) {
-    if (openedAccounts.containsKey(accountId)) {
-      return openedAccounts.get(accountId);
-    }
-    // One approval opens nothing, so it counts only for an account that is otherwise unknown.
-    return survivingState.getAccount(accountId) == null && approvedAccounts.containsKey(accountId)
-        ? approvedAccounts.get(accountId)
+    return openedAccounts.containsKey(accountId)
+        ? openedAccounts.get(accountId)
         : findSurvivingCurrency(accountId);
   }
 

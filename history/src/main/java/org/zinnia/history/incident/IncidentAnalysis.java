@@ -137,14 +137,14 @@ public final class IncidentAnalysis {
     // Every outcome but APPLIED states the same effect on the balances.
     boolean wasApplied = entry.previous().getOutcome() == Outcome.APPLIED;
     Digest result =
-        entry.previous().getContent().hashResult(wasApplied ? Outcome.APPLIED : Outcome.CANCELLED);
+        Reversal.selectContent(entry).hashResult(wasApplied ? Outcome.APPLIED : Outcome.CANCELLED);
     if (isRepeatable ? repeatableReversals.add(result) : !repeatableReversals.contains(result)) {
       reversals.accept(applyReversal(entry, currencies));
     }
   }
 
   private Reversal applyReversal(DisplacedEntry entry, BranchCurrencies currencies) {
-    EntryContent content = entry.previous().getContent();
+    EntryContent content = Reversal.selectContent(entry);
     ResultReader.Result current = entry.current();
     boolean wasApplied = entry.previous().getOutcome() == Outcome.APPLIED;
     boolean isApplied =

@@ -4,6 +4,7 @@ import java.util.List;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
@@ -38,6 +39,19 @@ public record IncidentScope(int epoch, List<DisplacedBranch> branches, BlockHead
             .filter(branch -> branch.getEpoch() == epoch)
             .toList(),
         findReplayEnd(decision.winner(), blocks));
+  }
+
+  /**
+   * Throws {@link DataUnavailableException} unless {@code blocks} reaches back to the start of
+   * {@code epoch}. Until then a branch that the decision lacks can be unknown.
+   */
+  public static void requireBackfill(BlockSource blocks, EpochHistory history, int epoch) {
+    if (blocks.getLowestHeight() > history.getStartHeader(epoch).height()) {
+      throw new DataUnavailableException(
+          "the replica has not fetched its blocks below height "
+              + blocks.getLowestHeight()
+              + " yet");
+    }
   }
 
   public List<BlockId> listBranchTips() {

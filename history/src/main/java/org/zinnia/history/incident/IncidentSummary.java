@@ -28,6 +28,11 @@ public record IncidentSummary(
    */
   public record NetChange(int bank, int currency, String amount, long transferCount) {}
 
+  public IncidentSummary withNetChanges(List<NetChange> changes) {
+    return new IncidentSummary(
+        end, branchTips, keptCount, replayedCount, revertedCount, unusedCount, changes);
+  }
+
   public boolean isCurrent(IncidentScope scope) {
     return end.equals(scope.end().computeId()) && branchTips.equals(scope.listBranchTips());
   }

@@ -1,9 +1,11 @@
 package org.zinnia.history.incident;
 
 import org.zinnia.history.branch.DisplacedEntry;
+import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 
 /**
  * A reverted entry.
@@ -14,9 +16,31 @@ import org.zinnia.protocol.entry.Operation;
  */
 public record Reversal(DisplacedEntry entry, int direction, int currency) {
 
+  /** Returns the displaced entry, or the transfer that applied in place of a displaced cancel. */
+  public static EntryContent selectContent(
+      EntryContent displaced, EntryContent current, Outcome currentOutcome) {
+    return displaced.operation() instanceof Operation.Cancel
+            && currentOutcome == Outcome.APPLIED
+            && current.operation() instanceof Operation.Transfer
+        ? current
+        : displaced;
+  }
+
+  static EntryContent selectContent(DisplacedEntry entry) {
+    ResultReader.Result current = entry.current();
+    return current == null
+        ? entry.previous().getContent()
+        : selectContent(entry.previous().getContent(), current.getContent(), current.getOutcome());
+  }
+
+  /** Returns the entry whose effect has changed. */
+  public EntryContent getContent() {
+    return selectContent(entry);
+  }
+
   /** Returns the change of the balances of {@code bank}, in minor units. */
   public long computeNetChange(int bank) {
-    return computeNetChange(entry.previous().getContent(), direction, bank);
+    return computeNetChange(getContent(), direction, bank);
   }
 
   public static long computeNetChange(EntryContent content, int direction, int bank) {

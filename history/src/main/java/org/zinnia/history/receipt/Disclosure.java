@@ -13,12 +13,14 @@ public final class Disclosure {
 
   /**
    * Returns {@code proof} without its current receipt if that is for other content, which the
-   * caller's bank did not send and which did not credit it. The disposition stays the same.
+   * caller's bank did not send and which did not credit it. A cancel has no content to hide. The
+   * disposition stays the same.
    */
   public static ReversalProof restrictReversal(ReversalProof proof, IntPredicate isCallerBank) {
     Receipt current = proof.current();
     boolean isVisible =
         current == null
+            || current.content().operation() instanceof Operation.Cancel
             || current.content().equals(proof.displacedReceipt().content())
             || isCallerBank.test(Ids.getGatewayBank(current.content().gatewayId()))
             || (current.outcome() == Outcome.APPLIED

@@ -9,6 +9,7 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.history.branch.BranchListing;
 import org.zinnia.history.incident.IncidentProofs;
 import org.zinnia.history.incident.IncidentSummary;
 import org.zinnia.history.incident.Timeline;
@@ -31,7 +32,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The bodies of /v1/incidents. Their field names are a public contract. */
 record IncidentJson(
-    int epoch, ChainHead head, ReplicaStatus status, ChainStore store, Timeline timeline) {
+    int epoch,
+    ChainHead head,
+    ReplicaStatus status,
+    ChainStore store,
+    Timeline timeline,
+    BranchListing branches) {
 
   private enum State {
     OPEN,
@@ -86,6 +92,7 @@ record IncidentJson(
       json.put("write_pause_s", computePauseSeconds(result.summary()));
     }
     return json.put("summary_computing", result.isComputing())
+        .put("incomplete_reason", branches.describeMissingBranches(epoch))
         .put(
             "summary_status",
             findState() == State.UNKNOWN
@@ -140,8 +147,9 @@ record IncidentJson(
       }
       return status.state() == ReplicaState.RECONFIGURING ? "COMMITTEE_CHANGE" : "MISBEHAVIOR";
     }
-    if (decision.displaced().stream()
-        .anyMatch(segment -> segment.isCommitted() || exceedsFaultBound)) {
+    if (branches.hasSavedBranch(epoch)
+        || decision.displaced().stream()
+            .anyMatch(segment -> segment.isCommitted() || exceedsFaultBound)) {
       return "FORK";
     }
     return proofs.isEmpty() && decision.change() != null ? "COMMITTEE_CHANGE" : "MISBEHAVIOR";

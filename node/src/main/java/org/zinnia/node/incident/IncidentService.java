@@ -8,7 +8,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.incident.Timeline;
+import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -20,10 +22,12 @@ public final class IncidentService implements AutoCloseable {
   private final ExecutorService timelineExecutor = createExecutor("zinnia-timeline");
   private final ExecutorService summaryExecutor = createExecutor("zinnia-incident");
   private final SummaryCache summaries;
+  private final BranchRegistry branches;
 
   /** {@code syncStorage} makes the chain store's writes durable, on any thread. */
   public IncidentService(ReplicaHost host, Runnable syncStorage) {
     this.host = host;
+    branches = new BranchRegistry(new ChainAccess(host));
     summaries = new SummaryCache(host, summaryExecutor);
     host.getCoreLoop()
         .submit(() -> host.addListener(new TimelineRecorder(host, timelineExecutor, syncStorage)))
@@ -45,7 +49,8 @@ public final class IncidentService implements AutoCloseable {
   public @Nullable ObjectNode describeIncident(int epoch) {
     ChainHead head = host.getHead();
     return hasIncident(head, epoch)
-        ? createView(head, epoch).describeDetails(summaries.requestSummary(head, epoch))
+        ? createView(head, epoch)
+            .describeDetails(summaries.requestSummary(head, branches.listBranches(head), epoch))
         : null;
   }
 
@@ -72,7 +77,13 @@ public final class IncidentService implements AutoCloseable {
 
   private IncidentJson createView(ChainHead head, int epoch) {
     ChainStore store = host.getStore();
-    return new IncidentJson(epoch, head, host.getStatus(), store, Timeline.load(store, epoch));
+    return new IncidentJson(
+        epoch,
+        head,
+        host.getStatus(),
+        store,
+        Timeline.load(store, epoch),
+        branches.listBranches(head));
   }
 
   /** Tasks that arrive after the shutdown are dropped. */

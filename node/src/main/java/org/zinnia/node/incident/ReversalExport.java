@@ -5,15 +5,15 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.feed.ReversalScan;
-import org.zinnia.history.incident.IncidentAnalysis;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.DataUnavailableException;
-import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.node.report.CamtWriter;
@@ -55,8 +55,11 @@ public final class ReversalExport {
 
   /** Writes the counts and the first rows as JSON. */
   public void writeTable(OutputStream output) throws IOException {
-    ChangedPayments payments = collectPayments(_ -> {});
+    ReversalScan scan = createScan();
+    String incompleteReason = scan.findIncompleteReason(epoch);
+    ChangedPayments payments = collectPayments(scan, _ -> {});
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("count", payments.getCount());
+    json.put("incomplete_reason", incompleteReason);
     json.put("has_bookings", payments.hasBookings()).set("counts", payments.describeCounts());
     ArrayNode rows = json.putArray("payments");
     payments.listPayments().stream()
@@ -96,16 +99,37 @@ public final class ReversalExport {
     archive.close();
   }
 
+  private ReversalScan createScan() {
+    return new ReversalScan(new ChainAccess(host), head, bank);
+  }
+
+  /** Refuses an incomplete list, because a downloaded file cannot be marked as one. */
   private ChangedPayments collectPayments(ProofWriter proofWriter) throws IOException {
-    ReversalScan scan = new ReversalScan(new ChainAccess(host), head, bank);
-    LedgerSnapshot state = IncidentAnalysis.selectState(head.checkpoint(), head.history());
+    ReversalScan scan = createScan();
+    String incompleteReason = scan.findIncompleteReason(epoch);
+    if (incompleteReason != null) {
+      throw new DataUnavailableException(
+          "the list is incomplete: "
+              + incompleteReason
+              + "; 'zinnia transfer reversals' writes the known part");
+    }
+    return collectPayments(scan, proofWriter);
+  }
+
+  /** Reads the committed state, since the last checkpoint can precede the account's opening. */
+  private int findCurrency(long accountId) {
+    Account account = host.callReplica(replica -> replica.readAccount(accountId)).join().account();
+    return account == null ? 0 : account.currency();
+  }
+
+  private ChangedPayments collectPayments(ReversalScan scan, ProofWriter proofWriter)
+      throws IOException {
+    Map<Long, Integer> currencies = new HashMap<>();
     ChangedPayments payments =
         new ChangedPayments(
             bank,
-            accountId -> {
-              Account account = state.getAccount(accountId);
-              return account == null ? 0 : account.currency();
-            });
+            head.history().getGenesis(),
+            accountId -> currencies.computeIfAbsent(accountId, this::findCurrency));
     for (List<ReversalProof> proofs = scan.readProofs();
         proofs != null;
         proofs = scan.readProofs()) {

@@ -12,13 +12,14 @@ import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.history.branch.BranchListing;
+import org.zinnia.history.branch.BranchReader;
 import org.zinnia.history.incident.IncidentAnalysis;
 import org.zinnia.history.incident.IncidentScope;
 import org.zinnia.history.incident.IncidentSummary;
 import org.zinnia.history.incident.JsonDocuments;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.node.host.ReplicaHost;
-import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
@@ -32,8 +33,8 @@ final class SummaryCache {
   /** {@code reason} says why {@code summary} is null. */
   record Result(@Nullable IncidentSummary summary, boolean isComputing, String reason) {}
 
-  /** A summary changes only with these: by another fork, or by a receipt that was withheld. */
-  private record Inputs(int newestEpoch, List<Certificate> lateCertificates) {}
+  /** A summary changes only with these: by another fork, or by the branch of a withheld receipt. */
+  private record Inputs(int newestEpoch, List<BranchReader> branches) {}
 
   private final class Computation {
     final Inputs inputs;
@@ -72,13 +73,12 @@ final class SummaryCache {
   }
 
   /** Never waits for the computation. */
-  synchronized Result requestSummary(ChainHead head, int epoch) {
+  synchronized Result requestSummary(ChainHead head, BranchListing listing, int epoch) {
     EpochHistory history = head.history();
     if (!new ChainReader(host.getStore(), head).isReconciled()) {
       return new Result(null, false, "the epoch change is not finished");
     }
-    Inputs inputs =
-        new Inputs(history.getEpoch(), LateCertificates.load(host.getStore()::getDocument));
+    Inputs inputs = new Inputs(history.getEpoch(), listing.views());
     Computation known = computations.get(epoch);
     if (known != null
         && (known.result.isComputing || (known.inputs.equals(inputs) && !known.isRetryDue()))) {
@@ -104,9 +104,11 @@ final class SummaryCache {
   private IncidentSummary loadOrComputeSummary(Computation computation, ChainHead head, int epoch) {
     ChainStore store = host.getStore();
     EpochHistory history = head.history();
+    IncidentScope.requireBackfill(store, history, epoch);
     IncidentScope scope =
-        IncidentScope.find(history, epoch, computation.inputs.lateCertificates, store);
-    String name = "incident-summary-" + epoch;
+        IncidentScope.find(history, epoch, LateCertificates.load(store::getDocument), store);
+    // The documents without "v2" have net changes that omit cancels.
+    String name = "incident-summary-v2-" + epoch;
     IncidentSummary stored = JsonDocuments.load(store, name, IncidentSummary.class);
     if (stored != null && stored.isCurrent(scope)) {
       return stored;

@@ -7,13 +7,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.EvidenceDocument;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** The endpoints of the operator API. */
@@ -69,13 +73,17 @@ public final class OperatorRoutes {
     Document document = Documents.parse(body, Document.class);
     // The whole file is checked on this thread, so an invalid one changes nothing.
     Documents.verify(document, host.getHead().history().getGenesis());
-    if (document instanceof ReceiptDocument receipt) {
-      callReplica(
-          host, replica -> replica.submitCertificate(receipt.receipt().blockProof().certificate()));
-    } else {
+    if (!(document instanceof ReceiptDocument)) {
       for (Proof proof : Documents.extractProofs(document)) {
         callReplica(host, replica -> replica.submitProof(proof));
       }
+    }
+    Receipt receipt = ReceiptDocument.findSavedReceipt(document);
+    if (receipt != null) {
+      new BranchRegistry(new ChainAccess(host))
+          .presentCertificate(
+              host.getHead(), receipt.blockProof().certificate(), LateCertificates.OPERATOR)
+          .get(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
     return Response.ofJson(200, JsonNodeFactory.instance.objectNode().put("accepted", true));
   }

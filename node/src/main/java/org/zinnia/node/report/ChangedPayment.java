@@ -57,13 +57,10 @@ public record ChangedPayment(
   static ChangedPayment of(ReversalProof proof, ToIntFunction<Operation.Transfer> findCurrency) {
     Receipt previous = proof.displacedReceipt();
     Receipt current = proof.current();
-    EntryContent content = previous.content();
-    if (content.operation() instanceof Operation.Cancel
-        && current != null
-        && current.outcome() == Outcome.APPLIED
-        && current.content().operation() instanceof Operation.Transfer) {
-      content = current.content();
-    }
+    EntryContent content =
+        current == null
+            ? previous.content()
+            : Reversal.selectContent(previous.content(), current.content(), current.outcome());
     Kind kind = classifyChange(content, previous.outcome(), current);
     return new ChangedPayment(
         kind,

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
+import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
@@ -41,14 +42,18 @@ public final class ChangedPayments {
   /** An entry that several branches displaced needs one correction. */
   private record Change(EntryContent content, ChangedPayment.Kind kind) {}
 
+  private record DisplacedAccount(int incident, long accountId) {}
+
   private final int bank;
+  private final GenesisAccounts genesisAccounts;
   private final LongToIntFunction findAccountCurrency;
-  private final Map<Long, Integer> displacedCurrencies = new HashMap<>();
+  private final Map<DisplacedAccount, Integer> displacedCurrencies = new HashMap<>();
   private final Map<Change, ChangedPayment> payments = new LinkedHashMap<>();
 
   /** {@code findAccountCurrency} returns 0 for an account of {@code bank} that is not open. */
-  public ChangedPayments(int bank, LongToIntFunction findAccountCurrency) {
+  public ChangedPayments(int bank, Genesis genesis, LongToIntFunction findAccountCurrency) {
     this.bank = bank;
+    genesisAccounts = new GenesisAccounts(genesis);
     this.findAccountCurrency = findAccountCurrency;
   }
 
@@ -57,10 +62,15 @@ public final class ChangedPayments {
     Receipt displaced = proof.displacedReceipt();
     boolean wasApplied = displaced.outcome() == Outcome.APPLIED;
     if (wasApplied && displaced.content().operation() instanceof Operation.OpenAccount opening) {
-      displacedCurrencies.put(opening.accountId(), opening.currency());
+      displacedCurrencies.put(
+          new DisplacedAccount(displaced.getEpoch(), opening.accountId()), opening.currency());
+    } else if (wasApplied
+        && displaced.content().operation() instanceof Operation.ApproveFundingAccount approval) {
+      displacedCurrencies.put(
+          new DisplacedAccount(displaced.getEpoch(), approval.accountId()), approval.currency());
     }
     ChangedPayment payment =
-        ChangedPayment.of(proof, transfer -> findCurrency(transfer, wasApplied));
+        ChangedPayment.of(proof, transfer -> findCurrency(transfer, displaced));
     payments.putIfAbsent(new Change(payment.content(), payment.kind()), payment);
   }
 
@@ -137,12 +147,23 @@ public final class ChangedPayments {
   }
 
   /** A displaced branch can have opened an account alone, or in another currency. */
-  private int findCurrency(Operation.Transfer transfer, boolean wasApplied) {
+  private int findCurrency(Operation.Transfer transfer, Receipt displaced) {
+    // An applied transfer has one currency, and an account of the genesis has its own on every
+    // branch.
+    for (long accountId : List.of(transfer.debitAccount(), transfer.creditAccount())) {
+      Genesis.AccountRange range = genesisAccounts.findRange(accountId);
+      if (range != null) {
+        return range.currency();
+      }
+    }
     long accountId =
         Ids.getAccountBank(transfer.debitAccount()) == bank
             ? transfer.debitAccount()
             : transfer.creditAccount();
-    Integer displacedCurrency = wasApplied ? displacedCurrencies.get(accountId) : null;
+    Integer displacedCurrency =
+        displaced.outcome() == Outcome.APPLIED
+            ? displacedCurrencies.get(new DisplacedAccount(displaced.getEpoch(), accountId))
+            : null;
     return displacedCurrency == null
         ? findAccountCurrency.applyAsInt(accountId)
         : displacedCurrency;

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,7 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.xml.sax.SAXException;
-import org.zinnia.history.audit.BundleExporter;
 import org.zinnia.history.audit.BundleFile.FrameType;
 import org.zinnia.history.audit.BundleVerifier;
 import org.zinnia.history.audit.LogComparison;
@@ -337,20 +333,11 @@ class IncidentTest {
   }
 
   private static byte[] exportBundle(int index) throws IOException {
-    try (StoredChain chain = openChain(index)) {
-      var output = new ByteArrayOutputStream();
-      new BundleExporter(chain, 0).writeBundle(output, _ -> {});
-      return output.toByteArray();
-    }
+    return RecoveredCluster.exportBundle(cluster, index);
   }
 
   private static BundleVerifier.Result verifyBundle(byte[] content, Consumer<Reversal> reversals)
       throws IOException {
-    return BundleVerifier.verifyBundle(
-        new ByteArrayInputStream(content),
-        cluster.network.genesis(),
-        Files.createTempDirectory(directory, "scratch"),
-        _ -> {},
-        reversals);
+    return RecoveredCluster.verifyBundle(cluster, content, directory, reversals);
   }
 }

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.node.TestNetwork.waitUntil;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,13 +15,7 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.Instance;
-import org.zinnia.protocol.chain.Statement;
-import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.evidence.Proof;
-import org.zinnia.protocol.hash.Digest;
 
 @Timeout(120)
 class StaleReadTest {
@@ -61,7 +52,7 @@ class StaleReadTest {
         assertThat(feed.readBatch().isStale()).isTrue();
       }
 
-      queries.atBank(0).submitProof(createEquivocation(cluster.network, 2, 3));
+      queries.atBank(0).submitProof(cluster.network.createEquivocation(0, 2, 3));
       waitUntil("the conflict", () -> host.getStatus().state() == ReplicaState.CONFLICT);
       var gateway = queries.getGateway(gatewayId);
       assertThat(gateway.getView().getStale()).isTrue();
@@ -70,24 +61,5 @@ class StaleReadTest {
           .isEqualTo(TestNetwork.OPENING_BALANCE);
       assertThat(queries.atBank(0).getTransfer(gatewayId, 0)).isNull();
     }
-  }
-
-  private static Proof createEquivocation(TestNetwork network, int... banks) {
-    Digest chainId = network.genesis().computeChainId();
-    List<Statement> statements =
-        Stream.of(chainId, Digest.ZERO)
-            .map(id -> BlockHeader.createRoot(id, 0, Instance.MAIN))
-            .map(header -> Statement.forBlock(StatementKind.PREPARE, header))
-            .toList();
-    List<Proof.Culprit> culprits = new ArrayList<>();
-    for (int bank : banks) {
-      var key = network.banks().get(bank).replicaKey();
-      culprits.add(
-          new Proof.Culprit(
-              key.getPublicKey(),
-              key.sign(statements.get(0).createSignedBytes(chainId)),
-              key.sign(statements.get(1).createSignedBytes(chainId))));
-    }
-    return new Proof(statements.get(0), statements.get(1), null, culprits);
   }
 }

@@ -1,6 +1,7 @@
 package org.zinnia.protocol.document;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
@@ -14,6 +15,15 @@ public record ReceiptDocument(Digest chainId, Receipt receipt, List<EpochRecord>
     int recordCount = Math.min(receipt.getEpoch() + 1, history.getEpoch());
     return new ReceiptDocument(
         history.getChainId(), receipt, history.getRecords().subList(0, recordCount));
+  }
+
+  /** Returns the receipt of a receipt file, the displaced one of a reversal proof, or else null. */
+  public static @Nullable Receipt findSavedReceipt(Document document) {
+    return switch (document) {
+      case ReceiptDocument stored -> stored.receipt();
+      case ReversalDocument stored -> stored.reversal().displacedReceipt();
+      default -> null;
+    };
   }
 
   @Override

@@ -1,4 +1,4 @@
-package org.zinnia.cli.payment;
+package org.zinnia.node.report;
 
 import java.util.Map;
 import java.util.NavigableMap;
