@@ -22,7 +22,7 @@ import { checkRule } from "./errors.js";
 const BYTE_COUNT = 41;
 
 const ROLES = ["READ_ONLY", "PAYING", "FUNDING"];
-const GATEWAY_LIMITS = defineStructure({
+export const GATEWAY_LIMITS = defineStructure({
   version: I32,
   role: defineEnumeration(ROLES),
   first_index: I32,

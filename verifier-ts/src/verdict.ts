@@ -40,6 +40,8 @@ const STATUS_DESCRIPTIONS = {
   UNCONFIRMED:
     "That epoch is closed, and its keys can confirm any state. Run 'zinnia transfer prove-unused' again.",
 };
+const UNPROVEN_START_DESCRIPTION =
+  "The state is of version 0.2.0 or earlier, and the file does not show that it has the bank's whole registry. Run 'zinnia transfer prove-unused' again.";
 const OFFENSE_DESCRIPTIONS = {
   EQUIVOCATION: "The two votes are for conflicting blocks in one view.",
   LOCK_VIOLATION: "The second statement ignores the block that the first one voted to commit.",
@@ -129,7 +131,7 @@ function describeUnusedSequence(verified: VerifiedUnusedSequence): Omit<Verdict,
     details: [
       `${subject} number ${unused.sequence} of gateway ${unused.gateway_id} is unused in block ${unused.header.height}${describeTime(unused.header.timestamp_millis)}.`,
       describeCertificate(unused.checkpoint, verified),
-      STATUS_DESCRIPTIONS[status],
+      verified.isStartProven ? STATUS_DESCRIPTIONS[status] : UNPROVEN_START_DESCRIPTION,
     ],
     result: { status },
   };

@@ -306,6 +306,7 @@ public final class Ledger {
             epoch,
             height,
             state.hasDeadlines(),
+            state.hasStartMarkers(),
             banks,
             state.getAccounts().freezePages()));
   }

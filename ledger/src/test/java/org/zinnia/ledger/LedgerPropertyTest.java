@@ -124,7 +124,7 @@ class LedgerPropertyTest {
       chain.attestTip();
       executeRandomBlocks(random, chain);
       followChain(follower, chain);
-      if (chain.rules == RuleVersion.CURRENT && random.nextBoolean()) {
+      if (chain.rules != RuleVersion.ORIGINAL && random.nextBoolean()) {
         var reset = new BankChanges.KeyReset(0, FakeVerifier.createKey("reset " + epoch), null);
         chain.bankChanges =
             new BankChanges(List.of(Fixtures.createMember(BANK_COUNT + epoch)), List.of(reset));

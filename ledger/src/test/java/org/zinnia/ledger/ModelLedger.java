@@ -57,7 +57,7 @@ final class ModelLedger {
   private int epoch;
 
   ModelLedger(Genesis genesis, RuleVersion rules) {
-    isCurrent = rules == RuleVersion.CURRENT;
+    isCurrent = rules != RuleVersion.ORIGINAL;
     for (int bank = 0; bank < BANK_COUNT; bank++) {
       installAdminKey(Ids.createAdminId(bank), genesis.members().get(bank).adminKey());
     }

@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.ledger.api.Account;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.protocol.chain.CertificateVerifier;
@@ -37,6 +38,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
@@ -238,7 +240,7 @@ class SnapshotTest {
                 .mapToObj(
                     index ->
                         new RegistryProof(
-                            1 + index,
+                            proof.firstChunkIndex() + index,
                             proof.chunkCount(),
                             List.of(proof.fragments().get(index)),
                             List.of(proof.paths().get(index)))),
@@ -248,6 +250,39 @@ class SnapshotTest {
             altered ->
                 assertThatThrownBy(() -> altered.verifyGateway(root, GATEWAY, adminKey))
                     .isInstanceOf(InvalidDataException.class));
+  }
+
+  @Test
+  void provesTheStartOfEveryRegistryFromTheFirstBlockOfTheCurrentRules() {
+    chain.rules = RuleVersion.VERSION_2;
+    chain.executeEntries(
+        LongStream.range(0, 5_000)
+            .mapToObj(index -> createEntry(GATEWAY, 2 * index, new Operation.Cancel()))
+            .toList());
+    var released = chain.ledger.takeSnapshot();
+    chain.rules = RuleVersion.CURRENT;
+    chain.executeEntries();
+    var current = chain.restoreLedger(chain.ledger.takeSnapshot()).takeSnapshot();
+
+    assertThat(listChunks(released))
+        .extracting(chunk -> (int) chunk[1])
+        .startsWith(1, 2, 2, 2, 2, 2, 0);
+    assertThat(listChunks(current))
+        .extracting(chunk -> (int) chunk[1])
+        .startsWith(1, 3, 3, 2, 2, 3, 3, 2, 3, 2, 3, 2, 0);
+    assertThat(HexFormat.of().formatHex(current.getChunk(6))).isEqualTo("01030100000006");
+    assertThat(IntStream.range(0, 4).filter(bank -> released.proveRegistry(bank).hasProvenStart()))
+        .containsExactly(0);
+    for (int bank = 0; bank < 4; bank++) {
+      int adminId = Ids.createAdminId(bank);
+      assertThat(
+              current
+                  .proveRegistry(bank)
+                  .verifyGateway(chain.getStateRoot(), adminId, getDefaultKey(adminId)))
+          .isNotNull();
+    }
+    chain.rollBackTo(1);
+    assertThat(chain.getStateRoot()).isEqualTo(released.getStateRoot());
   }
 
   @Test

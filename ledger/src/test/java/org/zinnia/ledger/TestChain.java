@@ -94,7 +94,11 @@ final class TestChain implements BlockSource {
             Digest.ZERO,
             0,
             0,
-            rules == RuleVersion.CURRENT ? BlockHeader.RULES_V2 : 0,
+            switch (rules) {
+              case ORIGINAL -> 0;
+              case VERSION_2 -> BlockHeader.RULES_V2;
+              case CURRENT -> BlockHeader.CURRENT_RULES;
+            },
             timeMillis);
     var block =
         new FullBlock(

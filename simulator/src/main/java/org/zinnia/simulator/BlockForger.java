@@ -53,7 +53,7 @@ public final class BlockForger {
             history.computeRoot(),
             previous.entryCount() + outcomes.length,
             previous.checkpointHeight(),
-            BlockHeader.RULES_V2,
+            BlockHeader.CURRENT_RULES,
             previous.timestampMillis());
     return new FullBlock(
         new Block(header, payload, isSameEpoch ? parent.justify() : null), batches);
@@ -94,7 +94,7 @@ public final class BlockForger {
             history.computeRoot(),
             parent.entryCount(),
             parent.checkpointHeight(),
-            BlockHeader.RULES_V2 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
+            BlockHeader.CURRENT_RULES | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
             parent.timestampMillis() + delayMillis);
     return new Block(header, EntryPayload.EMPTY, justify);
   }

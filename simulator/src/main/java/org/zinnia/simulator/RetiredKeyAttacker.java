@@ -205,7 +205,7 @@ public final class RetiredKeyAttacker {
             Digest.ZERO,
             0,
             0,
-            BlockHeader.RULES_V2,
+            BlockHeader.CURRENT_RULES,
             0);
     Certificate certificate =
         simulation.signCertificate(allBanks, Statement.forBlock(StatementKind.COMMIT, header));

@@ -205,7 +205,7 @@ public final class RecoveryBenchmark {
             Digest.ZERO,
             0,
             0,
-            BlockHeader.RULES_V2,
+            BlockHeader.CURRENT_RULES,
             0);
     ids.add(header.computeId());
     holder.putBlock(ids.getLast(), new FullBlock(new Block(header, payload, null), batches));

@@ -497,7 +497,7 @@ public final class Committer {
       for (DisplacedSegment segment : decision.displaced()) {
         Branch branch =
             fetcher.getDownload(segment.tip(), decision.findSigners(segment.tip())).pollBlocks();
-        isComplete &= branch != null && (rules == RuleVersion.CURRENT || pollWholeBlocks(branch));
+        isComplete &= branch != null && (rules != RuleVersion.ORIGINAL || pollWholeBlocks(branch));
       }
       if (!isComplete || preview.isReplayBusy()) {
         return false;

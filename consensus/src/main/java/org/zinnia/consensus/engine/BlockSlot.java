@@ -95,7 +95,9 @@ public record BlockSlot(
             history.computeRoot(),
             parent.entryCount() + content.resultCount,
             content.isCheckpoint ? height : parent.checkpointHeight(),
-            content.flags | BlockHeader.RULES_V2 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
+            content.flags
+                | BlockHeader.CURRENT_RULES
+                | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
             getHeaderTimeMillis(parent));
     return new Block(header, content.payload, justify);
   }

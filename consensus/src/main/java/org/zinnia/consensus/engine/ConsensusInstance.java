@@ -149,12 +149,13 @@ public final class ConsensusInstance {
             && vote.statement().equals(Statement.forBlock(StatementKind.PREPARE, header)),
         "proposal for view %d lacks its leader's vote",
         header.view());
-    // A child with the flag would commit a parent without it.
+    // A child with the flags would commit a parent without them.
+    int missingFlags = BlockHeader.CURRENT_RULES & ~header.flags();
     InvalidDataException.require(
-        header.hasFlag(BlockHeader.RULES_V2),
+        missingFlags == 0,
         "proposal for view %d lacks header flag %d",
         header.view(),
-        BlockHeader.RULES_V2);
+        missingFlags);
     if (isObsolete(block.justify())
         && !context.admitWork(sender, proposal, Budget.CERTIFICATES, 1)) {
       return;

@@ -6,9 +6,15 @@ import org.zinnia.protocol.chain.BlockHeader;
 public enum RuleVersion {
   /** Blocks without {@link BlockHeader#RULES_V2}. No replica proposes one. */
   ORIGINAL,
+
+  /** Blocks of version 0.2.0, without {@link BlockHeader#RULES_V3}. No replica proposes one. */
+  VERSION_2,
   CURRENT;
 
   public static RuleVersion of(BlockHeader header) {
-    return header.hasFlag(BlockHeader.RULES_V2) ? CURRENT : ORIGINAL;
+    if (!header.hasFlag(BlockHeader.RULES_V2)) {
+      return ORIGINAL;
+    }
+    return header.hasFlag(BlockHeader.RULES_V3) ? CURRENT : VERSION_2;
   }
 }

@@ -142,7 +142,7 @@ public final class AdminExecutor {
     if (outcome == Outcome.APPLIED) {
       bank.addGateway(GatewayRecord.createUnused(gatewayId, key, block.height()));
       keys.putKey(gatewayId, key);
-      if (block.rules() == RuleVersion.CURRENT) {
+      if (block.rules() != RuleVersion.ORIGINAL) {
         state
             .getGateway(gatewayId)
             .getAllowance()
@@ -175,7 +175,7 @@ public final class AdminExecutor {
       return Outcome.REJECTED_NOT_AUTHORIZED;
     }
     Gateway gateway = state.findGateway(gatewayId);
-    if (gateway == null && block.rules() == RuleVersion.CURRENT) {
+    if (gateway == null && block.rules() != RuleVersion.ORIGINAL) {
       return Outcome.SKIPPED_UNKNOWN_KEY;
     }
     if (gateway == null || gateway.isRevoked()) {
@@ -264,13 +264,13 @@ public final class AdminExecutor {
   private Outcome admitKey(int gatewayId, PublicKey key) {
     int bank = Ids.getGatewayBank(gatewayId);
     if (remainingKeyCounts[bank]-- <= 0) {
-      return block.rules() == RuleVersion.CURRENT
+      return block.rules() != RuleVersion.ORIGINAL
           ? Outcome.SKIPPED_DEFERRED
           : Outcome.REJECTED_LIMIT_EXCEEDED;
     }
     if (!verifier.isValidKey(key)) {
       // A bank has a bounded number of valid keys over all time, but any number of invalid ones.
-      if (block.rules() == RuleVersion.CURRENT) {
+      if (block.rules() != RuleVersion.ORIGINAL) {
         remainingKeyCounts[bank] = 0;
       }
       return Outcome.REJECTED_MALFORMED;

@@ -46,8 +46,11 @@ public final class BlockExecutor {
     adminExecutor.beginBlock(block);
     undoLog.selectBlock(block.height());
     // Only a chain that version 0.1.0 started can have gateways that cannot decode a deadline.
-    if (block.height() == 1 && block.rules() == RuleVersion.CURRENT) {
+    if (block.height() == 1 && block.rules() != RuleVersion.ORIGINAL) {
       state.enableDeadlines();
+    }
+    if (block.rules() == RuleVersion.CURRENT) {
+      state.enableStartMarkers();
     }
   }
 

@@ -116,7 +116,7 @@ final class DisplacedBlocks {
   FullBlock readBlock(int blockIndex) {
     BlockId id = references.get(blockIndex).id;
     FullBlock block = requireStored(source.getBlock(id), "displaced block", id.height(), id);
-    return rules == RuleVersion.CURRENT
+    return rules != RuleVersion.ORIGINAL
         ? block.retainResults()
         : requireStored(
             block.isContentOnly() ? null : block, "whole displaced block", id.height(), id);

@@ -98,7 +98,7 @@ final class RepaymentIndex {
   int findPayment(Batch batch, int index) {
     // The original rules know no deadline, so such an entry was malformed.
     boolean isTransfer =
-        blocks.getRules() == RuleVersion.CURRENT
+        blocks.getRules() != RuleVersion.ORIGINAL
             ? batch.isTransfer(index)
             : batch.getOperationKind(index) == Operation.TRANSFER;
     return isTransfer

@@ -73,7 +73,7 @@ final class Replay {
     this.executor = executor;
     repaymentIndex = replayIndex.getRepayments();
     authority =
-        blocks.getRules() == RuleVersion.CURRENT
+        blocks.getRules() != RuleVersion.ORIGINAL
             ? new ReplayAuthority(blocks, state, executor)
             : null;
     for (int pass = 0; pass <= LedgerLimits.MAXIMUM_RETRY_PASSES; pass++) {

@@ -12,8 +12,8 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
 /**
- * Decides whose keys, revocations, suspensions and limits apply to a displaced entry, under {@link
- * RuleVersion#CURRENT}.
+ * Decides whose keys, revocations, suspensions and limits apply to a displaced entry, except under
+ * {@link RuleVersion#ORIGINAL}.
  *
  * <p>A commit-certified segment has its own branch's authority, because attackers can copy any
  * admin entry to the winner. Only the winner's changes up to its attested block, which may be

@@ -169,7 +169,7 @@ public final class ReplayBlock {
     }
     addresses.add(address);
     originalOutcomes.add(outcome);
-    if (blocks.getRules() == RuleVersion.CURRENT) {
+    if (blocks.getRules() != RuleVersion.ORIGINAL) {
       unsignedBatches.addContent(batch, index);
       return;
     }

@@ -61,9 +61,9 @@ public final class ReplayQueue {
       replays.add(new Replay(index, state, executor));
     }
     int bankCount = state.getBanks().size() + index.getPlan().bankChanges().newMembers().size();
-    if (rules == RuleVersion.CURRENT && replays.isEmpty()) {
+    if (rules != RuleVersion.ORIGINAL && replays.isEmpty()) {
       state.expireApprovals(bankCount);
-    } else if (rules == RuleVersion.CURRENT) {
+    } else if (rules != RuleVersion.ORIGINAL) {
       approvalExpiringReplays.put(replays.getLast(), bankCount);
     }
   }

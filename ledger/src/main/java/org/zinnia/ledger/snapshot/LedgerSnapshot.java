@@ -154,8 +154,11 @@ public final class LedgerSnapshot {
     List<RegistryProof.Fragment> fragments = new ArrayList<>();
     List<List<Digest>> paths = new ArrayList<>();
     int end = 0;
-    // The header is the first chunk, and the registries follow.
-    for (int index = 1; index < chunks.size(); index++) {
+    for (int index = 0; index < chunks.size(); index++) {
+      // The chunk type follows the version byte.
+      if (chunks.get(index)[1] != RegistryProof.Fragment.CHUNK_TYPE) {
+        continue;
+      }
       RegistryProof.Fragment fragment =
           ByteReader.decode(chunks.get(index), RegistryProof.Fragment::read);
       if (fragment.bank() == bank) {
@@ -172,7 +175,8 @@ public final class LedgerSnapshot {
   }
 
   public LedgerState createState() {
-    return new LedgerState(content.banks(), content.pages(), content.hasDeadlines());
+    return new LedgerState(
+        content.banks(), content.pages(), content.hasDeadlines(), content.hasStartMarkers());
   }
 
   /** A race only repeats the encoding. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.function.Function;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.state.AccountPage;
@@ -16,11 +17,13 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.RegistryProof.Fragment;
+import org.zinnia.protocol.receipt.RegistryProof.StartMarker;
 
 /**
  * All replicated state, and its encoding as chunks: the header, each bank's registry in fragments,
  * and the account pages.
  *
+ * @param hasStartMarkers whether a {@link StartMarker} precedes each registry
  * @param pages frozen, in ascending order of account id
  */
 public record SnapshotContent(
@@ -28,6 +31,7 @@ public record SnapshotContent(
     int epoch,
     long height,
     boolean hasDeadlines,
+    boolean hasStartMarkers,
     List<BankRecord> banks,
     List<AccountPage> pages) {
   private static final int FORMAT_VERSION = AccountProof.Page.FORMAT_VERSION;
@@ -73,11 +77,16 @@ public record SnapshotContent(
 
   /** Accepts only the canonical encoding; throws {@link InvalidDataException} otherwise. */
   static SnapshotContent decodeChunks(List<byte[]> chunks) {
-    Iterator<byte[]> iterator = chunks.iterator();
+    ListIterator<byte[]> iterator = chunks.listIterator();
     Header header = decodeNext(iterator, Header::read);
     InvalidDataException.require(header.bankCount > 0, "snapshot has no bank");
+    boolean hasStartMarkers =
+        iterator.hasNext() && Arrays.equals(chunks.get(1), new StartMarker(0, 1).encode());
     List<BankRecord> banks = new ArrayList<>();
     while (banks.size() < header.bankCount) {
+      if (hasStartMarkers) {
+        skipStartMarkers(iterator, banks.size());
+      }
       banks.add(decodeBank(iterator, banks.size()));
     }
     List<AccountPage> pages = new ArrayList<>();
@@ -94,7 +103,13 @@ public record SnapshotContent(
     InvalidDataException.require(
         !iterator.hasNext(), "snapshot has chunks after its %d pages", header.pageCount);
     return new SnapshotContent(
-        header.chainId, header.epoch, header.height, header.hasDeadlines, banks, pages);
+        header.chainId,
+        header.epoch,
+        header.height,
+        header.hasDeadlines,
+        hasStartMarkers,
+        banks,
+        pages);
   }
 
   /** Returns the chunks that precede the pages. */
@@ -103,6 +118,9 @@ public record SnapshotContent(
     chunks.add(
         new Header(chainId, epoch, height, banks.size(), pages.size(), hasDeadlines).encode());
     for (int bank = 0; bank < banks.size(); bank++) {
+      if (hasStartMarkers) {
+        chunks.addAll(StartMarker.encodeChunks(bank, chunks.size()));
+      }
       byte[] registry = banks.get(bank).encode();
       for (int start = 0; start <= registry.length; start += Fragment.LENGTH) {
         int end = Math.min(registry.length, start + Fragment.LENGTH);
@@ -110,6 +128,15 @@ public record SnapshotContent(
       }
     }
     return chunks;
+  }
+
+  private static void skipStartMarkers(ListIterator<byte[]> chunks, int bank) {
+    for (byte[] marker : StartMarker.encodeChunks(bank, chunks.nextIndex())) {
+      InvalidDataException.require(
+          chunks.hasNext() && Arrays.equals(chunks.next(), marker),
+          "snapshot lacks a start marker of bank %d",
+          bank);
+    }
   }
 
   private static BankRecord decodeBank(Iterator<byte[]> chunks, int bank) {

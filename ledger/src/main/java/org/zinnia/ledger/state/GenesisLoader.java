@@ -21,7 +21,8 @@ public final class GenesisLoader {
         Ids.MAXIMUM_BANK_COUNT);
     List<BankRecord> banks = new ArrayList<>();
     members.forEach(member -> banks.add(BankRecord.createInitial(banks.size(), member.adminKey())));
-    LedgerState state = new LedgerState(banks, List.of(), false);
+    LedgerState state =
+        new LedgerState(banks, List.of(), /* hasDeadlines= */ false, /* hasStartMarkers= */ false);
     genesis.gateways().forEach(gateway -> addGateway(state, gateway));
     genesis.accounts().forEach(range -> addAccounts(state.getAccounts(), range));
     state.getAccounts().freezePages();

@@ -25,11 +25,16 @@ public final class LedgerState {
   private int votingBankCount;
 
   private boolean hasDeadlines;
+  private boolean hasStartMarkers;
 
   /** Shares {@code frozenPages}. */
   public LedgerState(
-      List<BankRecord> bankRecords, List<AccountPage> frozenPages, boolean hasDeadlines) {
+      List<BankRecord> bankRecords,
+      List<AccountPage> frozenPages,
+      boolean hasDeadlines,
+      boolean hasStartMarkers) {
     this.hasDeadlines = hasDeadlines;
+    this.hasStartMarkers = hasStartMarkers;
     banks = bankRecords.stream().map(Bank::new).toArray(Bank[]::new);
     votingBankCount = banks.length;
     accounts = new AccountTable(banks.length);
@@ -61,6 +66,18 @@ public final class LedgerState {
     boolean hadDeadlines = hasDeadlines;
     undoLog.addAction(() -> hasDeadlines = hadDeadlines);
     hasDeadlines = true;
+  }
+
+  /** Returns whether a snapshot marks the start of each registry. */
+  public boolean hasStartMarkers() {
+    return hasStartMarkers;
+  }
+
+  public void enableStartMarkers() {
+    if (!hasStartMarkers) {
+      undoLog.addAction(() -> hasStartMarkers = false);
+      hasStartMarkers = true;
+    }
   }
 
   /** Applies a decision's changes after its winner, which is at {@code height}. It has no undo. */

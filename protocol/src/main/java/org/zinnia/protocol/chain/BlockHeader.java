@@ -53,6 +53,12 @@ public record BlockHeader(
    */
   public static final int RULES_V2 = 8;
 
+  /** The block was built under version 3 of those rules. It also has {@link #RULES_V2}. */
+  public static final int RULES_V3 = 16;
+
+  /** The flags that every proposal must have. */
+  public static final int CURRENT_RULES = RULES_V2 | RULES_V3;
+
   private static final Digest EMPTY_PAYLOAD_DIGEST = EntryPayload.EMPTY.computeDigest();
 
   /** Returns the block at height 0: of the main chain for epoch 0, or of any epoch's change. */

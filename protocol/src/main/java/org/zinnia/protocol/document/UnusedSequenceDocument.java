@@ -32,7 +32,10 @@ public record UnusedSequenceDocument(
     UNUSABLE,
     /** An entry can use it after the checkpoint, or may have done so. */
     STILL_USABLE,
-    /** Nothing: the checkpoint is of a closed epoch, whose keys can confirm any state. */
+    /**
+     * Nothing: the checkpoint is of a closed epoch, whose keys can confirm any state, or a state
+     * without start markers leaves open whether the registry is whole.
+     */
     UNCONFIRMED
   }
 
@@ -49,7 +52,11 @@ public record UnusedSequenceDocument(
     InvalidDataException.require(proof.isFinal(), "the certificate is not a CONFIRM");
     history.verifyBlockProof(proof);
     RegistryProof.Gateway gateway =
-        registry.verifyGateway(checkpoint.statement().dataDigest(), gatewayId, history);
+        registry.verifyFragments(checkpoint.statement().dataDigest(), gatewayId, history);
+    // A replay block follows the rules of its decision, so its state can lack start markers.
+    if (header.hasFlag(BlockHeader.RULES_V3) && !header.hasFlag(BlockHeader.REPLAY)) {
+      registry.requireProvenStart();
+    }
     if (gateway == null) {
       throw new InvalidDataException(
           "gateway " + Ids.formatGatewayId(gatewayId) + " is not registered");
@@ -57,7 +64,7 @@ public record UnusedSequenceDocument(
     InvalidDataException.require(
         !gateway.hasUsedSequence(sequence), "sequence number %d is used", sequence);
     Status status =
-        header.epoch() < history.getEpoch()
+        header.epoch() < history.getEpoch() || !registry.hasProvenStart()
             ? Status.UNCONFIRMED
             : gateway.isRevoked() ? Status.UNUSABLE : Status.STILL_USABLE;
     List<String> findings =
@@ -84,8 +91,11 @@ public record UnusedSequenceDocument(
       case STILL_USABLE ->
           "The number can still be used, also by a transfer whose deadline has passed. This is no proof of non-payment; cancel the number, or revoke the gateway.";
       case UNCONFIRMED ->
-          "Epoch %d is closed, and its keys can confirm any state. Run 'zinnia transfer prove-unused' again."
-              .formatted(header.epoch());
+          (registry.hasProvenStart()
+                  ? "Epoch %d is closed, and its keys can confirm any state."
+                      .formatted(header.epoch())
+                  : "The state is of version 0.2.0 or earlier, and the file does not show that it has the bank's whole registry.")
+              + " Run 'zinnia transfer prove-unused' again.";
     };
   }
 }

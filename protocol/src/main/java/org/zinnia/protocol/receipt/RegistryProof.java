@@ -1,7 +1,9 @@
 package org.zinnia.protocol.receipt;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
@@ -27,7 +29,7 @@ public record RegistryProof(
   /** A part of a bank's registry. Exactly the last part is shorter than {@link #LENGTH}. */
   public record Fragment(int bank, byte[] bytes) implements Encodable {
     public static final int LENGTH = 65_536;
-    private static final int CHUNK_TYPE = 2;
+    public static final int CHUNK_TYPE = 2;
 
     public static Fragment read(ByteReader reader) {
       reader.readVersion("state chunk", AccountProof.Page.FORMAT_VERSION);
@@ -44,6 +46,31 @@ public record RegistryProof(
           .writeByte(CHUNK_TYPE)
           .writeByte(bank)
           .writeSizedBytes(bytes);
+    }
+  }
+
+  /**
+   * A chunk before a bank's registry, in a state of {@link BlockHeader#RULES_V3}. The last one has
+   * an even index, so it is the left sibling of the first fragment, and that fragment's path starts
+   * with its hash.
+   */
+  public record StartMarker(int bank, int chunkIndex) implements Encodable {
+    private static final int CHUNK_TYPE = 3;
+
+    /** Returns the markers of a bank whose chunks begin at {@code chunkIndex}. */
+    public static List<byte[]> encodeChunks(int bank, int chunkIndex) {
+      return IntStream.rangeClosed(chunkIndex, chunkIndex + chunkIndex % 2)
+          .mapToObj(index -> new StartMarker(bank, index).encode())
+          .toList();
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(AccountProof.Page.FORMAT_VERSION)
+          .writeByte(CHUNK_TYPE)
+          .writeByte(bank)
+          .writeInt(chunkIndex);
     }
   }
 
@@ -102,20 +129,31 @@ public record RegistryProof(
 
   /** Like the other overload, with the first admin key that {@code history} has for the bank. */
   public @Nullable Gateway verifyGateway(Digest stateRoot, int gatewayId, EpochHistory history) {
-    List<Member> members = history.getMembers();
-    int bank = Ids.getGatewayBank(gatewayId);
-    InvalidDataException.require(bank < members.size(), "bank %d is not a member", bank);
-    return verifyGateway(stateRoot, gatewayId, members.get(bank).adminKey());
+    return verifyGateway(stateRoot, gatewayId, getFirstAdminKey(history, gatewayId));
   }
 
   /**
    * Returns the gateway, or null if it is not registered. Throws unless this is the whole registry
    * of its bank under {@code stateRoot}.
    *
-   * @param genesisAdminKey the bank's first admin key. A fragment does not state its position, and
-   *     only the first one starts with this key at height 0.
+   * @param genesisAdminKey the bank's first admin key
    */
   public @Nullable Gateway verifyGateway(
+      Digest stateRoot, int gatewayId, PublicKey genesisAdminKey) {
+    Gateway gateway = verifyFragments(stateRoot, gatewayId, genesisAdminKey);
+    requireProvenStart();
+    return gateway;
+  }
+
+  /**
+   * Like {@link #verifyGateway}, but unless {@link #hasProvenStart}, the bank can have chosen the
+   * result: the later fragments of a registry can imitate a whole one.
+   */
+  public @Nullable Gateway verifyFragments(Digest stateRoot, int gatewayId, EpochHistory history) {
+    return verifyFragments(stateRoot, gatewayId, getFirstAdminKey(history, gatewayId));
+  }
+
+  private @Nullable Gateway verifyFragments(
       Digest stateRoot, int gatewayId, PublicKey genesisAdminKey) {
     InvalidDataException.require(
         paths.size() == fragments.size(),
@@ -145,6 +183,34 @@ public record RegistryProof(
         .filter(gateway -> gateway.gatewayId == gatewayId)
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Returns whether no fragment of the bank precedes these. Valid after {@link #verifyFragments}.
+   */
+  public boolean hasProvenStart() {
+    int bank = fragments.getFirst().bank;
+    // The header and a fragment of each earlier bank leave no room below index bank + 1. Nobody
+    // signs chunkCount, so a path determines the index only in the root's left subtree.
+    if (firstChunkIndex == bank + 1) {
+      return firstChunkIndex < Integer.highestOneBit(chunkCount - 1);
+    }
+    Digest markerHash = Merkle.hashLeaf(new StartMarker(bank, firstChunkIndex - 1).encode());
+    return firstChunkIndex % 2 == 1 && paths.getFirst().getFirst().equals(markerHash);
+  }
+
+  public void requireProvenStart() {
+    InvalidDataException.require(
+        hasProvenStart(),
+        "the fragment at firstChunkIndex=%d is not proven to be the first of its registry",
+        firstChunkIndex);
+  }
+
+  private static PublicKey getFirstAdminKey(EpochHistory history, int gatewayId) {
+    List<Member> members = history.getMembers();
+    int bank = Ids.getGatewayBank(gatewayId);
+    InvalidDataException.require(bank < members.size(), "bank %d is not a member", bank);
+    return members.get(bank).adminKey();
   }
 
   private static List<Gateway> readGateways(ByteReader reader, PublicKey genesisAdminKey) {

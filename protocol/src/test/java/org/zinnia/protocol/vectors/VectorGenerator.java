@@ -40,6 +40,7 @@ final class VectorGenerator {
             ReversalVectors.createVectors(),
             ClosedEpochVectors.createVectors(),
             UnusedSequenceVectors.createVectors(),
+            UnusedSequenceVectors.createRegistryVectors(),
             BankChangeVectors.createVectors())
         .flatMap(Function.identity());
   }

@@ -56,8 +56,8 @@ class InvalidProposalTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void votesForNoBlockUnderTheFirstVersionOfTheRules(Instance instance) {
+  @CsvSource({"MAIN,8", "MAIN,16", "EPOCH_CHANGE,8", "EPOCH_CHANGE,16"})
+  void votesForNoBlockUnderAnEarlierVersionOfTheRules(Instance instance, int omittedFlag) {
     var script = new ScriptedCluster(7, BankSet.of(LEADERS[0]));
     Set<Digest> forgedHashes =
         forgeProposals(
@@ -68,7 +68,7 @@ class InvalidProposalTest {
                     block,
                     "header",
                     Records.replaceComponent(
-                        block.header(), "flags", block.header().flags() & ~BlockHeader.RULES_V2)));
+                        block.header(), "flags", block.header().flags() & ~omittedFlag)));
     script.startInstance(instance);
     script.runUntil(() -> !forgedHashes.isEmpty());
     script.simulation.runFor(4_000);

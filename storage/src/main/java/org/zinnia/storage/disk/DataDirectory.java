@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.zinnia.protocol.hash.Digest;
 
 /** The layout of a data directory, and the file that names its format version and chain. */
@@ -15,9 +16,10 @@ public record DataDirectory(Path root) {
 
   /**
    * The version in the {@code FORMAT} file. Version 2 can have compact blocks, sequence files and
-   * object references, which a reader of version 1 would take for damage.
+   * object references, which a reader of version 1 would take for damage. Version 3 can have blocks
+   * and snapshots of rule version 3.
    */
-  private static final int DIRECTORY_VERSION = 2;
+  private static final int DIRECTORY_VERSION = 3;
 
   private static final int FIRST_DIRECTORY_VERSION = 1;
   private static final String FORMAT_NAME = "zinnia-data";
@@ -117,10 +119,11 @@ public record DataDirectory(Path root) {
         Files.readString(getFormatFile(), StandardCharsets.ISO_8859_1).strip().split(" ", -1);
     boolean hasFormatName = fields.length >= 2 && fields[0].equals(FORMAT_NAME);
     if (hasFormatName
-        && !fields[1].equals(Integer.toString(DIRECTORY_VERSION))
-        && !fields[1].equals(Integer.toString(FIRST_DIRECTORY_VERSION))) {
+        && IntStream.rangeClosed(FIRST_DIRECTORY_VERSION, DIRECTORY_VERSION)
+            .mapToObj(Integer::toString)
+            .noneMatch(fields[1]::equals)) {
       throw new IOException(
-          "data directory %s has format version %s, expected %d or %d"
+          "data directory %s has format version %s, expected %d to %d"
               .formatted(root, fields[1], FIRST_DIRECTORY_VERSION, DIRECTORY_VERSION));
     }
     if (!hasFormatName || fields.length != 3 || !fields[2].matches("[0-9a-f]{64}")) {
