@@ -3,6 +3,8 @@ package org.zinnia.client;
 import com.google.common.net.HostAndPort;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.Codec;
+import io.grpc.DecompressorRegistry;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.NettyChannelBuilder;
@@ -14,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.ResponseLimiter;
 import org.zinnia.io.NettyTransport;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -72,6 +75,8 @@ final class ReplicaChannels implements ClientTransport {
         .overrideAuthority(TlsIdentity.SERVER_NAME)
         .directExecutor()
         .offloadExecutor(blockingExecutor)
+        .intercept(new ResponseLimiter())
+        .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
         .disableRetry()
         .disableServiceConfigLookUp()
         .idleTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)

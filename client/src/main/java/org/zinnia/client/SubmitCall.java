@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.BoundedParser;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.SingleStreamConnection;
@@ -127,7 +128,7 @@ final class SubmitCall extends ClientCall<Wire.SubmitRequest, Wire.SubmitRespons
 
     Connection() {
       super(
-          Wire.SubmitResponse.parser(),
+          BoundedParser.createResponseParser(GatewayServiceGrpc.getSubmitTransfersMethod()),
           NettyTransport.FLOW_CONTROL_WINDOW,
           Limits.MAXIMUM_RESPONSE_BYTES);
     }

@@ -1,5 +1,6 @@
 package org.zinnia.cli.consortium;
 
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,17 +63,25 @@ final class AdminSession {
     long firstSequence = queries.findNextSequence(credentials.gatewayId());
     operations.forEach(this::requireKnownTarget);
     List<Result> results = new ArrayList<>();
-    try (GatewayClient client =
-        GatewayClient.builder(runtime, credentials).setFirstSequence(firstSequence).open()) {
+    List<GatewayClient> clients = new ArrayList<>(List.of(openClient(firstSequence)));
+    try {
       List<Submission> submissions =
-          new ArrayList<>(operations.stream().map(client::submit).toList());
+          new ArrayList<>(operations.stream().map(clients.getFirst()::submit).toList());
       wait.awaitSubmissions(submissions, progress, () -> relayRotation(submissions.getLast()));
       while (submissions.stream().anyMatch(AdminSession::hasLostNumber)) {
         progress.accept("Another entry has used a sequence number; signing again.");
+        // A concurrent command stays ahead of every survey. A random number costs an interval.
+        long sequence =
+            clients.size() == 1
+                ? Math.max(
+                    firstSequence + operations.size(),
+                    queries.findNextSequence(credentials.gatewayId()))
+                : new SecureRandom().nextLong(1L << 40, 1L << 52);
+        clients.add(openClient(sequence));
         submissions.replaceAll(
             submission ->
                 hasLostNumber(submission)
-                    ? client.submit(submission.getContent().operation())
+                    ? clients.getLast().submit(submission.getContent().operation())
                     : submission);
         wait.awaitSubmissions(submissions, progress, () -> relayRotation(submissions.getLast()));
       }
@@ -82,15 +91,22 @@ final class AdminSession {
       if (!results.stream().allMatch(entry -> wait.isSettled(entry.result))) {
         progress.accept(
             "Not final within %d s, so a recovery could still undo it. Repeat the command; if this attempt survived, the next is rejected as already done. %s"
-                .formatted(wait.getTimeout().toSeconds(), client.getStatus().lastError()));
+                .formatted(
+                    wait.getTimeout().toSeconds(), clients.getLast().getStatus().lastError()));
         return results;
       }
+    } finally {
+      clients.forEach(GatewayClient::close);
     }
     if (results.stream().anyMatch(this::precedesEndOfReplay)) {
       awaitEndOfReplay();
       results.forEach(this::requireUnrevokedGateway);
     }
     return results;
+  }
+
+  private GatewayClient openClient(long firstSequence) {
+    return GatewayClient.builder(runtime, credentials).setFirstSequence(firstSequence).open();
   }
 
   /** The ledger gives no receipt for the revocation of an id that is not registered. */

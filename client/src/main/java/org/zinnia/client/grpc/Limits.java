@@ -13,6 +13,11 @@ public final class Limits {
   public static final int MAXIMUM_REQUEST_BYTES = 1 << 20;
   public static final int MAXIMUM_RESPONSE_BYTES = 64 << 20;
 
+  /** As {@link BoundedParser} counts them. Both are above the count of any valid message. */
+  public static final int MAXIMUM_REQUEST_ELEMENT_COUNT = 8_192;
+
+  public static final int MAXIMUM_RESPONSE_ELEMENT_COUNT = 1 << 20;
+
   /** A replica closes a connection that sends HTTP/2 pings more often. */
   public static final int MINIMUM_PING_INTERVAL_SECONDS = 10;
 

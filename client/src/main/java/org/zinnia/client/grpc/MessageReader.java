@@ -1,11 +1,10 @@
 package org.zinnia.client.grpc;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,7 @@ final class MessageReader<T> {
   /** The compression flag and the message length. */
   static final int PREFIX_LENGTH = 5;
 
-  private final Parser<T> parser;
+  private final BoundedParser<T> parser;
   private final int windowBytes;
   private final int maximumMessageBytes;
   private final Consumer<T> onMessage;
@@ -26,7 +25,8 @@ final class MessageReader<T> {
   private int requestedCount;
   private boolean isDelivering;
 
-  MessageReader(Parser<T> parser, int windowBytes, int maximumMessageBytes, Consumer<T> onMessage) {
+  MessageReader(
+      BoundedParser<T> parser, int windowBytes, int maximumMessageBytes, Consumer<T> onMessage) {
     this.parser = parser;
     this.windowBytes = windowBytes;
     this.maximumMessageBytes = maximumMessageBytes;
@@ -62,6 +62,16 @@ final class MessageReader<T> {
   /** Returns whether a message is requested and no complete one is buffered. */
   boolean isAwaitingData() {
     return requestedCount > 0 && !isDelivering;
+  }
+
+  int getBufferBytes() {
+    return buffered == null ? 0 : buffered.capacity();
+  }
+
+  /** No message is delivered afterwards. */
+  void discardData() {
+    requestedCount = 0;
+    buffered = null;
   }
 
   boolean hasBufferedData() {
@@ -103,9 +113,9 @@ final class MessageReader<T> {
         }
         data.skipBytes(PREFIX_LENGTH + (int) length);
         requestedCount--;
-        onMessage.accept(parser.parseFrom(data.nioBuffer(start + PREFIX_LENGTH, (int) length)));
+        onMessage.accept(parser.parseMessage(data.nioBuffer(start + PREFIX_LENGTH, (int) length)));
       }
-    } catch (InvalidProtocolBufferException exception) {
+    } catch (IOException exception) {
       throw createFailure(Status.INTERNAL, "a message is malformed: " + exception.getMessage());
     } finally {
       isDelivering = false;

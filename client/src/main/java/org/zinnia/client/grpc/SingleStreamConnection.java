@@ -1,7 +1,6 @@
 package org.zinnia.client.grpc;
 
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.netty.buffer.ByteBuf;
@@ -57,13 +56,15 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
 
   private long nextPingNanos = System.nanoTime();
   private int earlyPingCount;
+  private int bufferBytes;
   private int silentIntervalCount;
   private int unreadAcknowledgementCount;
   private boolean isEndPending;
   private boolean isInputEnded;
   private boolean isClosed;
 
-  protected SingleStreamConnection(Parser<InboundT> parser, int windowBytes, int messageBytes) {
+  protected SingleStreamConnection(
+      BoundedParser<InboundT> parser, int windowBytes, int messageBytes) {
     reader = new MessageReader<>(parser, windowBytes, messageBytes, message -> onMessage(message));
   }
 
@@ -79,6 +80,9 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
 
   /** The peer's messages are invalid. No more are delivered. */
   protected abstract void onStreamFailure(Status status);
+
+  /** The messages that are not delivered yet now occupy {@code byteCount} bytes. */
+  protected void onBufferResized(int byteCount) {}
 
   /** The last callback. */
   protected abstract void onClosed(Status status);
@@ -184,6 +188,8 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
     if (!isClosed) {
       isClosed = true;
       isInputEnded = true;
+      // A timer can refer to this connection for seconds.
+      reader.discardData();
       if (context != null) {
         Objects.requireNonNull(keepaliveTimer).cancel(false);
         context.close();
@@ -209,6 +215,10 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
   }
 
   private void finishRead() {
+    if (!isClosed && reader.getBufferBytes() != bufferBytes) {
+      bufferBytes = reader.getBufferBytes();
+      onBufferResized(bufferBytes);
+    }
     if (isEndPending && reader.isAwaitingData()) {
       isEndPending = false;
       if (reader.hasBufferedData()) {

@@ -19,7 +19,7 @@ class MessageReaderTest {
   private final List<Integer> epochs = new ArrayList<>();
   private final MessageReader<Wire.SubmitRequest> reader =
       new MessageReader<>(
-          Wire.SubmitRequest.parser(),
+          BoundedParser.createRequestParser(GatewayServiceGrpc.getSubmitTransfersMethod()),
           WINDOW_BYTES,
           16,
           request -> epochs.add(request.getKnownEpoch()));

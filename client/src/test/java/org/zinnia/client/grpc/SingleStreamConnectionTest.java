@@ -56,7 +56,10 @@ class SingleStreamConnectionTest {
 
   private static final class TestConnection extends SingleStreamConnection<Wire.SubmitRequest> {
     TestConnection() {
-      super(Wire.SubmitRequest.parser(), 1 << 17, 1 << 10);
+      super(
+          BoundedParser.createRequestParser(GatewayServiceGrpc.getSubmitTransfersMethod()),
+          1 << 17,
+          1 << 10);
     }
 
     @Override

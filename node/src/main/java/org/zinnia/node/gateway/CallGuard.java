@@ -1,38 +1,68 @@
 package org.zinnia.node.gateway;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.grpc.ForwardingServerCall;
-import io.grpc.ForwardingServerCallListener;
+import io.grpc.Context;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import java.net.SocketAddress;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.node.gateway.common.CallerIdentity;
+import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.host.ReplicaHost;
 
 /**
- * Ends the calls that gRPC would end badly. It refuses an unparsable request as an invalid
- * argument, and closes the connection of a caller that does not read a closed stream: gRPC queues
- * the status behind the unread responses, and holds their direct memory as long as the connection.
- *
- * <p>It must intercept a service whose messages are still input streams. Thread-safe.
+ * Turns each call into a {@link GuardedCall}, and reports what it holds to the limiters. It must
+ * intercept a service whose messages are still input streams, and be the server's tracer factory.
+ * I/O thread only.
  */
-final class CallGuard implements ServerInterceptor {
-  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+final class CallGuard extends ServerStreamTracer.Factory implements ServerInterceptor {
+  private static final Context.Key<BufferTracer> TRACER = Context.key("buffer tracer");
 
-  private final Map<SocketAddress, Channel> connections = new ConcurrentHashMap<>();
+  private final ReplicaHost host;
+  private final Executor ioThread;
+  private final ConnectionLimiter connectionLimiter;
+  private final CallLimiter limiter;
+  private final Map<List<SocketAddress>, Channel> connections = new HashMap<>();
+  private final Set<GuardedCall<?, ?>> openCalls = new HashSet<>();
+
+  CallGuard(
+      ReplicaHost host,
+      Executor ioThread,
+      ConnectionLimiter connectionLimiter,
+      CallLimiter limiter) {
+    this.host = host;
+    this.ioThread = ioThread;
+    this.connectionLimiter = connectionLimiter;
+    this.limiter = limiter;
+  }
 
   void addConnection(Channel channel) {
-    SocketAddress address = channel.remoteAddress();
+    List<SocketAddress> address = Arrays.asList(channel.localAddress(), channel.remoteAddress());
     connections.put(address, channel);
     channel.closeFuture().addListener(_ -> connections.remove(address, channel));
+  }
+
+  /** Call this once a second. */
+  void enforceLimits() {
+    List.copyOf(openCalls).forEach(call -> call.enforceLimits(host));
+  }
+
+  @Override
+  public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
+    return new BufferTracer();
   }
 
   @Override
@@ -40,103 +70,77 @@ final class CallGuard implements ServerInterceptor {
       ServerCall<RequestT, ResponseT> call,
       Metadata headers,
       ServerCallHandler<RequestT, ResponseT> next) {
-    GuardedCall<RequestT, ResponseT> guarded = new GuardedCall<>(call);
-    return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(
-        next.startCall(guarded, headers)) {
-      private boolean isRefused;
-
-      @Override
-      public void onMessage(RequestT request) {
-        try {
-          if (!isRefused) {
-            super.onMessage(request);
-          }
-        } catch (StatusRuntimeException exception) {
-          if (!(exception.getCause() instanceof InvalidProtocolBufferException cause)) {
-            throw exception;
-          }
-          isRefused = true;
-          guarded.close(
-              Status.INVALID_ARGUMENT.withDescription(
-                  "the request cannot be parsed: " + cause.getMessage()),
-              new Metadata());
-          super.onCancel();
-        }
-      }
-
-      @Override
-      public void onHalfClose() {
-        if (!isRefused) {
-          super.onHalfClose();
-        }
-      }
-
-      @Override
-      public void onCancel() {
-        guarded.isReleased = true;
-        super.onCancel();
-      }
-
-      @Override
-      public void onComplete() {
-        guarded.isReleased = true;
-        super.onComplete();
-      }
-    };
+    Channel channel =
+        connections.get(
+            Arrays.asList(
+                call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+                call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+    if (channel == null) {
+      call.close(Status.UNAVAILABLE.withDescription("the connection is closed"), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    GuardedCall<RequestT, ResponseT> guarded =
+        new GuardedCall<>(call, CallerIdentity.getCurrent(), channel);
+    Objects.requireNonNull(TRACER.get()).call = guarded;
+    openCalls.add(guarded);
+    limiter.addCall(guarded);
+    Principal principal = guarded.caller.principal();
+    if (principal != null) {
+      connectionLimiter.assignConnection(channel, principal);
+    }
+    return guarded.startHandler(
+        next,
+        headers,
+        () -> {
+          openCalls.remove(guarded);
+          limiter.removeCall(guarded);
+        });
   }
 
-  /** Drops what the handler's thread sends after the guard has closed the call. */
-  private final class GuardedCall<RequestT, ResponseT>
-      extends ForwardingServerCall.SimpleForwardingServerCall<RequestT, ResponseT> {
-    volatile boolean isReleased;
-    private boolean isClosed;
+  /** Only a tracer sees the bytes of an incomplete message. */
+  private final class BufferTracer extends ServerStreamTracer {
+    volatile @Nullable GuardedCall<?, ?> call;
+    private long requestBytes;
 
-    GuardedCall(ServerCall<RequestT, ResponseT> call) {
-      super(call);
+    @Override
+    public Context filterContext(Context context) {
+      return context.withValue(TRACER, this);
     }
 
     @Override
-    public synchronized void sendHeaders(Metadata headers) {
-      if (!isClosed) {
-        super.sendHeaders(headers);
+    public void inboundWireSize(long byteCount) {
+      requestBytes += byteCount;
+      GuardedCall<?, ?> current = call;
+      if (current != null && isOpen(current)) {
+        limiter.setRequestBytes(current, requestBytes);
       }
     }
 
+    /** A single request counts until its call ends, because it waits for a query thread. */
     @Override
-    public synchronized void sendMessage(ResponseT response) {
-      if (!isClosed) {
-        super.sendMessage(response);
+    public void inboundMessageRead(int index, long wireBytes, long uncompressedBytes) {
+      GuardedCall<?, ?> current = call;
+      if (current != null && !current.hasSingleRequest()) {
+        inboundWireSize(-requestBytes);
       }
     }
 
+    /** Any thread. Streams limit their own unread responses. */
     @Override
-    public synchronized void close(Status status, Metadata trailers) {
-      if (isClosed) {
-        return;
-      }
-      isClosed = true;
-      boolean hasBacklog = !isReady();
-      super.close(status, trailers);
-      Channel channel =
-          getMethodDescriptor().getType().serverSendsOneMessage() || isCancelled()
-              ? null
-              : connections.get(getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
-      if (channel != null) {
-        channel
-            .eventLoop()
-            .schedule(
-                () -> closeUnlessReleased(channel),
-                hasBacklog ? 0 : CLOSE_TIMEOUT_SECONDS,
-                TimeUnit.SECONDS);
+    public void outboundMessageSent(int index, long wireBytes, long uncompressedBytes) {
+      GuardedCall<?, ?> current = call;
+      if (current != null && current.getMethodDescriptor().getType().serverSendsOneMessage()) {
+        ioThread.execute(
+            () -> {
+              if (isOpen(current)) {
+                limiter.setResponseBytes(current, wireBytes);
+              }
+            });
       }
     }
 
-    /** The handlers of TLS and HTTP/2 would wait for the caller to read, so this bypasses them. */
-    private void closeUnlessReleased(Channel channel) {
-      ChannelHandlerContext first = channel.pipeline().firstContext();
-      if (!isReleased && first != null) {
-        first.close();
-      }
+    private boolean isOpen(GuardedCall<?, ?> current) {
+      return openCalls.contains(current) && !current.isCancelled();
     }
   }
 }

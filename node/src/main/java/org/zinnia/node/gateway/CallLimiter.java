@@ -1,22 +1,15 @@
 package org.zinnia.node.gateway;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import io.grpc.ForwardingServerCallListener;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
-import io.grpc.Status;
-import org.zinnia.node.gateway.common.CallerIdentity;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import org.zinnia.node.gateway.common.FairPool;
 
 /**
- * Limits the open calls of each party. A call counts from its headers until its response is
- * written, because gRPC buffers both an incomplete request and an unread response. Submit streams
- * have their own limits. Thread-safe.
+ * Limits the open calls of each party, and the bytes that gRPC buffers for all. A call counts from
+ * its headers until its response is written. I/O thread only.
  */
-final class CallLimiter implements ServerInterceptor {
-  /** For each party and method. */
+final class CallLimiter {
+  /** For each party and method. The number of submit streams has its own limit. */
   static final int MAXIMUM_CALL_COUNT = 256;
 
   /** For all calls without a token. Beyond it each address keeps its guaranteed calls. */
@@ -24,60 +17,61 @@ final class CallLimiter implements ServerInterceptor {
 
   private static final int GUARANTEED_CALL_COUNT = 4;
 
-  private record Key(String party, String method, boolean isAnonymous) {}
-
-  private final Multiset<Key> openCalls = HashMultiset.create();
-  private int anonymousCount;
-
-  @Override
-  public <RequestT, ResponseT> ServerCall.Listener<RequestT> interceptCall(
-      ServerCall<RequestT, ResponseT> call,
-      Metadata headers,
-      ServerCallHandler<RequestT, ResponseT> next) {
-    if (!call.getMethodDescriptor().getType().clientSendsOneMessage()) {
-      return next.startCall(call, headers);
+  private record Scope(String party, String method) {
+    Scope(GuardedCall<?, ?> call) {
+      this(call.caller.getParty(), call.getMethodDescriptor().getFullMethodName());
     }
-    CallerIdentity caller = CallerIdentity.getCurrent();
-    Key key =
-        new Key(
-            caller.getParty(),
-            call.getMethodDescriptor().getFullMethodName(),
-            caller.principal() == null);
-    if (!tryOpenCall(key)) {
-      call.close(
-          Status.RESOURCE_EXHAUSTED.withDescription(key.party + " has too many open calls; retry"),
-          new Metadata());
-      return new ServerCall.Listener<>() {};
-    }
-    // gRPC ends every call with exactly one of these two.
-    return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(
-        next.startCall(call, headers)) {
-      @Override
-      public void onCancel() {
-        closeCall(key);
-        super.onCancel();
-      }
-
-      @Override
-      public void onComplete() {
-        closeCall(key);
-        super.onComplete();
-      }
-    };
   }
 
-  private synchronized boolean tryOpenCall(Key key) {
-    boolean isTotalReached = key.isAnonymous && anonymousCount >= MAXIMUM_ANONYMOUS_COUNT;
-    if (openCalls.count(key) >= (isTotalReached ? GUARANTEED_CALL_COUNT : MAXIMUM_CALL_COUNT)) {
-      return false;
-    }
-    openCalls.add(key);
-    anonymousCount += key.isAnonymous ? 1 : 0;
-    return true;
+  private final FairPool<GuardedCall<?, ?>> calls = createPool(MAXIMUM_CALL_COUNT);
+  private final FairPool<GuardedCall<?, ?>> requestBytes;
+  private final FairPool<GuardedCall<?, ?>> responseBytes;
+  private final SetMultimap<Scope, GuardedCall<?, ?>> anonymousCalls = HashMultimap.create();
+
+  /** {@code memoryBytes} is the limit of the heap, and by default that of the direct memory. */
+  CallLimiter(long memoryBytes) {
+    requestBytes = createPool(memoryBytes / 8);
+    responseBytes = createPool(memoryBytes / 4);
   }
 
-  private synchronized void closeCall(Key key) {
-    openCalls.remove(key);
-    anonymousCount -= key.isAnonymous ? 1 : 0;
+  void addCall(GuardedCall<?, ?> call) {
+    if (!call.hasSingleRequest()) {
+      return;
+    }
+    Scope scope = new Scope(call);
+    if (call.caller.principal() == null) {
+      if (anonymousCalls.size() >= MAXIMUM_ANONYMOUS_COUNT
+          && anonymousCalls.get(scope).size() >= GUARANTEED_CALL_COUNT) {
+        call.evictCall("open calls");
+        return;
+      }
+      anonymousCalls.put(scope, call);
+    }
+    calls
+        .putHolder(call, scope, call.caller.getOwner(), 1)
+        .forEach(evicted -> evicted.evictCall("open calls"));
+  }
+
+  void setRequestBytes(GuardedCall<?, ?> call, long byteCount) {
+    requestBytes
+        .putHolder(call, call.caller.getOwner(), byteCount)
+        .forEach(evicted -> evicted.evictCall("buffered request bytes"));
+  }
+
+  void setResponseBytes(GuardedCall<?, ?> call, long byteCount) {
+    responseBytes
+        .putHolder(call, call.caller.getOwner(), byteCount)
+        .forEach(evicted -> evicted.evictCall("unread response bytes"));
+  }
+
+  void removeCall(GuardedCall<?, ?> call) {
+    anonymousCalls.remove(new Scope(call), call);
+    calls.removeHolder(call);
+    requestBytes.removeHolder(call);
+    responseBytes.removeHolder(call);
+  }
+
+  private static FairPool<GuardedCall<?, ?>> createPool(long capacity) {
+    return new FairPool<>(capacity, FairPool.TieBreak.EVICT_REQUESTER);
   }
 }

@@ -9,9 +9,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.concurrent.Promise;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.SingleStreamConnection;
-import org.zinnia.node.gateway.common.Authenticator;
 import org.zinnia.node.gateway.submit.Intake;
 import org.zinnia.node.gateway.submit.SubmitConnection;
 
@@ -21,18 +21,21 @@ import org.zinnia.node.gateway.submit.SubmitConnection;
  * channel.
  */
 final class ConnectionRouter extends ChannelInboundHandlerAdapter {
-  private static final int MAXIMUM_HELLO_BYTES = 64 << 10;
+  private static final int MAXIMUM_HELLO_BYTES = 16 << 10;
   private static final long HELLO_TIMEOUT_MILLIS = 10_000;
 
   private final SslContext tlsContext;
-  private final Authenticator authenticator;
+  private final Function<Channel, SubmitConnection> submitHandlerFactory;
   private final Intake intake;
   private final CallGuard guard;
 
   ConnectionRouter(
-      SslContext tlsContext, Authenticator authenticator, Intake intake, CallGuard guard) {
+      SslContext tlsContext,
+      Function<Channel, SubmitConnection> submitHandlerFactory,
+      Intake intake,
+      CallGuard guard) {
     this.tlsContext = tlsContext;
-    this.authenticator = authenticator;
+    this.submitHandlerFactory = submitHandlerFactory;
     this.intake = intake;
     this.guard = guard;
   }
@@ -102,7 +105,7 @@ final class ConnectionRouter extends ChannelInboundHandlerAdapter {
             .pipeline()
             .addLast(
                 tlsContext.newHandler(context.alloc()),
-                new SubmitConnection(authenticator, intake));
+                submitHandlerFactory.apply(context.channel()));
       }
       context.pipeline().remove(this);
     }

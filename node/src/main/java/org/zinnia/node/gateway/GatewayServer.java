@@ -1,8 +1,15 @@
 package org.zinnia.node.gateway;
 
+import io.grpc.Codec;
+import io.grpc.DecompressorRegistry;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerInterceptors;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
@@ -10,11 +17,15 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.zinnia.client.grpc.BoundedParser;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.io.NettyTransport;
 import org.zinnia.io.SocketAddresses;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.gateway.common.Authenticator;
+import org.zinnia.node.gateway.common.FairPool;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.submit.SubmitConnection;
 import org.zinnia.node.host.GatewayStatistics;
@@ -45,15 +56,36 @@ public final class GatewayServer implements AutoCloseable {
 
   /** Binds {@code gateway_listen_address}. The host must have loaded its replica. */
   public static GatewayServer start(ReplicaHost host) throws IOException {
-    String address = host.getConfig().gatewayListenAddress();
+    return start(
+        host,
+        host.getConfig().gatewayListenAddress(),
+        ConnectionLimiter.computeTotalLimit(),
+        Runtime.getRuntime().maxMemory());
+  }
+
+  /** The limits on buffered bytes are fractions of {@code memoryBytes}. */
+  static GatewayServer start(
+      ReplicaHost host, String address, int connectionLimit, long memoryBytes) throws IOException {
+
     InetSocketAddress socketAddress = SocketAddresses.resolveAddress(address);
     SslContext tlsContext = TlsIdentity.create(host.getTransportKey()).createGrpcServerContext();
     Authenticator authenticator = new Authenticator(host);
     GatewayService service = new GatewayService(host);
-    CallGuard guard = new CallGuard();
-    ConnectionLimiter limiter = new ConnectionLimiter(ConnectionLimiter.computeTotalLimit());
+
+    ConnectionLimiter limiter = new ConnectionLimiter(connectionLimit);
     GrpcLog.installHandler();
     EventLoopGroup ioLoop = NettyTransport.createEventLoops("zinnia-gateway-io", 1);
+    CallGuard guard = new CallGuard(host, ioLoop, limiter, new CallLimiter(memoryBytes));
+    ioLoop.scheduleWithFixedDelay(guard::enforceLimits, 1, 1, TimeUnit.SECONDS);
+    FairPool<SubmitConnection> submitBytes =
+        new FairPool<>(memoryBytes / 8, FairPool.TieBreak.EVICT_REQUESTER);
+    Function<Channel, SubmitConnection> submitHandlerFactory =
+        channel ->
+            new SubmitConnection(
+                authenticator,
+                service.getIntake(),
+                submitBytes,
+                principal -> limiter.assignConnection(channel, principal));
     Server server =
         NettyServerBuilder.forAddress(socketAddress)
             .bossEventLoopGroup(ioLoop)
@@ -65,11 +97,14 @@ public final class GatewayServer implements AutoCloseable {
                       .pipeline()
                       .addLast(
                           new ConnectionRouter(
-                              tlsContext, authenticator, service.getIntake(), guard));
+                              tlsContext, submitHandlerFactory, service.getIntake(), guard));
                   return channel;
                 })
             .sslContext(tlsContext)
             .directExecutor()
+            .addStreamTracerFactory(guard)
+            .decompressorRegistry(
+                DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, true))
             .flowControlWindow(SubmitConnection.FLOW_CONTROL_WINDOW)
             .maxInboundMessageSize(Limits.MAXIMUM_REQUEST_BYTES)
             .maxConcurrentCallsPerConnection(MAXIMUM_CALLS_PER_CONNECTION)
@@ -81,10 +116,8 @@ public final class GatewayServer implements AutoCloseable {
             // The last interceptor runs first.
             .addService(
                 ServerInterceptors.intercept(
-                    ServerInterceptors.useInputStreamMessages(
-                        ServerInterceptors.intercept(service, new RequestLimiter())),
+                    ServerInterceptors.useInputStreamMessages(bindWithBoundedParsers(service)),
                     guard,
-                    new CallLimiter(),
                     authenticator))
             .build();
     try {
@@ -117,6 +150,33 @@ public final class GatewayServer implements AutoCloseable {
     }
     service.close();
     GatewayThreads.stopLoops(ioLoop);
+  }
+
+  int getPort() {
+    return server.getPort();
+  }
+
+  private static ServerServiceDefinition bindWithBoundedParsers(GatewayService service) {
+    ServerServiceDefinition.Builder definition =
+        ServerServiceDefinition.builder(GatewayServiceGrpc.SERVICE_NAME);
+    service
+        .bindService()
+        .getMethods()
+        .forEach(method -> definition.addMethod(replaceParser(method)));
+    return definition.build();
+  }
+
+  private static <RequestT, ResponseT> ServerMethodDefinition<RequestT, ResponseT> replaceParser(
+      ServerMethodDefinition<RequestT, ResponseT> definition) {
+    MethodDescriptor<RequestT, ResponseT> method = definition.getMethodDescriptor();
+    MethodDescriptor.Marshaller<RequestT> marshaller =
+        BoundedParser.createRequestParser(method)
+            .createMarshaller(
+                method.getRequestMarshaller(),
+                Status.INVALID_ARGUMENT.withDescription("the request cannot be parsed"));
+    return ServerMethodDefinition.create(
+        method.toBuilder(marshaller, method.getResponseMarshaller()).build(),
+        definition.getServerCallHandler());
   }
 
   static ServerChannel createServerChannel(ConnectionLimiter limiter) {

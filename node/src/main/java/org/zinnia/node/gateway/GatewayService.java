@@ -31,6 +31,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     implements AutoCloseable {
   private static final int QUERY_THREAD_COUNT = 2;
 
+  private final ReplicaHost host;
   private final Intake intake;
   private final StateQueries queries;
   private final StatementQueries statementQueries;
@@ -45,6 +46,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   private final FairQueue anonymousQueries = new FairQueue(queryThreads, QUERY_THREAD_COUNT);
 
   GatewayService(ReplicaHost host) {
+    this.host = host;
     ReplicaViews views = new ReplicaViews(host);
     ChainAccess chain = new ChainAccess(host);
     BranchRegistry branches = new BranchRegistry(chain);
@@ -181,7 +183,18 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   private <T> void queueQuery(StreamObserver<T> responses, Function<CallerIdentity, T> query) {
     CallerIdentity caller = CallerIdentity.getCurrent();
     FairQueue queue = caller.principal() == null ? anonymousQueries : authenticatedQueries;
-    Runnable task = () -> answerQuery(responses, () -> query.apply(caller));
+    Runnable task =
+        () ->
+            answerQuery(
+                responses,
+                () -> {
+                  // The token was checked with the headers, and the request can have arrived much
+                  // later.
+                  if (caller.principal() != null) {
+                    caller.principal().requireValid(host);
+                  }
+                  return query.apply(caller);
+                });
     // With a handler, a write to a cancelled call is also dropped instead of throwing.
     ((ServerCallStreamObserver<T>) responses)
         .setOnCancelHandler(() -> queue.removeTask(caller.getParty(), task));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.io.NettyTransport;
 import org.zinnia.io.TlsIdentity;
@@ -112,7 +114,7 @@ class GatewayLimitsTest {
       var unknownField =
           UnknownFieldSet.newBuilder()
               .mergeLengthDelimitedField(
-                  99, ByteString.copyFrom(new byte[RequestLimiter.MAXIMUM_ELEMENT_COUNT]))
+                  99, ByteString.copyFrom(new byte[Limits.MAXIMUM_REQUEST_ELEMENT_COUNT]))
               .build();
       var unknownFields = Wire.ResolveBlocksRequest.newBuilder();
       unknownFields.addBlocksBuilder().setUnknownFields(unknownField);
@@ -147,10 +149,8 @@ class GatewayLimitsTest {
     assertThat(order).containsExactly("a", "b", "a", "a");
   }
 
-  private static <RequestT, ResponseT> ClientCall<RequestT, ResponseT> startCall(
-      ManagedChannel channel,
-      MethodDescriptor<RequestT, ResponseT> method,
-      Queue<Status> statuses) {
+  static <RequestT, ResponseT> ClientCall<RequestT, ResponseT> startCall(
+      Channel channel, MethodDescriptor<RequestT, ResponseT> method, Queue<Status> statuses) {
     var call = channel.newCall(method, CallOptions.DEFAULT);
     call.start(
         new ClientCall.Listener<>() {

@@ -57,7 +57,11 @@ final class RawStream implements AutoCloseable {
   }
 
   static ManagedChannel createChannel(TestNetwork.Bank bank, String serverName) {
-    return NettyChannelBuilder.forAddress(SocketAddresses.resolveAddress(bank.gatewayAddress()))
+    return createChannel(bank, serverName, bank.gatewayAddress());
+  }
+
+  static ManagedChannel createChannel(TestNetwork.Bank bank, String serverName, String address) {
+    return NettyChannelBuilder.forAddress(SocketAddresses.resolveAddress(address))
         .overrideAuthority(serverName)
         .flowControlWindow(FLOW_CONTROL_WINDOW)
         .sslContext(TlsIdentity.createGrpcClientContext(bank.transportKey().getPublicKey()))

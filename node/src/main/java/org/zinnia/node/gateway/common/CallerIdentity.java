@@ -32,8 +32,17 @@ public record CallerIdentity(
     return principal != null && principal.getBank() == bank;
   }
 
-  /** Returns the party that pays for the call. A bank can register gateways at will. */
+  /** Returns the party that pays for the call. */
   public String getParty() {
-    return principal != null ? "bank " + principal.getBank() : "address " + address;
+    return principal != null ? principal.getOwner().party() : "address " + address;
+  }
+
+  public FairPool.Owner getOwner() {
+    return principal != null ? principal.getOwner() : createAnonymousOwner(address);
+  }
+
+  /** One caller can have many addresses, so together they get the share of one bank. */
+  public static FairPool.Owner createAnonymousOwner(@Nullable InetAddress address) {
+    return new FairPool.Owner("callers without a token", String.valueOf(address));
   }
 }

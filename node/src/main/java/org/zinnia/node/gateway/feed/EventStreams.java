@@ -1,23 +1,24 @@
 package org.zinnia.node.gateway.feed;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
+import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.CallFailures;
 import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.FairPool;
 import org.zinnia.node.gateway.common.FairQueue;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
-import org.zinnia.protocol.entry.Ids;
 
 /** Serves the WatchEvents streams while their callers read. The banks take turns. */
 public final class EventStreams implements AutoCloseable {
@@ -50,8 +51,12 @@ public final class EventStreams implements AutoCloseable {
   private final ScheduledThreadPoolExecutor threads =
       GatewayThreads.createScheduler("zinnia-gateway-events", THREAD_COUNT);
   private final FairQueue turns = new FairQueue(threads, THREAD_COUNT);
-  private final AtomicIntegerArray streamCounts = new AtomicIntegerArray(Ids.MAXIMUM_BANK_COUNT);
-  private final AtomicLongArray bankUnreadBytes = new AtomicLongArray(Ids.MAXIMUM_BANK_COUNT);
+
+  /** Has a scope for each party, and is guarded by its own monitor. */
+  private final FairPool<EventStream> streams =
+      new FairPool<>(MAXIMUM_STREAMS_PER_BANK, FairPool.TieBreak.EVICT_REQUESTER);
+
+  private final AtomicLongMap<String> bankUnreadBytes = AtomicLongMap.create();
 
   public EventStreams(
       ReplicaHost host,
@@ -68,14 +73,15 @@ public final class EventStreams implements AutoCloseable {
       Principal principal,
       ServerCallStreamObserver<Wire.EventBatch> responses) {
     FeedSession session = new FeedSession(source, request, principal, getNowMillis());
-    if (streamCounts.incrementAndGet(principal.getBank()) > MAXIMUM_STREAMS_PER_BANK) {
-      streamCounts.decrementAndGet(principal.getBank());
-      throw Status.RESOURCE_EXHAUSTED
-          .withDescription(
-              "bank " + principal.getBank() + " has " + MAXIMUM_STREAMS_PER_BANK + " event streams")
-          .asRuntimeException();
-    }
     EventStream stream = new EventStream(session, principal, responses);
+    List<EventStream> evicted;
+    synchronized (streams) {
+      evicted = streams.putHolder(stream, stream.party, principal.getOwner(), 1);
+    }
+    if (evicted.contains(stream)) {
+      throw stream.createEvictionFailure();
+    }
+    evicted.forEach(EventStream::evictStream);
     responses.setOnReadyThreshold(READY_THRESHOLD_BYTES);
     // With a handler, a write to a cancelled call is dropped instead of throwing.
     responses.setOnCancelHandler(stream::resumeSending);
@@ -94,9 +100,10 @@ public final class EventStreams implements AutoCloseable {
 
   private final class EventStream implements Runnable {
     private final FeedSession session;
-    private final Principal principal;
+    private final String party;
     private final ServerCallStreamObserver<Wire.EventBatch> responses;
     private final AtomicBoolean isSuspended = new AtomicBoolean();
+    private volatile boolean isEvicted;
     private int unreadBytes;
 
     EventStream(
@@ -104,18 +111,32 @@ public final class EventStreams implements AutoCloseable {
         Principal principal,
         ServerCallStreamObserver<Wire.EventBatch> responses) {
       this.session = session;
-      this.principal = principal;
+      party = principal.getOwner().party();
       this.responses = responses;
     }
 
     void queueTurn() {
-      turns.addTask("bank " + principal.getBank(), this);
+      turns.addTask(party, this);
+    }
+
+    void evictStream() {
+      isEvicted = true;
+      resumeSending();
+    }
+
+    StatusRuntimeException createEvictionFailure() {
+      return Status.RESOURCE_EXHAUSTED
+          .withDescription(party + " has " + MAXIMUM_STREAMS_PER_BANK + " event streams")
+          .asRuntimeException();
     }
 
     @Override
     public void run() {
       try {
         if (!responses.isCancelled()) {
+          if (isEvicted) {
+            throw createEvictionFailure();
+          }
           if (responses.isReady()) {
             scheduleTurn(sendBatches());
           } else {
@@ -127,7 +148,9 @@ public final class EventStreams implements AutoCloseable {
         responses.onError(CallFailures.convertFailure(exception));
       }
       setUnreadBytes(0);
-      streamCounts.decrementAndGet(principal.getBank());
+      synchronized (streams) {
+        streams.removeHolder(this);
+      }
     }
 
     /** Requires a ready stream. Returns whether the last batch advanced the cursor. */
@@ -158,7 +181,7 @@ public final class EventStreams implements AutoCloseable {
     private void suspendSending() {
       isSuspended.set(true);
       // A handler that ran before isSuspended was set did not resume the stream.
-      if (responses.isReady() || responses.isCancelled()) {
+      if (responses.isReady() || responses.isCancelled() || isEvicted) {
         resumeSending();
       }
     }
@@ -181,21 +204,16 @@ public final class EventStreams implements AutoCloseable {
     }
 
     private void checkCapacity() {
-      long bankBytes = bankUnreadBytes.get(principal.getBank());
+      long bankBytes = bankUnreadBytes.get(party);
       if (bankBytes > MAXIMUM_BANK_UNREAD_BYTES) {
         throw Status.RESOURCE_EXHAUSTED
-            .withDescription(
-                "the feeds of bank "
-                    + principal.getBank()
-                    + " leave "
-                    + bankBytes
-                    + " bytes unread")
+            .withDescription("the feeds of " + party + " leave " + bankBytes + " bytes unread")
             .asRuntimeException();
       }
     }
 
     private void setUnreadBytes(int byteCount) {
-      bankUnreadBytes.addAndGet(principal.getBank(), byteCount - unreadBytes);
+      bankUnreadBytes.addAndGet(party, byteCount - unreadBytes);
       unreadBytes = byteCount;
     }
   }

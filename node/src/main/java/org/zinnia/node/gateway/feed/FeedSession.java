@@ -1,6 +1,5 @@
 package org.zinnia.node.gateway.feed;
 
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,11 +69,7 @@ public final class FeedSession {
    */
   public boolean sendBatch(
       long nowMillis, Runnable capacityCheck, Consumer<Wire.EventBatch> sender) {
-    if (!principal.isValid(source.host)) {
-      throw Status.UNAUTHENTICATED
-          .withDescription("the caller's key is no longer valid")
-          .asRuntimeException();
-    }
+    principal.requireValid(source.host);
     ChainHead head = source.views.getReadableHead();
     FeedCursor previous = reader.getCursor();
     FeedBatch batch;

@@ -188,7 +188,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     // An entry that becomes pending later finds this block through its used sequence number.
     // That includes every entry of a replay block.
     if (pending.hasEntries()
-        && block.getHeader().resultCount() > 0
+        && !block.batches().isEmpty()
         && !block.getHeader().hasFlag(BlockHeader.REPLAY)) {
       committedBlocks.add(new CommittedBlock(block, results));
     }
@@ -216,8 +216,10 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     executeTask(
         () ->
             blocks.forEach(
-                committed ->
-                    responder.addBlockReceipts(committed.block, committed.results, reader)));
+                committed -> {
+                  responder.addBlockReceipts(committed.block, committed.results, reader);
+                  responder.refuseSkippedEntries(committed.block);
+                }));
   }
 
   @Override
@@ -397,6 +399,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     pending.removeAnsweredEntries();
     sessions.closeFinishedSessions();
     sessions.closeSlowSessions();
+    sessions.closeRevokedSessions(host);
     sessions.updateCapacity(
         Objects.requireNonNullElse(host.findLocalSeat(host.getStatus()), -1),
         SessionTable.computeCapacity(host.getGatewayKeys().countKeysByBank()));

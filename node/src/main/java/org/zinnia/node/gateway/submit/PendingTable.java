@@ -10,12 +10,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.node.gateway.submit.PendingEntry.Stage;
+import org.zinnia.protocol.entry.Ids;
 
 /**
  * The entries and lookups without an answer, and the limits on their number. The limit on batched
  * entries follows the recent commit rate. As many again may wait in the gateways' queues, which
  * absorb a burst, keep the batches full, and take turns. A longer overload causes refusals instead
- * of a queue that outlasts the clients' timeouts. Intake thread only.
+ * of a queue that outlasts the clients' timeouts. A bank below its equal share of a limit is exempt
+ * from that limit. Intake thread only.
  */
 final class PendingTable {
   /** Every replica verifies what all replicas admit, so the floors count once for each member. */
@@ -38,23 +40,38 @@ final class PendingTable {
   private static final int MAXIMUM_LOOKUP_COUNT = 262_144;
   private static final int MINIMUM_GATEWAY_SHARE = 1;
 
-  private static final class GatewayEntries {
-    final Long2ObjectOpenHashMap<PendingEntry> bySequence = new Long2ObjectOpenHashMap<>();
-
-    /** In order of arrival. It can still hold entries that have been answered. */
-    final Queue<PendingEntry> queue = new ArrayDeque<>();
-
+  private static class StageCounts {
     final int[] countsByStage = new int[Stage.values().length];
 
     int getCount(Stage stage) {
       return countsByStage[stage.ordinal()];
     }
+
+    int getSubmittedCount() {
+      return getCount(Stage.QUEUED) + getCount(Stage.BATCHED);
+    }
   }
 
+  private static final class GatewayEntries extends StageCounts {
+    final Long2ObjectOpenHashMap<PendingEntry> bySequence = new Long2ObjectOpenHashMap<>();
+
+    /** In order of arrival. It can still hold entries that have been answered. */
+    final Queue<PendingEntry> queue = new ArrayDeque<>();
+  }
+
+  private static final class BankEntries extends StageCounts {
+    /** Each gateway whose queue is not empty, once. */
+    final Queue<GatewayEntries> turns = new ArrayDeque<>();
+  }
+
+  private final Int2ObjectOpenHashMap<BankEntries> byBank = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<GatewayEntries> byGateway = new Int2ObjectOpenHashMap<>();
 
-  /** Each gateway whose queue is not empty, once. */
-  private final Queue<GatewayEntries> turns = new ArrayDeque<>();
+  /** Each bank that has a gateway in its turns, once. */
+  private final Queue<BankEntries> turns = new ArrayDeque<>();
+
+  /** The banks with queued or batched entries. */
+  private int activeBankCount;
 
   /** In the order in which they were batched. It can still hold entries that have been answered. */
   private final Queue<PendingEntry> batched = new ArrayDeque<>();
@@ -87,7 +104,11 @@ final class PendingTable {
   }
 
   boolean hasLookupCapacity(int gatewayId) {
-    return !isFull(byGateway.get(gatewayId)) && getCount(Stage.LOOKUP) < MAXIMUM_LOOKUP_COUNT;
+    return !isFull(byGateway.get(gatewayId))
+        && (getCount(Stage.LOOKUP) < MAXIMUM_LOOKUP_COUNT
+            || Ids.getGatewayIndex(gatewayId) == 0
+            || getBankEntries(gatewayId).getCount(Stage.LOOKUP)
+                < Limits.MAXIMUM_GATEWAY_PENDING_COUNT);
   }
 
   /**
@@ -105,25 +126,29 @@ final class PendingTable {
   /**
    * Returns the stage of a new entry, or null to refuse it. A gateway below its equal share is
    * exempt from the limits, so that none is starved, but never overtakes its own queue.
+   *
+   * @param shareCount the number by which the limit is divided for the share of this gateway
    */
-  @Nullable Stage selectStage(int gatewayId, int sessionCount) {
+  @Nullable Stage selectStage(int gatewayId, int shareCount) {
     GatewayEntries entries = byGateway.get(gatewayId);
+    BankEntries bank = getBankEntries(gatewayId);
     if (isFull(entries)
-        || getCount(Stage.BATCHED) + getCount(Stage.QUEUED) >= MAXIMUM_ENTRY_COUNT) {
+        || (getCount(Stage.BATCHED) + getCount(Stage.QUEUED) >= MAXIMUM_ENTRY_COUNT
+            && bank.getSubmittedCount() >= computeBankShare(bank, MAXIMUM_ENTRY_COUNT))) {
       return null;
     }
     int queuedCount = entries == null ? 0 : entries.getCount(Stage.QUEUED);
     int batchedCount = entries == null ? 0 : entries.getCount(Stage.BATCHED);
-    int share = Math.max(MINIMUM_GATEWAY_SHARE, entryLimit / Math.max(1, sessionCount));
+    int share = Math.max(MINIMUM_GATEWAY_SHARE, entryLimit / Math.max(1, shareCount));
     boolean isBelowShare = queuedCount + batchedCount < share;
     if (batchBudget > 0
         && queuedCount == 0
-        && (isBelowShare || (!hasQueuedEntries() && hasBatchCapacity()))) {
+        && (isBelowShare || (!hasQueuedEntries() && hasBatchCapacity(bank)))) {
       return Stage.BATCHED;
     }
     int queueLimit =
         acceptsBacklog ? BACKLOG_QUEUE_LIMIT : Math.max(entryLimit, MINIMUM_QUEUE_LIMIT);
-    return isBelowShare || getCount(Stage.QUEUED) < queueLimit ? Stage.QUEUED : null;
+    return isBelowShare || hasCapacity(bank, Stage.QUEUED, queueLimit) ? Stage.QUEUED : null;
   }
 
   /**
@@ -131,14 +156,25 @@ final class PendingTable {
    * is none or no capacity.
    */
   @Nullable PendingEntry promoteQueuedEntry(long nowMillis) {
-    while (batchBudget > 0 && hasBatchCapacity() && !turns.isEmpty()) {
-      GatewayEntries entries = turns.remove();
+    int fullBankCount = 0;
+    while (batchBudget > 0 && fullBankCount < turns.size()) {
+      BankEntries bank = turns.remove();
+      if (!hasBatchCapacity(bank)) {
+        turns.add(bank);
+        fullBankCount++;
+        continue;
+      }
+      fullBankCount = 0;
+      GatewayEntries entries = bank.turns.remove();
       PendingEntry entry = entries.queue.poll();
       while (entry != null && !isPending(entry)) {
         entry = entries.queue.poll();
       }
       if (!entries.queue.isEmpty()) {
-        turns.add(entries);
+        bank.turns.add(entries);
+      }
+      if (!bank.turns.isEmpty()) {
+        turns.add(bank);
       }
       if (entry != null) {
         updateCounts(entry, -1);
@@ -163,7 +199,11 @@ final class PendingTable {
       batchBudget--;
     } else if (entry.stage == Stage.QUEUED) {
       if (entries.queue.isEmpty()) {
-        turns.add(entries);
+        BankEntries bank = getBankEntries(entry.gatewayId);
+        if (bank.turns.isEmpty()) {
+          turns.add(bank);
+        }
+        bank.turns.add(entries);
       }
       entries.queue.add(entry);
     }
@@ -216,8 +256,11 @@ final class PendingTable {
 
   /** Frees the memory of answered entries and idle gateways. */
   void removeAnsweredEntries() {
-    turns.forEach(entries -> entries.queue.removeIf(entry -> !isPending(entry)));
-    turns.removeIf(entries -> entries.queue.isEmpty());
+    for (BankEntries bank : turns) {
+      bank.turns.forEach(entries -> entries.queue.removeIf(entry -> !isPending(entry)));
+      bank.turns.removeIf(entries -> entries.queue.isEmpty());
+    }
+    turns.removeIf(bank -> bank.turns.isEmpty());
     byGateway.values().removeIf(entries -> entries.bySequence.isEmpty());
   }
 
@@ -226,14 +269,31 @@ final class PendingTable {
     int stageIndex = entry.stage.ordinal();
     Objects.requireNonNull(byGateway.get(entry.gatewayId)).countsByStage[stageIndex] += difference;
     countsByStage[stageIndex] += difference;
+    BankEntries bank = getBankEntries(entry.gatewayId);
+    activeBankCount -= Integer.signum(bank.getSubmittedCount());
+    bank.countsByStage[stageIndex] += difference;
+    activeBankCount += Integer.signum(bank.getSubmittedCount());
     boolean hasAny = getCount(Stage.BATCHED) > 0;
     if (hasAny != hasEntries) {
       hasEntries = hasAny;
     }
   }
 
-  private boolean hasBatchCapacity() {
-    return getCount(Stage.BATCHED) < Math.max(entryLimit, acceptsBacklog ? BACKLOG_ENTRY_LIMIT : 0);
+  private BankEntries getBankEntries(int gatewayId) {
+    return byBank.computeIfAbsent(Ids.getGatewayBank(gatewayId), _ -> new BankEntries());
+  }
+
+  private boolean hasBatchCapacity(BankEntries bank) {
+    return hasCapacity(
+        bank, Stage.BATCHED, Math.max(entryLimit, acceptsBacklog ? BACKLOG_ENTRY_LIMIT : 0));
+  }
+
+  private boolean hasCapacity(BankEntries bank, Stage stage, int limit) {
+    return getCount(stage) < limit || bank.getCount(stage) < computeBankShare(bank, limit);
+  }
+
+  private int computeBankShare(BankEntries bank, int limit) {
+    return limit / (activeBankCount + (bank.getSubmittedCount() == 0 ? 1 : 0));
   }
 
   private int getCount(Stage stage) {

@@ -3,6 +3,7 @@ package org.zinnia.node.gateway.submit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
@@ -12,6 +13,8 @@ import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.ResultsTree;
@@ -96,6 +99,37 @@ final class Responder {
       }
       sessions.beginResponse(entry.session).addResult(blockProof, result, entry.isLookup());
       finalProofs.addReceipt(entry.session, blockProof.proof());
+    }
+  }
+
+  /** An entry that {@code block} has skipped would hold its slot until it expires. */
+  void refuseSkippedEntries(FullBlock block) {
+    byte[] outcomes = block.getOutcomes();
+    if (outcomes.length == block.getHeader().resultCount()) {
+      return;
+    }
+    int position = 0;
+    for (Batch batch : block.batches()) {
+      for (int index = 0; index < batch.getEntryCount(); index++) {
+        Outcome outcome = Outcome.fromCode(outcomes[position++]);
+        PendingEntry entry =
+            outcome.isSkipped() && outcome != Outcome.SKIPPED_SEQUENCE_USED
+                ? pending.findEntry(batch.getGatewayId(index), batch.getSequence(index))
+                : null;
+        // Anyone can put another entry with the same number into a block.
+        int offset = index * Entry.LENGTH;
+        if (entry != null
+            && entry.stage == PendingEntry.Stage.BATCHED
+            && Arrays.equals(
+                entry.signedEntry,
+                0,
+                Entry.LENGTH,
+                batch.getEntryBytes(),
+                offset,
+                offset + Entry.LENGTH)) {
+          refuseEntry(entry, Wire.Refusal.Reason.REASON_EXPIRED);
+        }
+      }
     }
   }
 

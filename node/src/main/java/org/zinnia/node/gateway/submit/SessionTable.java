@@ -1,5 +1,7 @@
 package org.zinnia.node.gateway.submit;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +14,10 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.io.ThrottledLog;
+import org.zinnia.node.gateway.common.FairPool;
+import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.entry.Ids;
 
 /**
@@ -31,6 +36,9 @@ final class SessionTable {
   private static final long MAXIMUM_TOTAL_UNREAD_BYTES =
       Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
 
+  /** Within this time a pending entry, such as the rotation of the key, gets its answer. */
+  private static final int INVALID_KEY_TIMEOUT_SECONDS = 10;
+
   private static final int MINIMUM_CAPACITY = 64;
 
   /** With 14 of 31 seats excluded, each remaining replica serves the gateways of 1.8 banks. */
@@ -43,6 +51,12 @@ final class SessionTable {
   private final Map<Integer, List<SubmitSession>> sessionsByGateway = new LinkedHashMap<>();
 
   private final List<SubmitSession> answeredSessions = new ArrayList<>();
+  private final FairPool<SubmitSession> pool =
+      new FairPool<>(MAXIMUM_SESSION_COUNT, FairPool.TieBreak.EVICT_REQUESTER);
+
+  /** Has the bank of each key of {@link #sessionsByGateway}. */
+  private final Multiset<Integer> gatewayBanks = HashMultiset.create();
+
   private long uncheckedBytes;
   private int localBank = -1;
   private int capacity = Integer.MAX_VALUE;
@@ -54,6 +68,11 @@ final class SessionTable {
 
   int getSessionCount() {
     return sessions.size();
+  }
+
+  /** Returns the divisor of a gateway's share: the banks share equally, and then their gateways. */
+  int countShares(int bank) {
+    return gatewayBanks.elementSet().size() * gatewayBanks.count(bank);
   }
 
   /**
@@ -90,16 +109,14 @@ final class SessionTable {
   }
 
   void addSession(SubmitSession session) {
-    if (sessions.size() >= MAXIMUM_SESSION_COUNT) {
-      session.close(
-          Status.RESOURCE_EXHAUSTED.withDescription(
-              "the replica has " + sessions.size() + " submit streams"));
-      return;
-    }
+
     sessions.add(session);
     List<SubmitSession> siblings =
         sessionsByGateway.computeIfAbsent(
             session.getPrincipal().gatewayId(), _ -> new ArrayList<>());
+    if (siblings.isEmpty()) {
+      gatewayBanks.add(session.getPrincipal().getBank());
+    }
     siblings.add(session);
     isAtCapacity = sessionsByGateway.size() >= capacity;
     session.setOverCapacity(
@@ -109,6 +126,12 @@ final class SessionTable {
           siblings.getFirst(),
           Status.ABORTED.withDescription("replaced by a newer stream of the same gateway"));
     }
+    for (SubmitSession evicted : pool.putHolder(session, session.getPrincipal().getOwner(), 1)) {
+      closeSession(
+          evicted,
+          Status.RESOURCE_EXHAUSTED.withDescription(
+              "the replica has " + MAXIMUM_SESSION_COUNT + " submit streams"));
+    }
   }
 
   void closeSession(SubmitSession session, Status status) {
@@ -117,6 +140,10 @@ final class SessionTable {
       sessionsByGateway.computeIfPresent(
           session.getPrincipal().gatewayId(),
           (_, siblings) -> siblings.remove(session) && siblings.isEmpty() ? null : siblings);
+      pool.removeHolder(session);
+      if (!sessionsByGateway.containsKey(session.getPrincipal().gatewayId())) {
+        gatewayBanks.remove(session.getPrincipal().getBank());
+      }
     }
   }
 
@@ -157,24 +184,32 @@ final class SessionTable {
         .forEach(session -> closeSession(session, Status.OK));
   }
 
-  /** Closes the streams whose callers leave too much unread, the largest backlog first. */
+  /** Call this once a second. */
+  void closeRevokedSessions(ReplicaHost host) {
+    for (SubmitSession session : List.copyOf(sessions)) {
+      if (session.recordKeyValidity(session.getPrincipal().isValid(host))
+          > INVALID_KEY_TIMEOUT_SECONDS) {
+        closeSession(session, Principal.INVALID_KEY);
+      }
+    }
+  }
+
+  /** Closes the streams whose callers leave too much unread, those of the largest party first. */
   void closeSlowSessions() {
     uncheckedBytes = 0;
-    List<Map.Entry<SubmitSession, Long>> backlogs =
-        sessions.stream()
-            .map(session -> Map.entry(session, session.getUnreadBytes()))
-            .filter(backlog -> backlog.getValue() > 0)
-            .sorted(Map.Entry.comparingByValue())
-            .toList();
-    long totalBytes = 0;
-    for (Map.Entry<SubmitSession, Long> backlog : backlogs) {
-      totalBytes += backlog.getValue();
-      if (backlog.getValue() > MAXIMUM_SESSION_UNREAD_BYTES
-          || totalBytes > MAXIMUM_TOTAL_UNREAD_BYTES) {
+    FairPool<SubmitSession> backlogs =
+        new FairPool<>(MAXIMUM_TOTAL_UNREAD_BYTES, FairPool.TieBreak.EVICT_REQUESTER);
+    for (SubmitSession session : List.copyOf(sessions)) {
+      long byteCount = session.getUnreadBytes();
+      List<SubmitSession> evicted =
+          byteCount > MAXIMUM_SESSION_UNREAD_BYTES
+              ? List.of(session)
+              : backlogs.putHolder(session, session.getPrincipal().getOwner(), byteCount);
+      for (SubmitSession slow : evicted) {
         closeSession(
-            backlog.getKey(),
+            slow,
             Status.RESOURCE_EXHAUSTED.withDescription(
-                backlog.getValue() + " response bytes are unread"));
+                slow.getUnreadBytes() + " response bytes are unread"));
       }
     }
   }

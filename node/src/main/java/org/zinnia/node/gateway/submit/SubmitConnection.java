@@ -11,7 +11,9 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.BoundedParser;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.SingleStreamConnection;
@@ -19,6 +21,8 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.tls.AccessToken;
 import org.zinnia.node.gateway.common.Authenticator;
 import org.zinnia.node.gateway.common.CallerIdentity;
+import org.zinnia.node.gateway.common.FairPool;
+import org.zinnia.node.gateway.common.Principal;
 
 /** Serves one SubmitTransfers call on a connection of its own. Intake thread only. */
 public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRequest>
@@ -36,16 +40,27 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
 
   private final Authenticator authenticator;
   private final Intake intake;
+  private final FairPool<SubmitConnection> requestBytes;
+  private final Consumer<Principal> onAuthenticated;
   private @Nullable SubmitSession session;
   private @Nullable Status unsentStatus;
   private boolean hasPreface;
   private boolean hasHeaders;
   private boolean isFinished;
 
-  public SubmitConnection(Authenticator authenticator, Intake intake) {
-    super(Wire.SubmitRequest.parser(), FLOW_CONTROL_WINDOW, Limits.MAXIMUM_REQUEST_BYTES);
+  public SubmitConnection(
+      Authenticator authenticator,
+      Intake intake,
+      FairPool<SubmitConnection> requestBytes,
+      Consumer<Principal> onAuthenticated) {
+    super(
+        BoundedParser.createRequestParser(GatewayServiceGrpc.getSubmitTransfersMethod()),
+        FLOW_CONTROL_WINDOW,
+        Limits.MAXIMUM_REQUEST_BYTES);
     this.authenticator = authenticator;
     this.intake = intake;
+    this.requestBytes = requestBytes;
+    this.onAuthenticated = onAuthenticated;
   }
 
   @Override
@@ -114,6 +129,7 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
     } else {
       session = new SubmitSession(caller.principal(), this, intake);
       session.start();
+      onAuthenticated.accept(caller.principal());
     }
   }
 
@@ -153,7 +169,23 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
   }
 
   @Override
+  protected void onBufferResized(int byteCount) {
+    FairPool.Owner owner =
+        session == null
+            ? CallerIdentity.createAnonymousOwner(null)
+            : session.getPrincipal().getOwner();
+    for (SubmitConnection evicted : requestBytes.putHolder(this, owner, byteCount)) {
+      Status status =
+          Status.RESOURCE_EXHAUSTED.withDescription(
+              "the replica has too many buffered request bytes; retry");
+      evicted.closeStream(status);
+      evicted.closeConnection(status);
+    }
+  }
+
+  @Override
   protected void onClosed(Status status) {
+    requestBytes.removeHolder(this);
     isFinished = true;
     unsentStatus = null;
     closeSession();

@@ -58,6 +58,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private boolean withFinalProofs;
   private long unreadBytes;
   private int pendingCount;
+  private int invalidKeySeconds;
   private boolean isInputEnded;
   private boolean isClosed;
 
@@ -75,7 +76,6 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   static int computeWeight(Wire.SubmitRequest request) {
     return REQUEST_OVERHEAD_BYTES
         + request.getEntries().size()
-        + request.getUnknownFields().getSerializedSize()
         + Long.BYTES * request.getLookupSequencesCount();
   }
 
@@ -150,6 +150,12 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   void setOverCapacity(boolean value) {
     isOverCapacity = value;
+  }
+
+  /** Call this once a second. Returns for how many seconds the key has been invalid. */
+  int recordKeyValidity(boolean isValid) {
+    invalidKeySeconds = isValid ? 0 : invalidKeySeconds + 1;
+    return invalidKeySeconds;
   }
 
   void recordEndOfInput() {

@@ -12,6 +12,7 @@ import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.submit.PendingEntry.Stage;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.entry.Ids;
 
 class PendingTableTest {
   private static final int SESSION_COUNT = 2;
@@ -107,6 +108,32 @@ class PendingTableTest {
     entries.forEach(table::removeEntry);
 
     assertThat(fillTable()).filteredOn(entry -> entry.stage == Stage.BATCHED).hasSize(875);
+  }
+
+  @Test
+  void givesABankItsShareWhileTheEntriesOfAnotherGetNoAnswer() {
+    fillTable();
+    table.startInterval(0, false);
+    List<PendingEntry> entries = fillTable(Ids.createGatewayId(1, 1));
+    table.startInterval(Integer.MAX_VALUE, false);
+
+    assertThat(Stream.generate(() -> table.promoteQueuedEntry(0)).takeWhile(Objects::nonNull))
+        .isEqualTo(entries.subList(0, ENTRY_LIMIT / 2));
+    assertThat(entries).hasSize(1_024);
+  }
+
+  @Test
+  void takesTheLookupsOfABankWhileAnotherHoldsAll() {
+    var key = SoftwareSigningKey.generate().getPublicKey();
+    for (int gatewayId = 1; gatewayId <= 33; gatewayId++) {
+      var session = new SubmitSession(new Principal(gatewayId, key), null, null);
+      for (int sequence = 0; table.hasLookupCapacity(gatewayId); sequence++) {
+        table.addEntry(new PendingEntry(session, sequence, Stage.LOOKUP, 0));
+      }
+    }
+
+    assertThat(table.hasLookupCapacity(34)).isFalse();
+    assertThat(table.hasLookupCapacity(Ids.createGatewayId(1, 1))).isTrue();
   }
 
   private List<PendingEntry> fillTable() {

@@ -132,6 +132,19 @@ class SessionTableTest {
         .isEqualTo(64);
   }
 
+  @Test
+  void admitsAStreamOfAnotherBankWhileOneBankHoldsAll() {
+    for (int index = 0; index < 16_384; index++) {
+      openSession(new TestStream(), 0, 1 + index / 8);
+    }
+    var stream = new TestStream();
+
+    openSession(stream, 1, 1);
+
+    assertThat(stream.status).isNull();
+    assertThat(table.getSessionCount()).isEqualTo(16_384);
+  }
+
   private static EncodedProof createProof(int length) {
     var block =
         Wire.BlockReceipts.newBuilder()

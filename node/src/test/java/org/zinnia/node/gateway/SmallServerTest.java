@@ -1,0 +1,118 @@
+package org.zinnia.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.grpc.SingleStreamConnection;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.io.TlsIdentity;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.protocol.entry.Entry;
+
+/** The pools of connections and bytes, on a server with limits that a test can reach. */
+@Timeout(120)
+class SmallServerTest {
+  private static final int CONNECTION_LIMIT = 32;
+
+  /** An eighth of this is for the requests of each kind of connection. */
+  private static final int MEMORY_BYTES = 1 << 20;
+
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private TestCluster cluster;
+  private GatewayServer server;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 4);
+    cluster.startNode(0, Map.of(), NodeHooks.NONE);
+    server = GatewayServer.start(cluster.getHost(0), "127.0.0.1:0", CONNECTION_LIMIT, MEMORY_BYTES);
+  }
+
+  @AfterEach
+  void stopServer() throws Exception {
+    for (var resource : resources) {
+      resource.close();
+    }
+    server.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TlsIdentity.SERVER_NAME, SingleStreamConnection.SERVER_NAME})
+  void servesGatewaysWhileAddressesWithoutATokenHoldAllConnections(String serverName)
+      throws Exception {
+    var earlier = openStream(0, serverName);
+    assertIsServed(earlier);
+
+    for (int index = 0; index < 2 * CONNECTION_LIMIT; index++) {
+      var source = InetAddress.getByName("127.0.0." + (10 + index));
+      resources.add(new Socket(InetAddress.getByName("127.0.0.1"), server.getPort(), source, 0));
+    }
+
+    assertIsServed(openStream(1, serverName));
+    assertIsServed(earlier);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TlsIdentity.SERVER_NAME, SingleStreamConnection.SERVER_NAME})
+  void limitsOnlyTheBytesOfIncompleteRequests(String serverName) throws Exception {
+    var call = openStream(0, serverName);
+    for (int count = 0; count < 20; count++) {
+      call.write(createRequest(200));
+      while (call.read().getRefusalsCount() == 0) {}
+    }
+
+    call.write(createRequest(1_500));
+
+    assertThatThrownBy(
+            () -> {
+              while (call.read().getRefusalsCount() == 0) {}
+            })
+        .isInstanceOf(StatusException.class);
+    assertIsServed(openStream(1, serverName));
+  }
+
+  private static Wire.SubmitRequest createRequest(int entryCount) {
+    return Wire.SubmitRequest.newBuilder()
+        .setEntries(ByteString.copyFrom(new byte[entryCount * Entry.LENGTH]))
+        .build();
+  }
+
+  private static void assertIsServed(
+      BlockingClientCall<Wire.SubmitRequest, Wire.SubmitResponse> call) throws Exception {
+    call.write(createRequest(1));
+    var response = call.read();
+    while (response.getRefusalsCount() == 0) {
+      response = call.read();
+    }
+    assertThat(response.getRefusals(0).getSequencesList()).containsExactly(0L);
+  }
+
+  private BlockingClientCall<Wire.SubmitRequest, Wire.SubmitResponse> openStream(
+      int bank, String serverName) {
+    var channel =
+        RawStream.createChannel(
+            cluster.network.banks().getFirst(), serverName, "127.0.0.1:" + server.getPort());
+    resources.add(channel::shutdownNow);
+    return RawStream.createStub(
+            channel, cluster.network, 0, new Gateways(cluster.network).getGateway(bank))
+        .submitTransfers();
+  }
+}
