@@ -24,6 +24,7 @@ export type VerifiedDocument = { readonly newestEpoch: number } & (
 
 const DOCUMENT_TYPE = defineEnumeration(["receipt", "evidence", "reversal", "unused_sequence"]);
 const UNSUPPORTED_TYPES: unknown[] = ["genesis", "trust_anchor", "member", "seat", "proposal"];
+const ZIP_HEADER = "PK\x03\x04";
 const BUNDLE_HEADER = "zinnia-incident-bundle ";
 
 function checkCulprits(chain: Chain, listed: Culprit[], proofs: readonly VerifiedProof[]): void {
@@ -40,8 +41,11 @@ function attributeCulprits(chain: Chain, proven: readonly Culprit[]): Attributio
   return { culprits, unconfirmedCulprits: proven.filter((culprit) => !culprits.includes(culprit)) };
 }
 
-/** Throws `UnsupportedDocumentError` if `bytes` is the start of an incident bundle. */
+/** Throws `UnsupportedDocumentError` if `bytes` is the start of a bundle or a ZIP file. */
 function rejectBundle(bytes: Uint8Array): void {
+  if (new TextDecoder().decode(bytes.subarray(0, ZIP_HEADER.length)) === ZIP_HEADER) {
+    throw new UnsupportedDocumentError("a ZIP file. Unpack it, and verify each proof");
+  }
   if (new TextDecoder().decode(bytes.subarray(0, BUNDLE_HEADER.length)) === BUNDLE_HEADER) {
     throw new UnsupportedDocumentError("an incident bundle");
   }

@@ -53,6 +53,8 @@ test("the page judges a file that is chosen again as it is now", { skip }, async
   for (const [content, verdict] of [
     [receipt, "valid"],
     [receipt.replace('"amount": "1', '"amount": "2'), "invalid"],
+    ["PK\x03\x04", "unsupported"],
+    [receipt, "valid"],
     ["zinnia-incident-bundle 1\n", "unsupported"],
     [receipt, "valid"],
   ] as const) {

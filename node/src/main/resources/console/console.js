@@ -4,6 +4,7 @@ import { fetchJson } from "./api.js";
 import {
   createElement,
   formatClockTime,
+  formatConstant,
   formatDuration,
   formatHash,
   formatInteger,
@@ -31,6 +32,9 @@ const SEVERITY_BY_STATE = {
 
 let lastAnswerMillis = null;
 let recentForkId = null;
+/** The start of the open incident, which the node keeps across a restart, unlike `status.since`. */
+let freezeTime = null;
+let isScrollPending = location.hash.startsWith("#incident-");
 
 /** The status puts commands between backticks. */
 function formatCommands(text) {
@@ -62,13 +66,14 @@ function renderStatus(status, members, nowMillis) {
   const isImpaired = hasSeat && !(status.writable && status.signing);
   const isDegraded = status.state === "ACTIVE" && (isImpaired || status.finality.delayed);
   const isDelayed = status.state === "ACTIVE" && status.finality.delayed;
+  const freeze = freezeTime ? `; writes stopped at ${formatClockTime(freezeTime)} UTC` : "";
   const duration = formatDuration(nowMillis - Date.parse(status.since));
   renderBanner(
     isDegraded ? "warning" : SEVERITY_BY_STATE[status.state],
     isDelayed ? "FINALITY DELAYED" : status.state.replace("_", " "),
     isDelayed
       ? `by ${formatDuration(status.finality.lag * 1000)}; the state is ACTIVE`
-      : `for ${duration}, since ${formatClockTime(status.since)} UTC`,
+      : `for ${duration}, since ${formatClockTime(status.since)} UTC${freeze}`,
     status.reason,
     status.next_action,
     status.state === "ACTIVE" ? recentForkId : null,
@@ -90,7 +95,7 @@ function renderStatus(status, members, nowMillis) {
 }
 
 function listFacts(status) {
-  const reads = status.state === "SYNCING" ? "Refused" : status.stale ? "Stale" : "Current";
+  const reads = formatConstant(status.reads);
   return [
     ["Writes", status.writable ? "Accepted" : "Refused", !status.writable],
     ["Reads", reads, reads !== "Current"],
@@ -123,6 +128,7 @@ async function refreshIncident({ status, members, nowMillis }) {
     ({ cause, resumed }) => cause === "FORK" && nowMillis - Date.parse(resumed) < FOLLOW_UP_MILLIS,
   );
   recentForkId = recentFork?.id ?? null;
+  freezeTime = incidents.findLast(({ state }) => state === "OPEN")?.started ?? null;
   renderStatus(status, members, nowMillis);
   const selected =
     incidents.find(({ id }) => location.hash === `#incident-${id}`) ??
@@ -132,6 +138,14 @@ async function refreshIncident({ status, members, nowMillis }) {
   const incident = selected ? await fetchJson(`v1/incidents/${selected.id}`) : null;
   renderIncident(incident, incidents, status, members);
   renderPayments(incident, status);
+  if (isScrollPending) {
+    isScrollPending = false;
+    scrollToIncident();
+  }
+}
+
+function scrollToIncident() {
+  document.getElementById("incidents").scrollIntoView();
 }
 
 function renderOutage(error) {
@@ -172,5 +186,11 @@ async function refreshPage() {
   setTimeout(refreshPage, POLL_INTERVAL_MILLIS);
 }
 
-window.addEventListener("hashchange", () => document.getElementById("incidents").scrollIntoView());
+window.addEventListener("hashchange", scrollToIncident);
+// A link to the current fragment causes no hashchange.
+document.addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLAnchorElement && target.hash.startsWith("#incident-")) {
+    scrollToIncident();
+  }
+});
 void refreshPage();

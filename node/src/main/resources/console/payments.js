@@ -30,6 +30,11 @@ let requestKey = null;
 function createPaymentRow(payment) {
   const { kind, content } = payment;
   const { operation } = content;
+  const amount = formatAmount(
+    operation.amount ?? 0,
+    payment.currency,
+    payment.minor_digits,
+  ).replace("+", "");
   return createRow(
     "td",
     [
@@ -37,7 +42,7 @@ function createPaymentRow(payment) {
       formatAmount(payment.net_change, payment.currency ?? "", payment.minor_digits ?? 0),
       `${content.gateway_id}/${content.sequence}`,
       operation.kind === "transfer"
-        ? `${operation.debit_account} → ${operation.credit_account}`
+        ? `${operation.debit_account} → ${operation.credit_account}, ${amount}`
         : operation.kind.replaceAll("_", " "),
       formatConstant(payment.previous_outcome),
       formatConstant(payment.current_outcome),

@@ -1,6 +1,7 @@
 package org.zinnia.consensus;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
@@ -85,6 +86,16 @@ final class LocalFaults {
               + ".",
           "Put the seat's key in replica_key_files, and restart.");
     }
+    BankSet keySeats = findSeatsOfOtherTransportKey();
+    if (!keySeats.isEmpty() && !parts.rejoin.isSynced()) {
+      return new Diagnosis(
+          state,
+          diagnosis.reason()
+              + " The replica key is that of seat "
+              + keySeats
+              + ", and the transport key is not.",
+          "Put the seat's key in transport_key_file and restart, unless this machine has a member file and awaits a committee change.");
+    }
     Diagnosis lostData = isFrozen ? null : diagnoseLostData(state, unreachable);
     if (lostData != null) {
       return lostData;
@@ -163,6 +174,15 @@ final class LocalFaults {
           LOST_DATA_ACTION);
     }
     return null;
+  }
+
+  private BankSet findSeatsOfOtherTransportKey() {
+    return context.getPeers().getOwnBank() >= 0
+        ? BankSet.EMPTY
+        : context
+            .getCommittee()
+            .findBanks(
+                parts.keys.stream().map(SigningKey::getPublicKey).collect(Collectors.toSet()));
   }
 
   private boolean lacksSeatKey() {

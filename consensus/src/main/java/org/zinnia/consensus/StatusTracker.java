@@ -21,6 +21,8 @@ final class StatusTracker {
 
   private static final int SYNCING_BLOCK_COUNT = 256;
   private static final String NO_ACTION = "None.";
+  private static final String HOLD_FUNDS_ACTION =
+      "Release no funds on receipts that are not final: an undetected fork looks like this.";
 
   private final ReplicaParts parts;
   private final ReplicaContext context;
@@ -373,7 +375,10 @@ final class StatusTracker {
           "Committing blocks, but fewer replicas are reachable than the "
               + committee.getSupermajority()
               + " that make transfers final. Nobody is accused.",
-          "Restore the replicas of banks " + unreachable + " or the links to them.");
+          HOLD_FUNDS_ACTION
+              + " Restore the replicas of banks "
+              + unreachable
+              + " or the links to them.");
     }
     if (describeFinality().isDelayed()) {
       return new Diagnosis(
@@ -383,7 +388,7 @@ final class StatusTracker {
               + " is final: fewer than "
               + committee.getSupermajority()
               + " replicas confirm them. Nobody is accused.",
-          "Release no funds on receipts that are not final: an undetected fork looks like this. Run `zinnia status --all` to compare the replicas.");
+          HOLD_FUNDS_ACTION + " Run `zinnia status --all` to compare the replicas.");
     }
     if (epochs.getMain().isLeaderSlow()) {
       return new Diagnosis(

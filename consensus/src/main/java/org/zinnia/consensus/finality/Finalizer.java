@@ -82,6 +82,24 @@ public final class Finalizer {
   public void restoreCertificate() {
     Certificate stored = StoredDocument.FINAL_CERTIFICATE.loadValue(context.getStore());
     certificate = stored != null && isCommitted(stored) ? stored : null;
+    restoreCommitTime();
+  }
+
+  /** Dates the lowest block that is not final by its header, so that a restart keeps the lag. */
+  private void restoreCommitTime() {
+    long startHeight = context.getHistory().getStartHeader(context.getEpoch()).height();
+    for (long height = Math.max(getFinalHeight(), startHeight) + 1; ; height++) {
+      BlockId id = context.getStore().getCommittedId(height);
+      BlockHeader header = id == null ? null : context.getStore().getHeader(id);
+      if (header == null) {
+        return;
+      }
+      if (!header.hasFlag(BlockHeader.REPLAY)) {
+        long ageMillis = context.getEnvironment().getWallClockMillis() - header.timestampMillis();
+        commitMillis.put(height, context.getTimeMillis() - Math.max(0, ageMillis));
+        return;
+      }
+    }
   }
 
   /** Returns the highest CONFIRM certificate without a state root whose block is committed. */

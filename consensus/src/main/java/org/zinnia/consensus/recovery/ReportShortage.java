@@ -82,7 +82,14 @@ public record ReportShortage(
           "propose a waiver for seats "
               + usableSeats.union(freshSeats).subtract(rule.provenSeats()));
     }
-    return "If that is not possible, " + String.join(", and ", steps) + ".";
+    BankSet alternatives =
+        signedSeats.isEmpty() ? awaited.union(unusableSeats).subtract(freshSeats) : BankSet.EMPTY;
+    String choice =
+        freshCount == 0 || alternatives.isEmpty()
+            ? ""
+            : "Any %d of banks %s suffice, so replace only those that cannot return. "
+                .formatted(freshCount, alternatives.union(freshSeats));
+    return choice + "If that is not possible, " + String.join(", and ", steps) + ".";
   }
 
   private BankSet getCountedSeats() {

@@ -98,7 +98,7 @@ final class TimelineRecorder implements ReplicaListener {
         recordEvent(
             epoch,
             Timeline.Kind.WRITES_RESUMED,
-            "Writes resumed at height " + status.committedTip().height() + ".");
+            "This replica accepts writes again, at height " + status.committedTip().height() + ".");
       }
       return;
     }

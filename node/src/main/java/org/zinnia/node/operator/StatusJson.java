@@ -1,10 +1,15 @@
 package org.zinnia.node.operator;
 
+import io.grpc.StatusRuntimeException;
 import java.time.Instant;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.node.host.ReplicaUnavailableException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -38,6 +43,7 @@ final class StatusJson {
                     : status.nextAction())
             .put("writable", host.isWritable(status))
             .put("stale", status.isStale())
+            .put("reads", describeReads(host))
             .put("signing", status.isSigning())
             .put("epoch", status.epoch())
             .put("view", status.view())
@@ -93,6 +99,18 @@ final class StatusJson {
     return status.checkpointMillis() == 0
         ? null
         : Math.max(0, System.currentTimeMillis() - status.checkpointMillis()) / 1000.0;
+  }
+
+  /** Returns how the gateway API answers a read of a balance. */
+  private static String describeReads(ReplicaHost host) {
+    ReplicaViews views = new ReplicaViews(host);
+    try {
+      ChainHead head = views.getReadableHead();
+      views.requireCurrentState(head, 0);
+      return views.createView(head, host.getStatus().state()).getStale() ? "STALE" : "CURRENT";
+    } catch (StatusRuntimeException | DataUnavailableException | ReplicaUnavailableException _) {
+      return "REFUSED";
+    }
   }
 
   private static String describeSeat(ReplicaStatus status, int bank) {

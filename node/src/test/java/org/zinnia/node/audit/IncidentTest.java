@@ -106,6 +106,7 @@ class IncidentTest {
     assertThat(before.get("timeline").findValuesAsString("kind"))
         .containsSubsequence("DECIDED", "ROLLED_BACK", "WRITES_RESUMED");
     assertThat(before.get("timeline").findValuesAsString("time")).map(Instant::parse).isSorted();
+    assertThat(before.get("timeline").toString()).contains("This replica accepts writes again");
     assertThat(before.get("write_pause_s").asDouble()).isPositive();
     assertThat(cluster.getJson(0, "/v1/incidents").at("/incidents/0/cause").asString())
         .isEqualTo("FORK");

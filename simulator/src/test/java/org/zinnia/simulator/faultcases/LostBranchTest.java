@@ -35,6 +35,7 @@ class LostBranchTest {
     assertThat(script.getStatus(0).state()).isEqualTo(ReplicaState.CONFLICT);
     assertThat(script.getStatus(0).nextAction())
         .startsWith("Keep this node running, and hold funds that are not final.")
+        .contains("Any 1 of banks [4, 6] suffice")
         .contains("reports of banks [4, 6]", "stop the replicas of banks [4] and")
         .doesNotContain("waiver");
     script.getHost(4).crashReplica();

@@ -132,6 +132,19 @@ public final class TrafficFigures {
     return longestMillis / 1e3;
   }
 
+  /**
+   * Returns for how long no new block was saved at the end of the load, or 0 if nothing is pending.
+   */
+  public double findEndStallSeconds() {
+    int endMillis = sentCountByMillis.length;
+    while (endMillis > 0 && sentCountByMillis[endMillis - 1] == 0) {
+      endMillis--;
+    }
+    return getSubmittedCount() == getSavedCount()
+        ? 0
+        : Math.max(0, endMillis - progressMillis.length()) / 1e3;
+  }
+
   /** Covers the transfers sent from {@code fromMicros} on. Returns null if one is pending. */
   @Nullable Double findLongestWaitSeconds(long fromMicros) {
     int longestMillis = 0;

@@ -68,6 +68,7 @@ public final class JsonReport {
     json.put(
         "non_final_count", Math.max(0, saved.getCount() - traffic.getFinalLatencies().getCount()));
     json.put("longest_stall_s", traffic.findLongestStallSeconds(0, Long.MAX_VALUE));
+    json.put("end_stall_s", traffic.findEndStallSeconds());
     ObjectNode refusals = json.putObject("refusal_counts");
     result.refusalCounts().forEach((state, count) -> refusals.put(state.name(), count));
   }

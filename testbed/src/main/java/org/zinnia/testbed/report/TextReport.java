@@ -50,16 +50,32 @@ public final class TextReport {
 
   /** Returns a sentence on the longest outage of writes. */
   static String describeOutage(JsonNode json) {
-    return "Writes were down for at most %s at a time."
-            .formatted(formatSeconds(json.path("longest_stall_s")))
+    String outage =
+        json.path("end_stall_s").asDouble() > 0
+            ? "Writes were still down at the end of the load, after %s."
+                .formatted(formatSeconds(json.path("end_stall_s")))
+            : "Writes were down for at most %s at a time."
+                .formatted(formatSeconds(json.path("longest_stall_s")));
+    return outage
         + (json.path("recovery_s").isNumber()
-            ? " They resumed %s after the fork became visible."
+            ? " After the first fork became visible, they resumed in %s."
                 .formatted(formatSeconds(json.path("recovery_s")))
             : "");
   }
 
+  /** An empty histogram has the maximum 0. */
+  private static String describeLatency(JsonNode latency) {
+    return latency.path("max").asDouble() == 0
+        ? "no transfer"
+        : String.format(
+            Locale.ROOT,
+            "p50 %,.0f ms, p99 %,.0f ms, maximum %,.0f ms",
+            latency.path("p50").asDouble(),
+            latency.path("p99").asDouble(),
+            latency.path("max").asDouble());
+  }
+
   static void addFigures(List<String> lines, JsonNode json) {
-    JsonNode latency = json.path("latency_ms");
     lines.add(
         String.format(
             Locale.ROOT,
@@ -71,19 +87,15 @@ public final class TextReport {
     lines.add(
         String.format(
             Locale.ROOT,
-            "Latency:   p50 %,.0f ms, p99 %,.0f ms, maximum %,.0f ms; longest stall %.1f s",
-            latency.path("p50").asDouble(),
-            latency.path("p99").asDouble(),
-            latency.path("max").asDouble(),
+            "Latency:   %s; longest stall %.1f s",
+            describeLatency(json.path("latency_ms")),
             json.path("longest_stall_s").asDouble()));
-    JsonNode finalLatency = json.path("final_latency_ms");
+
     lines.add(
         String.format(
             Locale.ROOT,
-            "Finality:  p50 %,.0f ms, p99 %,.0f ms, maximum %,.0f ms; %,d not final at the end",
-            finalLatency.path("p50").asDouble(),
-            finalLatency.path("p99").asDouble(),
-            finalLatency.path("max").asDouble(),
+            "Finality:  %s; %,d not final at the end",
+            describeLatency(json.path("final_latency_ms")),
             json.path("non_final_count").asLong()));
     lines.add(
         String.format(

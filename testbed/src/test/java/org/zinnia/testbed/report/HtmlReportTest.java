@@ -2,12 +2,37 @@ package org.zinnia.testbed.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.testbed.check.Promise;
 import org.zinnia.testbed.check.Verdicts;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 class HtmlReportTest {
+  @Test
+  void saysThatWritesWereDownAtTheEnd() {
+    var figures =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("longest_stall_s", 130)
+            .put("recovery_s", 2.3)
+            .put("end_stall_s", 130);
+
+    assertThat(TextReport.describeOutage(figures))
+        .contains("still down at the end", "first fork")
+        .doesNotContain("at most");
+  }
+
+  @Test
+  void givesNoLatencyWithoutAFinalTransfer() {
+    List<String> lines = new ArrayList<>();
+    TextReport.addFigures(lines, JsonNodeFactory.instance.objectNode());
+
+    assertThat(lines).noneMatch(line -> line.contains("p50 0 ms"));
+  }
+
   @Test
   void statesHowManyViolationsItOmits() {
     var verdicts = new Verdicts();
