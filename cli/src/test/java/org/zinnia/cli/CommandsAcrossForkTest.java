@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.grpc.Wire;
 import tools.jackson.databind.JsonNode;
 
 /** Bank 0 runs commands on the branch that loses, because it has fewer entries. */
@@ -128,6 +129,46 @@ class CommandsAcrossForkTest {
     banks.runJson(1, file);
     assertThat(directory.resolve("file.csv.results.csv")).content().contains("a,RJCT,REJECTED");
     assertThat(directory.resolve("genesis.json.epochs")).isNotEmptyFile();
+  }
+
+  @Test
+  void listsNoReplayedCreditOnOneReplicasWord() throws IOException {
+    var fork = new ForkedConsortium(banks, directory);
+    String credit =
+        "transfer submit --from 2:0 --to 0:0 --amount 700 --gateway 2:1 --key @bank2/gateway.key";
+    fork.runBranch(0, () -> banks.runJson(0, credit + GENESIS + SAVED));
+    fork.runBranch(1, () -> banks.runJson(0, OTHER_BANKS_ENTRIES));
+    fork.recoverFromFork();
+    try (GatewayProxy proxy = banks.restartBehindProxy("bank0")) {
+      banks.waitUntilSigning(1, 2);
+      proxy.editor = CommandsAcrossForkTest::removeCurrentReceipts;
+      String reversals = "transfer reversals @reversals" + CALLER;
+      TestConsortium.waitUntil(
+          () ->
+              CommandRun.execute(directory, reversals + " --replica 0")
+                  .output()
+                  .contains("up to epoch 1: 1."));
+
+      JsonNode result = banks.runJson(3, reversals);
+
+      assertThat(result.get("files")).isEmpty();
+      assertThat(directory.resolve("reversals/changed-payments.camt.054.xml")).doesNotExist();
+    }
+  }
+
+  /** A feed of saved events has the replayed entries too. */
+  private static Object removeCurrentReceipts(Object message) {
+    if (message instanceof Wire.EventBatch batch) {
+      var edited = batch.toBuilder().clearBlocks();
+      edited.getCursorBuilder().clearHeight().clearBlockHash().clearBlockProof();
+      if (batch.hasDisplaced()) {
+        edited.getDisplacedBuilder().clearCurrent();
+      }
+      return edited.build();
+    }
+    return message instanceof Wire.WatchEventsRequest request
+        ? request.toBuilder().setIncludeSaved(true).build()
+        : message;
   }
 
   @Test

@@ -174,7 +174,21 @@ final class TestConsortium implements AutoCloseable {
 
   /** Does what 'node start' does, with short intervals and without blocking. */
   void startNode(String machine) throws IOException {
-    var overrides =
+    startNode(machine, Map.of());
+  }
+
+  /** Restarts the node of {@code machine} with a proxy at its gateway address. */
+  GatewayProxy restartBehindProxy(String machine) throws IOException {
+    stopNode(machine);
+    String nodeAddress = PortRanges.reserveAddress();
+    startNode(machine, Map.of("gateway_listen_address", nodeAddress));
+    return new GatewayProxy(
+        directory.resolve(machine + "/transport.key"), getAddress(machine, 1), nodeAddress);
+  }
+
+  private void startNode(String machine, Map<String, Object> options) throws IOException {
+    Map<String, Object> overrides = new HashMap<>(options);
+    overrides.putAll(
         Map.of(
             "worker_threads",
             0,
@@ -185,7 +199,7 @@ final class TestConsortium implements AutoCloseable {
             "minimum_free_bytes",
             0,
             "reserve_bytes",
-            0);
+            0));
     nodes.put(
         machine,
         Node.start(

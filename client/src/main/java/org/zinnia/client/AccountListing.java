@@ -62,6 +62,10 @@ public final class AccountListing {
     return isStale;
   }
 
+  void markStale() {
+    isStale = true;
+  }
+
   boolean hasMore() {
     return hasMore;
   }

@@ -73,8 +73,8 @@ public final class EventTable {
   }
 
   /**
-   * Deletes the rows of the events up to the checkpoint of {@code reconciliation}. No relay books
-   * or reverses such an event afterwards.
+   * Deletes the rows of the events up to the checkpoint of {@code reconciliation}, as far as the
+   * bank's own replica has confirmed them. No relay books or reverses such an event afterwards.
    *
    * @throws IllegalArgumentException if {@code reconciliation} has differences
    */
@@ -85,7 +85,10 @@ public final class EventTable {
           "reconciliation has %d differences, so the books may lack an event"
               .formatted(reconciliation.differences().size()));
     }
-    pruneEvents(connection, reconciliation.point().getHeight());
+    // Omitted events that sum to zero leave no difference. The feed finds them when it is
+    // confirmed.
+    long confirmedHeight = readPosition(connection).cursor().getHeight();
+    pruneEvents(connection, Math.min(confirmedHeight, reconciliation.point().getHeight()));
   }
 
   void pruneEvents(Connection connection, long height) throws SQLException {

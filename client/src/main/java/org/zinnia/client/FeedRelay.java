@@ -29,6 +29,7 @@ public final class FeedRelay implements AutoCloseable {
   private static final long TAKEOVER_MILLIS = 3_000;
 
   private static final long RECONCILIATION_POLL_MILLIS = 100;
+  private static final long LISTING_RETRY_MILLIS = 1_000;
 
   /**
    * The application's accounts. The methods run in a transaction of the relay. They must not
@@ -111,19 +112,24 @@ public final class FeedRelay implements AutoCloseable {
    */
   public Reconciliation reconcileBooks(Duration timeout) throws SQLException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    queries.awaitCheckpoint();
-    AccountListing point = queries.listProvenAccounts();
+    AccountListing point = null;
     while (true) {
-      Optional<Reconciliation> result = compareBalances(point, timeout);
-      if (result.isPresent()) {
-        return result.get();
+      String cause;
+      try {
+        point = point == null ? listCurrentAccounts() : point;
+        Optional<Reconciliation> result = compareBalances(point, timeout);
+        if (result.isPresent()) {
+          return result.get();
+        }
+        cause = "no feed relay has booked height " + point.getHeight();
+      } catch (UnavailableException exception) {
+        point = null;
+        cause = exception.getMessage();
       }
       if (System.nanoTime() - deadlineNanos >= 0) {
-        throw new UnavailableException(
-            "no feed relay has booked height %d within timeout=%s"
-                .formatted(point.getHeight(), timeout));
+        throw new UnavailableException(cause + ", after timeout=" + timeout);
       }
-      Thread.sleep(RECONCILIATION_POLL_MILLIS);
+      Thread.sleep(point == null ? LISTING_RETRY_MILLIS : RECONCILIATION_POLL_MILLIS);
     }
   }
 
@@ -167,6 +173,16 @@ public final class FeedRelay implements AutoCloseable {
       feed.close();
     }
     feed = null;
+  }
+
+  private AccountListing listCurrentAccounts() {
+    queries.awaitCheckpoint();
+    AccountListing listing = queries.listProvenAccounts();
+    if (listing.isStale()) {
+      throw new UnavailableException(
+          "the newest checkpoint, at height %d, is stale".formatted(listing.getHeight()));
+    }
+    return listing;
   }
 
   private boolean bookBatch(

@@ -7,13 +7,19 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
@@ -48,7 +54,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
  */
 public final class QueryClient {
   private static final Duration CHECKPOINT_POLL_INTERVAL = Duration.ofMillis(200);
-  private static final int CHECKPOINT_POLL_COUNT = 50;
+  private static final long CHECKPOINT_TIMEOUT_MILLIS = 10_000;
 
   /** A listing is repeated after an omission, and if a later checkpoint has a new page. */
   private static final int LISTING_ATTEMPT_COUNT = 4;
@@ -72,6 +78,9 @@ public final class QueryClient {
   private final QueryRouter router;
   private final @Nullable Integer onlyBank;
 
+  /** The final height at the last {@link #awaitCheckpoint}. A checkpoint below it is stale. */
+  private final AtomicLong requiredHeight = new AtomicLong();
+
   /** Without {@code credentials}, transfers, gateways, accounts and events cannot be read. */
   public QueryClient(ClientRuntime runtime, @Nullable Credentials credentials) {
     this(runtime, credentials, null);
@@ -93,31 +102,50 @@ public final class QueryClient {
   }
 
   public Wire.GetStatusResponse getStatus() {
-    Wire.GetStatusRequest request =
-        Wire.GetStatusRequest.newBuilder().setKnownEpoch(router.getEpoch()).build();
-    return Objects.requireNonNull(
-        router
-            .createFanOut(
-                GatewayServiceGrpc.getGetStatusMethod(), request, Wire.GetStatusResponse::getView)
-            .findAnswer(response -> response));
+    return Objects.requireNonNull(createStatusFanOut().findAnswer(response -> response));
   }
 
   /**
-   * Waits until a checkpoint covers the blocks that are final now, so that a later proven read
-   * shows them. That takes up to 5 s. Returns after 10 s at the latest, and at once if checkpoints
-   * cannot be expected.
+   * Returns the highest final height that the caller's own replica or any of a quorum reports. It
+   * counts with a proof, or if more replicas report it than may be faulty.
+   */
+  public long findFinalHeight() {
+    long firstClaim = getStatus().getFinalHeight();
+    if (onlyBank != null) {
+      return firstClaim;
+    }
+    List<Long> claims =
+        collectStatuses().stream()
+            .map(Wire.GetStatusResponse::getFinalHeight)
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    long finalHeight = claims.stream().skip(getFaultBound()).findFirst().orElse(0L);
+    NavigableSet<Long> candidates = new TreeSet<>(claims);
+    candidates.add(firstClaim);
+    // A binary search that starts at the highest claim, which is usually true.
+    List<Long> unproven = List.copyOf(candidates.tailSet(finalHeight, false));
+    for (int index = unproven.size() - 1; !unproven.isEmpty(); index = unproven.size() / 2) {
+      if (isProvenFinal(unproven.get(index))) {
+        finalHeight = unproven.get(index);
+        unproven = unproven.subList(index + 1, unproven.size());
+      } else {
+        unproven = unproven.subList(0, index);
+      }
+    }
+    return finalHeight;
+  }
+
+  /**
+   * Waits until a checkpoint covers the blocks that are final now. That takes up to 5 s. It stops
+   * waiting after 10 s, and at once if checkpoints cannot be expected. From then on, this client's
+   * proven balances include those blocks or are marked stale.
    */
   public void awaitCheckpoint() {
-    Wire.GetStatusResponse status = getStatus();
-    long finalHeight = status.getFinalHeight();
-    for (int pollCount = 0;
-        pollCount < CHECKPOINT_POLL_COUNT
-            && status.getCheckpointHeight() < finalHeight
-            && status.getView().getState() == Wire.ReplicaState.REPLICA_STATE_ACTIVE
-            && !status.getView().getFinalityDelayed();
-        pollCount++) {
+    long finalHeight = findFinalHeight();
+    requiredHeight.accumulateAndGet(finalHeight, Math::max);
+    long deadlineMillis = runtime.getNowMillis() + CHECKPOINT_TIMEOUT_MILLIS;
+    while (isCheckpointPending(finalHeight) && runtime.getNowMillis() < deadlineMillis) {
       Uninterruptibles.sleepUninterruptibly(CHECKPOINT_POLL_INTERVAL);
-      status = getStatus();
     }
   }
 
@@ -273,8 +301,8 @@ public final class QueryClient {
       return null;
     }
     if (!first.isOfClosedEpoch(runtime.getHistory())
-        && (onlyBank != null || !WireCodec.isBehind(first.view()))) {
-      return first.toProvenAccount(runtime.getHistory());
+        && isCurrent(first.view(), first.checkpoint().statement().getHeight())) {
+      return markOutdated(first.toProvenAccount(runtime.getHistory()));
     }
     List<AccountReading> readings =
         new QueryRouter(new Caller(runtime, credentials), credentials, null)
@@ -289,7 +317,7 @@ public final class QueryClient {
           "the checkpoint is of a closed epoch, and too few replicas of epoch %d confirm it"
               .formatted(history.getEpoch()));
     }
-    return highest.toProvenAccount(history);
+    return markOutdated(highest.toProvenAccount(history));
   }
 
   /**
@@ -304,8 +332,7 @@ public final class QueryClient {
     router.refreshEpochs();
     List<AccountListing.Ends> knownEnds = new ArrayList<>();
     for (int attempt = 0; attempt < LISTING_ATTEMPT_COUNT; attempt++) {
-      AccountListing listing =
-          new AccountListing(caller.getBank(), runtime.getHistory().getGenesis(), knownEnds);
+      AccountListing listing = startListing(knownEnds);
       while (listing.hasMore()) {
         router
             .createListingFanOut(listing.createRequest(router.getEpoch()))
@@ -446,6 +473,97 @@ public final class QueryClient {
         new GrpcFeedTransport(runtime, caller), router::listFeedBanks, tracker, includeSaved);
   }
 
+  private int getFaultBound() {
+    return Thresholds.getFaultBound(runtime.getHistory().getCommittee().getSize());
+  }
+
+  private FanOut<Wire.GetStatusResponse> createStatusFanOut() {
+    Wire.GetStatusRequest request =
+        Wire.GetStatusRequest.newBuilder().setKnownEpoch(router.getEpoch()).build();
+    return router.createFanOut(
+        GatewayServiceGrpc.getGetStatusMethod(), request, Wire.GetStatusResponse::getView);
+  }
+
+  private List<Wire.GetStatusResponse> collectStatuses() {
+    return createStatusFanOut()
+        .collectAnswers(response -> response, runtime.getHistory().getCommittee().getQuorum());
+  }
+
+  private boolean isProvenFinal(long height) {
+    try {
+      return getFinalHeader(height) != null;
+    } catch (UnavailableException | InvalidDataException exception) {
+      return false;
+    }
+  }
+
+  /** The first replica's status suffices unless that replica is behind. */
+  private boolean isCheckpointPending(long height) {
+    Wire.GetStatusResponse first = getStatus();
+    if (first.getCheckpointHeight() >= height) {
+      return false;
+    }
+    if (first.getFinalHeight() >= height && expectsCheckpoint(first)) {
+      return true;
+    }
+    List<Wire.GetStatusResponse> statuses = collectStatuses();
+    return statuses.stream().filter(status -> status.getCheckpointHeight() >= height).count()
+            <= getFaultBound()
+        && statuses.stream().anyMatch(QueryClient::expectsCheckpoint);
+  }
+
+  private static boolean expectsCheckpoint(Wire.GetStatusResponse status) {
+    return status.getView().getState() == Wire.ReplicaState.REPLICA_STATE_ACTIVE
+        && !status.getView().getFinalityDelayed();
+  }
+
+  /** Returns false if another replica may have a better answer. */
+  private boolean isCurrent(Wire.ReplicaView view, long height) {
+    return onlyBank != null || (!WireCodec.isBehind(view) && height >= requiredHeight.get());
+  }
+
+  private ProvenAccount markOutdated(ProvenAccount account) {
+    return account.checkpoint.statement().getHeight() < requiredHeight.get()
+        ? new ProvenAccount(account.proof, account.checkpoint, true)
+        : account;
+  }
+
+  /** Returns the first current answer, or else the highest one. */
+  private <ResponseT, T> T findCurrentAnswer(
+      FanOut<ResponseT> fanOut,
+      Function<ResponseT, Wire.ReplicaView> viewGetter,
+      Function<ResponseT, T> verifier,
+      ToLongFunction<T> heightGetter) {
+    List<T> answers = new ArrayList<>();
+    T current =
+        fanOut.findAnswer(
+            response -> {
+              T answer = verifier.apply(response);
+              answers.add(answer);
+              return isCurrent(viewGetter.apply(response), heightGetter.applyAsLong(answer))
+                  ? answer
+                  : null;
+            });
+    return current == null
+        ? Collections.max(answers, Comparator.comparingLong(heightGetter))
+        : current;
+  }
+
+  private AccountListing startListing(List<AccountListing.Ends> knownEnds) {
+    Supplier<AccountListing> listingFactory =
+        () -> new AccountListing(caller.getBank(), runtime.getHistory().getGenesis(), knownEnds);
+    AccountListing listing =
+        findCurrentAnswer(
+            router.createListingFanOut(listingFactory.get().createRequest(router.getEpoch())),
+            Wire.ListAccountsResponse::getView,
+            response -> listingFactory.get().addResponse(response, runtime.getHistory()),
+            AccountListing::getHeight);
+    if (listing.getHeight() < requiredHeight.get()) {
+      listing.markStale();
+    }
+    return listing;
+  }
+
   /** The replica of {@code listing} may be the first that has its checkpoint. */
   private List<AccountListing.Ends> collectEnds(AccountListing listing) {
     Committee committee = runtime.getHistory().getCommittee();
@@ -499,8 +617,14 @@ public final class QueryClient {
 
   private Wire.GetGatewayResponse readGateways(@Nullable Integer gatewayId) {
     Wire.GetGatewayResponse response =
-        Objects.requireNonNull(router.createGatewayFanOut(gatewayId).findAnswer(answer -> answer));
-    return response.toBuilder().setView(markOlderEpoch(response.getView())).build();
+        findCurrentAnswer(
+            router.createGatewayFanOut(gatewayId),
+            Wire.GetGatewayResponse::getView,
+            answer -> answer,
+            answer -> answer.getView().getHeight());
+    Wire.ReplicaView.Builder view = markOlderEpoch(response.getView());
+    view.setStale(view.getStale() || view.getHeight() < requiredHeight.get());
+    return response.toBuilder().setView(view).build();
   }
 
   /** A replica that has missed an epoch change does not know that it is stale. */

@@ -3,13 +3,18 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.client.grpc.Wire;
@@ -122,6 +127,33 @@ class AccountListingTest {
     }
 
     assertThat(createQueryClient().listProvenAccounts().getAccounts()).hasSize(6);
+  }
+
+  @Test
+  void reconcilesNoBooksWithAStaleListing(@TempDir Path directory) throws Exception {
+    for (int bank = 0; bank < MockChain.SIZE; bank++) {
+      serveListing(
+          bank, _ -> createResponse(7, 0, 1).setView(Wire.ReplicaView.newBuilder().setStale(true)));
+    }
+    try (var database = new TestDatabase(EventTable.SCHEMA)) {
+      database.runTransaction(
+          connection -> {
+            new EventTable(chain.getHistory().getChainId(), 0).addFeed(connection, 7);
+            return null;
+          });
+      var emptyBooks = Reflection.newProxy(FeedRelay.Books.class, (_, _, _) -> Map.of());
+      var relay =
+          new FeedRelay(
+              cluster.runtime,
+              MockChain.createCredentials(),
+              directory.resolve("epochs"),
+              database.pool,
+              emptyBooks);
+
+      assertThatThrownBy(() -> relay.reconcileBooks(Duration.ZERO))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("at height 7, is stale");
+    }
   }
 
   /** {@code responder} gets whether the request is for the first and the last page. */

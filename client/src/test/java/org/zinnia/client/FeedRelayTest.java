@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,27 @@ class FeedRelayTest implements FeedRelay.Books {
   }
 
   @Test
+  void prunesNoHeightThatItsOwnReplicaHasNotConfirmed() throws Exception {
+    var relay = createRelay();
+    replicas.stoppedBanks.add(0);
+    replicas.edits.put(
+        1, batch -> batch.getCursor().getHeight() == 2 ? batch.clearBlocks() : batch);
+    replicas.addTransfers(3);
+    pollFeed(relay, 10);
+
+    var reconciliation = new FeedRelay.Reconciliation(createEmptyListing(3), new TreeMap<>());
+    database.runTransaction(
+        connection -> {
+          table.pruneEvents(connection, reconciliation);
+          return null;
+        });
+    replicas.stoppedBanks.clear();
+    pollFeed(relay, 100);
+
+    assertThat(database.listBookings()).containsExactly("1", "3", "2");
+  }
+
+  @Test
   void booksABatchAgainWhoseTransactionFailed() throws Exception {
     var relay = createRelay();
     replicas.addTransfers(2);
@@ -159,17 +181,7 @@ class FeedRelayTest implements FeedRelay.Books {
     pollFeed(relay, 4);
     replicas.addTransfers(1);
     beforeReadingBalances = () -> assertThatNoException().isThrownBy(() -> pollFeed(relay, 2));
-    Statement checkpoint =
-        Statement.forAttestation(0, new BlockId(1, Digest.ZERO), Digest.ZERO)
-            .withKind(StatementKind.CONFIRM);
-    var point =
-        new AccountListing(0, replicas.getHistory().getGenesis(), List.of())
-            .addResponse(
-                Wire.ListAccountsResponse.newBuilder()
-                    .setCheckpoint(
-                        WireCodec.encodeValue(replicas.chain.certifyStatement(checkpoint)))
-                    .build(),
-                replicas.getHistory());
+    AccountListing point = createEmptyListing(1);
 
     assertThat(createRelay().compareBalances(point, Duration.ZERO).orElseThrow().differences())
         .isEqualTo(Map.of(Ids.createAccountId(0, 1), -1L));
@@ -205,6 +217,18 @@ class FeedRelayTest implements FeedRelay.Books {
                 "SELECT SUM(CAST(text AS BIGINT)) FROM bookings")
             .getFirst();
     return Map.of(Ids.createAccountId(0, 1), -sum);
+  }
+
+  private AccountListing createEmptyListing(long height) {
+    Statement checkpoint =
+        Statement.forAttestation(0, new BlockId(height, Digest.ZERO), Digest.ZERO)
+            .withKind(StatementKind.CONFIRM);
+    return new AccountListing(0, replicas.getHistory().getGenesis(), List.of())
+        .addResponse(
+            Wire.ListAccountsResponse.newBuilder()
+                .setCheckpoint(WireCodec.encodeValue(replicas.chain.certifyStatement(checkpoint)))
+                .build(),
+            replicas.getHistory());
   }
 
   private FeedRelay createRelay() throws IOException {

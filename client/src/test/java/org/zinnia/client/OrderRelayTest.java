@@ -2,7 +2,6 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.io.IOException;
@@ -351,7 +350,11 @@ class OrderRelayTest {
   void paysALostOrderInFlightOnceFromAHostThatHasNeverSeenIt() throws Exception {
     loseOrdersInFlight();
 
-    catchThrowable(() -> runHosts(5_000, new Host()));
+    try {
+      runHosts(5_000, new Host());
+    } catch (JournalBehindException expected) {
+      // Stopping is correct too.
+    }
     cluster.chain.executeEntry(signTransfer(1, 2));
 
     assertThat(cluster.chain.listOperations())
@@ -436,7 +439,8 @@ class OrderRelayTest {
       assertRollbackIsNoticed(
           (connection, order, _) -> {
             if (order.idempotencyKey().equals("2")) {
-              catchThrowable(() -> Sql.executeUpdate(connection, "invalid"));
+              assertThatThrownBy(() -> Sql.executeUpdate(connection, "invalid"))
+                  .isInstanceOf(SQLException.class);
             }
           });
     }

@@ -88,7 +88,11 @@ public final class GatewayCommand extends BaseCommand {
                 .put("bank_suspended", response.getBankSuspended());
         ArrayNode gateways = json.putArray("gateways");
         List<String> lines =
-            new ArrayList<>(List.of("As of the checkpoint at height " + view.getHeight() + ":"));
+            new ArrayList<>(
+                List.of(
+                    "As of the checkpoint at height "
+                        + view.getHeight()
+                        + (view.getStale() ? ", which is stale:" : ":")));
         if (response.getBankSuspended()) {
           lines.add("The consortium has suspended this bank's transfers.");
         }

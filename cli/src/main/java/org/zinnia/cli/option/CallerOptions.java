@@ -2,18 +2,15 @@ package org.zinnia.cli.option;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.cli.base.CommandException;
-import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
-import org.zinnia.client.UnavailableException;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.Ids;
@@ -44,12 +41,6 @@ public final class CallerOptions {
       description = "Read only from, and submit first to, this bank's replica.")
   private @Nullable Integer replicaBank;
 
-  /** A read that needs all its answers from one replica. */
-  @FunctionalInterface
-  public interface ReplicaRead<T> {
-    T readFrom(QueryClient client, int replicaBank) throws IOException, InterruptedException;
-  }
-
   public int getGatewayId() {
     return IdParser.parseGatewayId(gateway);
   }
@@ -68,24 +59,6 @@ public final class CallerOptions {
     return client.atBank(replicaBank);
   }
 
-  /**
-   * Runs {@code read} at the caller's own replica, and from the start at each other one until one
-   * completes it. An event feed that fails over by itself repeats events and keeps its cursor.
-   */
-  public <T> T readFromOneReplica(ClientRuntime runtime, ReplicaRead<T> read)
-      throws IOException, InterruptedException {
-    QueryClient client = new QueryClient(runtime, readCredentials());
-    List<String> failures = new ArrayList<>();
-    for (int bank : listReplicas(runtime)) {
-      try {
-        return read.readFrom(client.atBank(bank), bank);
-      } catch (UnavailableException | CommandException exception) {
-        failures.add(exception.getMessage());
-      }
-    }
-    throw new CommandException(ExitCodes.UNAVAILABLE, failures.getFirst());
-  }
-
   public GatewayClient.Builder createClientBuilder(ClientRuntime runtime) throws IOException {
     return GatewayClient.builder(runtime, readCredentials())
         .setFailoverOrder(
@@ -96,13 +69,26 @@ public final class CallerOptions {
     return Path.of(keyFile + ".journal");
   }
 
-  private List<Integer> listReplicas(ClientRuntime runtime) {
+  /** Returns how many replicas must confirm what has no proof. --replica trusts one. */
+  public int countRequiredReplicas(ClientRuntime runtime) {
+    return replicaBank == null
+        ? Thresholds.getFaultBound(runtime.getHistory().getCommittee().getSize()) + 1
+        : 1;
+  }
+
+  /** Like {@link #countRequiredReplicas}, where a claim and its denial must not both count. */
+  public int countMajority(ClientRuntime runtime) {
+    return listReplicas(runtime).size() / 2 + 1;
+  }
+
+  /** Starts at the caller's own bank, so that the banks do not all ask the same replicas. */
+  public List<Integer> listReplicas(ClientRuntime runtime) {
     if (replicaBank != null) {
       return List.of(replicaBank);
     }
     int ownBank = Ids.getGatewayBank(getGatewayId());
     return runtime.getHistory().getCommittee().getSeats().keySet().stream()
-        .sorted(Comparator.comparing(bank -> bank != ownBank))
+        .sorted(Comparator.comparing(bank -> bank < ownBank))
         .toList();
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
@@ -33,7 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
     name = "statement",
     description = {
       "List the final debits and credits of one account, or of all accounts of the caller's bank.",
-      "Each listed transfer is verified. The balances are computed back from the proven ones of the last checkpoint, and trust one replica not to omit a transfer."
+      "Each listed transfer is verified, and more replicas than may be faulty confirm the list. The balances are computed back from the proven ones of the last checkpoint."
     },
     footer =
         "  zinnia account statement --from 2027-01-07 --to 2027-01-08 --format camt.053 --genesis genesis.json --gateway 0:1 --key gateway.key")
@@ -57,8 +58,6 @@ final class AccountStatementCommand extends BaseCommand {
   }
 
   private record Checkpoint(Iterable<AccountProof> accounts, long height, boolean isStale) {}
-
-  private record Listing(StatementSpool spool, int replicaBank) {}
 
   @Parameters(
       paramLabel = "BANK:INDEX",
@@ -92,8 +91,8 @@ final class AccountStatementCommand extends BaseCommand {
       QueryClient client = caller.createQueryClient(runtime);
       long openingHeight =
           range.from == null ? afterHeight : TimeRange.findStartHeight(client, range.from);
-      long endHeight = range.findEndHeight(client);
       Checkpoint checkpoint = fetchCheckpoint(client, accountId);
+      long endHeight = range.findEndHeight(client, checkpoint.height);
       long closingHeight = Math.min(endHeight, checkpoint.height);
       if (openingHeight > closingHeight) {
         throw new CommandException(
@@ -108,21 +107,24 @@ final class AccountStatementCommand extends BaseCommand {
                 + closingHeight
                 + ").");
       }
-      Listing listing =
-          caller.readFromOneReplica(
-              runtime,
-              (replica, bank) ->
-                  new Listing(
-                      readTransfers(runtime, replica, checkpoint, openingHeight, closingHeight),
-                      bank));
-      try (StatementSpool spool = listing.spool) {
+      try (StatementSpool spool = new StatementSpool(checkpoint.accounts, closingHeight)) {
+        // It reads on to the checkpoint, because only there the balances have a proof.
+        List<Integer> replicaBanks =
+            new ComparedScan(runtime, client, openingHeight, checkpoint.height, this::printProgress)
+                .visitTransfers(
+                    caller.listReplicas(runtime),
+                    caller.countRequiredReplicas(runtime),
+                    () -> restartSpool(spool));
+        if (openingHeight == 0) {
+          checkOpeningBalances(new GenesisAccounts(runtime.getHistory().getGenesis()), spool);
+        }
         StatementFormats statements =
             new StatementFormats(
                 spool.getAccounts(),
                 openingHeight,
                 closingHeight,
                 checkpoint.height,
-                listing.replicaBank,
+                replicaBanks,
                 checkpoint.isStale);
         switch (format) {
           case TEXT -> printStatements(statements);
@@ -179,34 +181,15 @@ final class AccountStatementCommand extends BaseCommand {
     return Instant.ofEpochMilli(header.timestampMillis());
   }
 
-  /** Reads on to the checkpoint, because only there the balances have a proof. */
-  private StatementSpool readTransfers(
-      ClientRuntime runtime,
-      QueryClient client,
-      Checkpoint checkpoint,
-      long openingHeight,
-      long closingHeight)
-      throws IOException, InterruptedException {
-    StatementSpool spool = new StatementSpool(checkpoint.accounts, closingHeight);
-    try (FeedScan feed = new FeedScan(runtime, client, openingHeight)) {
-      int bank = Ids.getGatewayBank(caller.getGatewayId());
-      feed.visitTransfers(
-          checkpoint.height,
-          this::printProgress,
-          receipt -> {
-            if (receipt.content().operation() instanceof Operation.Transfer transfer) {
-              addSide(spool, receipt, transfer.debitAccount(), true, bank);
-              addSide(spool, receipt, transfer.creditAccount(), false, bank);
-            }
-          });
-      if (openingHeight == 0) {
-        checkOpeningBalances(new GenesisAccounts(runtime.getHistory().getGenesis()), spool);
+  private Consumer<Receipt> restartSpool(StatementSpool spool) {
+    spool.clearTransfers();
+    int bank = Ids.getGatewayBank(caller.getGatewayId());
+    return receipt -> {
+      if (receipt.content().operation() instanceof Operation.Transfer transfer) {
+        addSide(spool, receipt, transfer.debitAccount(), true, bank);
+        addSide(spool, receipt, transfer.creditAccount(), false, bank);
       }
-      return spool;
-    } catch (RuntimeException | InterruptedException exception) {
-      spool.close();
-      throw exception;
-    }
+    };
   }
 
   private void addSide(

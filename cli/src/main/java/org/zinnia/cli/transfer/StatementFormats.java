@@ -23,14 +23,14 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The statements of the blocks above {@code openingHeight}. Each line is formatted on demand.
  *
- * @param replicaBank the bank whose replica listed the transfers
+ * @param replicaBanks the banks whose replicas listed the same transfers
  */
 record StatementFormats(
     Collection<StatementSpool.Account> accounts,
     long openingHeight,
     long closingHeight,
     long checkpointHeight,
-    int replicaBank,
+    List<Integer> replicaBanks,
     boolean isStale) {
   private static final String ROW_FORMAT = "%10s  %-24s  %-14s  %16s  %16s  %s";
   private static final List<String> COLUMNS =
@@ -48,14 +48,20 @@ record StatementFormats(
           "reference",
           "gateway_bank",
           "gateway_index",
-          "sequence");
+          "sequence",
+          "stale");
 
   /** Says what is proven and what is trusted. */
   String describeBasis() {
-    return ("Each listed transfer is verified. The opening and closing balances are computed back"
-            + " from the proven balances of the checkpoint at height %d, and trust the replica of"
-            + " bank %d not to omit a transfer.")
-        .formatted(checkpointHeight, replicaBank);
+    return (isStale ? "STALE: the log may have later transfers. " : "")
+        + "Each listed transfer is verified. The opening and closing balances are computed back"
+        + " from the proven balances of the checkpoint at height "
+        + checkpointHeight
+        + (replicaBanks.size() == 1
+            ? ", and trust the replica of bank %d not to omit a transfer."
+                .formatted(replicaBanks.getFirst())
+            : ". %d replicas, more than may be faulty, list the same transfers."
+                .formatted(replicaBanks.size()));
   }
 
   /** Each result can be serialized once. */
@@ -128,8 +134,7 @@ record StatementFormats(
     writer.finishMessage();
   }
 
-  private static void writeRow(
-      CsvWriter writer, StatementSpool.Account account, List<Object> values) {
+  private void writeRow(CsvWriter writer, StatementSpool.Account account, List<Object> values) {
     List<Object> cells = new ArrayList<>();
     Collections.addAll(
         cells,
@@ -137,7 +142,8 @@ record StatementFormats(
         Integer.toUnsignedLong(Ids.getAccountIndex(account.id)),
         Currency.formatCode(account.currency));
     cells.addAll(values);
-    cells.addAll(Collections.nCopies(COLUMNS.size() - cells.size(), ""));
+    cells.addAll(Collections.nCopies(COLUMNS.size() - 1 - cells.size(), ""));
+    cells.add(Boolean.toString(isStale));
     writer.writeRow(cells);
   }
 

@@ -83,13 +83,15 @@ final class StatementSpool implements Closeable {
   }
 
   private final Map<Long, Account> accounts = new LinkedHashMap<>();
+  private final Iterable<AccountProof> proofs;
   private final long closingHeight;
   private final FileChannel file;
   private long length;
 
   /** {@code proofs} are of a checkpoint at or above {@code closingHeight}. */
   StatementSpool(Iterable<AccountProof> proofs, long closingHeight) throws IOException {
-    proofs.forEach(proof -> accounts.put(proof.accountId(), new Account(proof)));
+    this.proofs = proofs;
+    clearTransfers();
     this.closingHeight = closingHeight;
     file =
         FileChannel.open(
@@ -97,6 +99,11 @@ final class StatementSpool implements Closeable {
             StandardOpenOption.READ,
             StandardOpenOption.WRITE,
             StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  void clearTransfers() {
+    proofs.forEach(proof -> accounts.put(proof.accountId(), new Account(proof)));
+    length = 0;
   }
 
   Collection<Account> getAccounts() {

@@ -58,9 +58,25 @@ final class TimeRange {
     return first.height() - 1;
   }
 
-  /** Returns the height of the last block before --to, or Long.MAX_VALUE if that is not known. */
-  long findEndHeight(QueryClient client) {
-    BlockHeader next = to == null ? null : client.findFinalHeader(to);
-    return next == null ? Long.MAX_VALUE : next.height() - 1;
+  /**
+   * Returns the height of the last block before --to, or Long.MAX_VALUE if that is not known and
+   * the block at {@code finalHeight}, which must be final already, is before --to.
+   */
+  long findEndHeight(QueryClient client, long finalHeight) {
+    if (to == null) {
+      return Long.MAX_VALUE;
+    }
+    BlockHeader next = client.findFinalHeader(to);
+    if (next != null) {
+      return next.height() - 1;
+    }
+    if (finalHeight > 0) {
+      BlockHeader last = client.getFinalHeader(finalHeight);
+      if (last == null || last.timestampMillis() >= to.toEpochMilli()) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE, "no replica proves the first block at or after " + to);
+      }
+    }
+    return Long.MAX_VALUE;
   }
 }

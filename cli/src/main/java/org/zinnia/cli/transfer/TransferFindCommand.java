@@ -38,7 +38,7 @@ import tools.jackson.databind.node.ObjectNode;
     name = "find",
     description = {
       "Find the final, applied transfers with a reference that the caller's bank sent or received.",
-      "Without --from it searches 24 hours. Each result is verified. One replica supplies the list."
+      "Without --from it searches 24 hours. Each result is verified, and more replicas than may be faulty confirm the list."
     },
     footer =
         "  zinnia transfer find eb6305c9-1f7f-49de-aed0-16487c27b42d --genesis genesis.json --gateway 0:1 --key gateway.key")
@@ -81,12 +81,17 @@ final class TransferFindCommand extends BaseCommand {
     try (ClientRuntime runtime = caller.createRuntime()) {
       QueryClient client = caller.createQueryClient(runtime);
       long startHeight = TimeRange.findStartHeight(client, start);
-      long endHeight = range.findEndHeight(client);
-      List<Receipt> receipts =
-          caller.readFromOneReplica(
-              runtime,
-              (replica, _) ->
-                  findReceipts(runtime, replica, expectedReference, startHeight, endHeight));
+      long finalHeight = client.findFinalHeight();
+      long endHeight = Math.min(finalHeight, range.findEndHeight(client, finalHeight));
+      List<Receipt> receipts = new ArrayList<>();
+      new ComparedScan(runtime, client, startHeight, endHeight, this::printProgress)
+          .visitTransfers(
+              caller.listReplicas(runtime),
+              caller.countRequiredReplicas(runtime),
+              () -> {
+                receipts.clear();
+                return receipt -> addMatch(receipts, receipt, expectedReference);
+              });
       if (receipts.isEmpty()) {
         throw new CommandException(
             ExitCodes.UNAVAILABLE,
@@ -108,31 +113,15 @@ final class TransferFindCommand extends BaseCommand {
     return ExitCodes.SUCCESS;
   }
 
-  private List<Receipt> findReceipts(
-      ClientRuntime runtime,
-      QueryClient client,
-      UUID expectedReference,
-      long startHeight,
-      long endHeight)
-      throws InterruptedException {
-    List<Receipt> receipts = new ArrayList<>();
-    long lastHeight = endHeight == Long.MAX_VALUE ? client.getStatus().getFinalHeight() : endHeight;
-    try (FeedScan feed = new FeedScan(runtime, client, startHeight)) {
-      feed.visitTransfers(
-          lastHeight,
-          this::printProgress,
-          receipt -> {
-            if (receipt.content().operation() instanceof Operation.Transfer transfer
-                && transfer.reference().equals(expectedReference)) {
-              InvalidDataException.require(
-                  receipts.size() < MAXIMUM_MATCH_COUNT,
-                  "more than %d transfers have the reference; narrow --from and --to",
-                  MAXIMUM_MATCH_COUNT);
-              receipts.add(receipt);
-            }
-          });
+  private static void addMatch(List<Receipt> receipts, Receipt receipt, UUID expectedReference) {
+    if (receipt.content().operation() instanceof Operation.Transfer transfer
+        && transfer.reference().equals(expectedReference)) {
+      InvalidDataException.require(
+          receipts.size() < MAXIMUM_MATCH_COUNT,
+          "more than %d transfers have the reference; narrow --from and --to",
+          MAXIMUM_MATCH_COUNT);
+      receipts.add(receipt);
     }
-    return receipts;
   }
 
   private @Nullable String writeReceipt(Receipt receipt, ClientRuntime runtime) throws IOException {

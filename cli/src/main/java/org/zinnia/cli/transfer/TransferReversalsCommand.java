@@ -18,6 +18,7 @@ import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.node.report.ChangedPayment;
 import org.zinnia.node.report.ChangedPayments;
 import org.zinnia.protocol.document.Documents;
@@ -35,7 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
     description = {
       "List the changed payments of the caller's bank as CSV and camt.054, with a reversal proof for each.",
       "They are the reverted entries that the bank sent, and the credits to it that changed.",
-      "Each proof is verified. One replica supplies the list."
+      "Each proof is verified, and a majority of the replicas confirms the list."
     },
     footer =
         "  zinnia transfer reversals reversals --genesis genesis.json --gateway 0:1 --key gateway.key")
@@ -49,13 +50,16 @@ final class TransferReversalsCommand extends BaseCommand {
 
   private record Listing(Set<String> proofFiles, ChangedPayments payments, boolean isComplete) {}
 
+  private interface ProofVisitor {
+    void visitProof(ReversalProof proof) throws IOException;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ClientRuntime runtime = caller.createRuntime()) {
       int epoch = new QueryClient(runtime, null).listEpochs().getEpoch();
       Files.createDirectories(directory);
-      Listing listing =
-          caller.readFromOneReplica(runtime, (client, _) -> writeProofs(client, runtime));
+      Listing listing = collectProofs(runtime);
       ObjectNode json = createObject().put("epoch", epoch);
       listing.proofFiles.forEach(json.putArray("files")::add);
       ObjectNode counts = listing.payments.describeCounts();
@@ -74,7 +78,7 @@ final class TransferReversalsCommand extends BaseCommand {
       }
       if (!listing.isComplete) {
         lines.add(
-            "The list is incomplete: the replica lacks the blocks or the proofs of a saved branch. Repeat the command when the other replicas are back.");
+            "The list is incomplete: too few replicas confirm it, or they lack the blocks or the proofs of a saved branch. Repeat the command when the other replicas are back.");
       }
       printResult(json.put("complete", listing.isComplete).setAll(files), lines);
       return listing.isComplete ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
@@ -103,16 +107,54 @@ final class TransferReversalsCommand extends BaseCommand {
         .put("notification_file", payments.hasBookings() ? notificationPath.toString() : null);
   }
 
-  /** A final feed has only the reverted entries, and delivers them before its first block. */
-  private Listing writeProofs(QueryClient client, ClientRuntime runtime)
-      throws IOException, InterruptedException {
+  private Listing collectProofs(ClientRuntime runtime) throws IOException, InterruptedException {
+    QueryClient client = caller.createQueryClient(runtime);
     Set<String> files = new LinkedHashSet<>();
     ChangedPayments payments =
         new ChangedPayments(
             Ids.getGatewayBank(caller.getGatewayId()),
             runtime.getHistory().getGenesis(),
             new AccountCurrencies(runtime.getHistory().getGenesis(), client)::findCurrency);
+    ReversalTally tally = new ReversalTally(caller.countMajority(runtime));
+    List<Integer> banks = caller.listReplicas(runtime);
+    List<RuntimeException> failures = new ArrayList<>();
+    boolean isOwnListIncomplete = false;
+    for (int index = 0; index < banks.size() && !tally.isComplete(); index++) {
+      int bank = banks.get(index);
+      ProofVisitor visitor =
+          proof -> {
+            if (tally.addProof(bank, proof)) {
+              Path file =
+                  directory.resolve(ChangedPayment.formatProofFileName(proof.displacedReceipt()));
+              Documents.write(file, ReversalDocument.of(proof, runtime.getHistory()));
+              files.add(file.toString());
+              payments.addProof(proof);
+            }
+          };
+      try {
+        if (visitProofs(runtime, client.atBank(bank), visitor)) {
+          tally.completeList(bank);
+        } else {
+          isOwnListIncomplete |= bank == Ids.getGatewayBank(caller.getGatewayId());
+        }
+      } catch (UnavailableException | CommandException exception) {
+        failures.add(exception);
+      }
+    }
+    if (failures.size() == banks.size()) {
+      throw failures.getFirst();
+    }
+    return new Listing(files, payments, tally.isComplete() && !isOwnListIncomplete);
+  }
+
+  /**
+   * Returns whether the replica's list is complete. A final feed has only the reverted entries, and
+   * delivers them before its first block.
+   */
+  private boolean visitProofs(ClientRuntime runtime, QueryClient client, ProofVisitor visitor)
+      throws IOException, InterruptedException {
     ThrottledProgress progress = new ThrottledProgress(this::printProgress);
+    long proofCount = 0;
     try (FeedScan feed = new FeedScan(runtime, client, 0)) {
       EventFeed.Batch batch;
       do {
@@ -123,15 +165,18 @@ final class TransferReversalsCommand extends BaseCommand {
               "the replica has not finished its epoch change, or is cut off; repeat the command when it is ACTIVE");
         }
         for (ReversalProof proof : batch.reversals()) {
-          Path file =
-              directory.resolve(ChangedPayment.formatProofFileName(proof.displacedReceipt()));
-          Documents.write(file, ReversalDocument.of(proof, runtime.getHistory()));
-          files.add(file.toString());
-          payments.addProof(proof);
+          try {
+            visitor.visitProof(proof);
+          } catch (UnavailableException | CommandException exception) {
+            // This is no failure of the replica, and the next one's list would not repeat the
+            // entry.
+            throw new IOException(exception.getMessage(), exception);
+          }
         }
-        progress.accept("Wrote " + files.size() + " proofs");
+        proofCount += batch.reversals().size();
+        progress.accept("Read " + proofCount + " proofs from replica " + batch.replicaBank());
       } while (batch.hasMoreReversals() && batch.completeHeight() == 0);
-      return new Listing(files, payments, !batch.hasMoreReversals());
+      return !batch.hasMoreReversals();
     }
   }
 }

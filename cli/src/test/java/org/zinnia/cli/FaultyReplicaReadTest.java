@@ -1,0 +1,213 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
+import tools.jackson.databind.JsonNode;
+
+/** Reads of bank 0, while its own replica or others are faulty or behind. */
+@Timeout(600)
+class FaultyReplicaReadTest {
+  private static final String CALLER =
+      TestConsortium.GENESIS + " --gateway 0:1 --key @bank0/gateway.key";
+  private static final String REFERENCE = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
+  private static final List<GatewayProxy> proxies = new ArrayList<>();
+
+  @TempDir static Path directory;
+  private static TestConsortium banks;
+
+  /** The credits of 1, 20 and 300 to account 0:0. */
+  private static JsonNode credits;
+
+  @BeforeAll
+  static void makePayments() throws IOException {
+    banks = new TestConsortium(directory);
+    banks.startChain();
+    for (int amount : List.of(1, 20, 300)) {
+      submitCredit("--to 0:0 --amount " + amount);
+    }
+    credits = banks.runJson(0, "account statement 0:0" + CALLER).get("transfers");
+    for (String machine : List.of("bank0", "bank1", "bank2")) {
+      proxies.add(banks.restartBehindProxy(machine));
+      banks.waitUntilSigning(0, TestConsortium.BANK_COUNT);
+    }
+    submitCredit("--to 0:1 --amount 1");
+  }
+
+  @AfterEach
+  void removeFaults() {
+    proxies.forEach(proxy -> proxy.editor = UnaryOperator.identity());
+  }
+
+  @AfterAll
+  static void stopChain() throws IOException {
+    proxies.forEach(GatewayProxy::close);
+    banks.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void listsATransferThatOneReplicaOmits(int faultyBank) {
+    omitCredit(faultyBank, 1);
+
+    JsonNode statement =
+        banks.runJson(0, "account statement 0:0 --after-height " + getHeight(0) + CALLER);
+
+    assertThat(statement.get("opening_balance").asString()).isEqualTo("1001");
+    assertThat(statement.findValuesAsString("amount")).containsExactly("20", "300");
+  }
+
+  @Test
+  void refusesAStatementThatNoSecondReplicaConfirms() {
+    for (int bank = 0; bank < proxies.size(); bank++) {
+      omitCredit(bank, bank);
+    }
+
+    banks.assertError(
+        3,
+        "account statement 0:0 --after-height " + (getHeight(0) - 1) + CALLER,
+        "2 replicas must list the same transfers");
+  }
+
+  @Test
+  void endsAStatementAtATimeThatPassesWhileItWaitsForTheCheckpoint() {
+    var hasReadCheckpoint = new AtomicBoolean();
+    proxies.getFirst().editor =
+        message -> {
+          if (message instanceof Wire.GetAccountRequest) {
+            hasReadCheckpoint.set(true);
+          }
+          return message instanceof Wire.GetBlockProofResponse response && !hasReadCheckpoint.get()
+              ? Wire.GetBlockProofResponse.newBuilder().setView(response.getView()).build()
+              : message;
+        };
+
+    JsonNode statement =
+        banks.runJson(
+            0,
+            "account statement 0:0 --replica 0 --to " + credits.at("/2/time").asString() + CALLER);
+
+    assertThat(statement.findValuesAsString("amount")).containsExactly("1", "20");
+  }
+
+  @Test
+  void includesAFinalTransferThatTheOwnReplicaLacks() {
+    Map<Class<?>, Object> firstResponses = new ConcurrentHashMap<>();
+    proxies.getFirst().editor =
+        message ->
+            message instanceof Wire.GetStatusResponse
+                    || message instanceof Wire.GetAccountResponse
+                    || message instanceof Wire.ListAccountsResponse
+                ? firstResponses.computeIfAbsent(message.getClass(), _ -> message)
+                : message;
+    banks.runJson(0, "account get 0:1 --proof --replica 0" + CALLER);
+    banks.runJson(0, "account list --replica 0" + CALLER);
+
+    submitCredit("--to 0:1 --amount 4 --reference " + REFERENCE);
+
+    assertThat(banks.runJson(0, "account get 0:1 --proof" + CALLER).get("balance").asString())
+        .isEqualTo("1005");
+    assertThat(banks.runJson(0, "account list" + CALLER).findValuesAsString("balance"))
+        .containsExactly("1321", "1005");
+    assertThat(banks.runJson(0, "transfer find " + REFERENCE + CALLER).findValuesAsString("amount"))
+        .containsExactly("4");
+  }
+
+  @Test
+  void ignoresAFinalHeightWithoutAProof() {
+    proxies.getFirst().editor =
+        message ->
+            message instanceof Wire.GetStatusResponse status
+                ? status.toBuilder().setFinalHeight(1L << 40).build()
+                : message;
+
+    assertThat(banks.runJson(0, "account list" + CALLER).get("stale").asBoolean()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "account statement 0:0 --format csv",
+        "account statement 0:0 --format camt.053",
+        "gateway list"
+      })
+  void marksAStaleReadInEveryFormat(String command) {
+    proxies.getFirst().editor =
+        message ->
+            switch (message) {
+              case Wire.GetAccountResponse response ->
+                  response.toBuilder()
+                      .setView(response.getView().toBuilder().setStale(true))
+                      .build();
+              case Wire.GetGatewayResponse response ->
+                  response.toBuilder()
+                      .setView(response.getView().toBuilder().setStale(true))
+                      .build();
+              default -> message;
+            };
+
+    CommandRun run = CommandRun.execute(directory, command + " --replica 0" + CALLER);
+
+    assertThat(run.exitCode()).as(run.errorOutput()).isZero();
+    assertThat(run.output()).containsIgnoringCase(command.endsWith("csv") ? ",true" : "stale");
+  }
+
+  private static void omitCredit(int bank, int creditIndex) {
+    long height = getHeight(creditIndex);
+    proxies.get(bank).editor =
+        message ->
+            message instanceof Wire.EventBatch batch
+                ? batch.toBuilder()
+                    .clearBlocks()
+                    .addAllBlocks(
+                        batch.getBlocksList().stream()
+                            .filter(
+                                block ->
+                                    WireCodec.decodeValue(block.getBlockProof(), BlockProof::read)
+                                            .header()
+                                            .height()
+                                        != height)
+                            .toList())
+                    .build()
+                : message;
+  }
+
+  private static long getHeight(int creditIndex) {
+    return credits.get(creditIndex).get("height").asLong();
+  }
+
+  /** Returns once every replica has a later checkpoint. */
+  private static void submitCredit(String options) {
+    long height =
+        banks
+            .runJson(
+                0,
+                "transfer submit --timeout 120 --gateway 3:1 --key @bank3/gateway.key --from 3:0 "
+                    + options
+                    + TestConsortium.GENESIS)
+            .get("height")
+            .asLong();
+    TestConsortium.waitUntil(
+        () ->
+            banks.streamSigningNodes(0).filter(status -> status.checkpointHeight() > height).count()
+                == TestConsortium.BANK_COUNT);
+  }
+}
