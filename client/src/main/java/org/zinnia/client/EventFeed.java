@@ -143,7 +143,7 @@ public final class EventFeed implements AutoCloseable {
 
   private Batch deliverBatch(FeedVerifier.VerifiedBatch verified) {
     int replicaBank = stream.getReplicaBank();
-    tracker.detectRewind(verified);
+    tracker.detectRewind(verified, transport.getHistory());
     boolean mayRepeat = tracker.isRepeating();
     boolean isStalled = stream.isStalled();
     hasStalled = isStalled || (hasStalled && !verified.isProgress());

@@ -2,17 +2,21 @@ package org.zinnia.client;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
@@ -43,6 +47,11 @@ final class FeedTracker {
   private final HashFunction hash;
   private Wire.FeedState.Mark confirmed;
   private @Nullable Audit audit;
+
+  /** The last block with delivered events, once a reversal has shown that it is displaced. */
+  private ByteString withdrawnBlock = ByteString.EMPTY;
+
+  private int withdrawnEpoch;
 
   /** Consecutive events are of one block, whose header is hashed once. */
   private @Nullable BlockHeader lastHeader;
@@ -91,14 +100,24 @@ final class FeedTracker {
    * Call this before {@link #isRepeating} for {@code batch}. Nothing proves that a recovery has
    * displaced the final blocks that a replica passes again.
    */
-  void detectRewind(FeedVerifier.VerifiedBatch batch) {
-    long finalHeight = getDeliveredPosition().getFinalHeight();
+  void detectRewind(FeedVerifier.VerifiedBatch batch, EpochHistory history) {
+    Wire.EventCursor delivered = getDeliveredPosition();
+    if (!batch.reversals().isEmpty()) {
+      BlockHeader header = batch.reversals().getFirst().displacedReceipt().blockProof().header();
+      if (WireCodec.encodeValue(header.computeId()).equals(delivered.getEventBlock())) {
+        withdrawnBlock = delivered.getEventBlock();
+        withdrawnEpoch = header.epoch();
+      }
+    }
     long firstHeight =
         batch.transfers().isEmpty()
             ? batch.position().getHeight() + 1
             : batch.transfers().getFirst().blockProof().header().height();
-    if (firstHeight <= finalHeight) {
-      state.setRepeatedHeight(Math.max(state.getRepeatedHeight(), finalHeight));
+    if (firstHeight <= delivered.getHeight()) {
+      long retainedHeight = computeRetainedHeight(delivered, history);
+      if (firstHeight <= retainedHeight) {
+        state.setRepeatedHeight(Math.max(state.getRepeatedHeight(), retainedHeight));
+      }
     }
   }
 
@@ -183,6 +202,25 @@ final class FeedTracker {
     state.setRepeatedHeight(
         Math.max(Math.max(1, state.getRepeatedHeight()), delivered.getPosition().getHeight()));
     return AuditResult.OMISSION_FOUND;
+  }
+
+  /**
+   * Returns a height above which the caller holds no delivered event. A cursor's final height does
+   * not suffice, because it is a replica's claim.
+   */
+  private long computeRetainedHeight(Wire.EventCursor delivered, EpochHistory history) {
+    if (delivered.getEventBlock().isEmpty() || delivered.getBlockProof().isEmpty()) {
+      return delivered.getFinalHeight();
+    }
+    long height = WireCodec.decodeValue(delivered.getEventBlock(), BlockId::read).height();
+    if (delivered.getEventBlock().equals(withdrawnBlock)) {
+      Decision decision = history.getRecords().get(withdrawnEpoch).decision();
+      height = Math.min(height, decision.winner().height());
+      for (DisplacedSegment segment : decision.displaced()) {
+        height = Math.min(height, segment.forkHeight());
+      }
+    }
+    return Math.max(height, delivered.getFinalHeight());
   }
 
   private Wire.FeedState.Mark getDelivered() {

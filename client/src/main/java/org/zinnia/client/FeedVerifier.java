@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.PathCache;
@@ -31,7 +33,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * position from what a batch proves, so no claim of a replica moves it beyond the certified blocks.
  */
 final class FeedVerifier {
-  private static final int MAXIMUM_SEGMENT_COUNT = 2048;
+  private static final int MAXIMUM_UNLISTED_SEGMENT_COUNT = 512;
 
   /**
    * @param withdrawsEvents whether the feed has delivered the events of {@code reversals}
@@ -174,7 +176,7 @@ final class FeedVerifier {
       Wire.EventBatch batch, List<Receipt> transfers, EpochHistory history) {
     Wire.EventCursor claimed = batch.getCursor();
     Wire.EventCursor.Builder next = position.toBuilder().setEpoch(history.getEpoch());
-    copySegments(claimed, next);
+    copySegments(claimed, next, history);
     long settledHeight = computeSettledHeight(history);
     BlockProof lastEvent = transfers.isEmpty() ? null : transfers.getLast().blockProof();
     BlockProof proof = lastEvent;
@@ -278,15 +280,29 @@ final class FeedVerifier {
             || Ids.getAccountBank(transfer.creditAccount()) == position.getBank());
   }
 
-  /** Nothing proves these, but they must not make an honest replica refuse the cursor. */
-  private static void copySegments(Wire.EventCursor claimed, Wire.EventCursor.Builder next) {
-    InvalidDataException.require(
-        claimed.getSegmentsCount() <= MAXIMUM_SEGMENT_COUNT,
-        "the cursor has %d segments, expected at most %d",
-        claimed.getSegmentsCount(),
-        MAXIMUM_SEGMENT_COUNT);
+  /**
+   * Nothing proves these, and an honest replica returns the invented ones of a faulty one. So of
+   * those that no decision lists, only the last are kept. A dropped one can only repeat reversals.
+   */
+  private static void copySegments(
+      Wire.EventCursor claimed, Wire.EventCursor.Builder next, EpochHistory history) {
+    Set<ByteString> listedTips = new HashSet<>();
+    for (EpochRecord record : history.getRecords()) {
+      record
+          .decision()
+          .displaced()
+          .forEach(segment -> listedTips.add(WireCodec.encodeValue(segment.tip().hash())));
+    }
+    List<Wire.EventCursor.SegmentPosition> kept = new ArrayList<>();
+    int unlistedCount = 0;
+    for (Wire.EventCursor.SegmentPosition segment : claimed.getSegmentsList().reversed()) {
+      if (listedTips.remove(segment.getTipHash())
+          || unlistedCount++ < MAXIMUM_UNLISTED_SEGMENT_COUNT) {
+        kept.add(segment);
+      }
+    }
     next.clearSegments();
-    for (Wire.EventCursor.SegmentPosition segment : claimed.getSegmentsList()) {
+    for (Wire.EventCursor.SegmentPosition segment : kept.reversed()) {
       next.addSegmentsBuilder()
           .setTipHash(
               WireCodec.encodeValue(WireCodec.decodeValue(segment.getTipHash(), Digest::read)))

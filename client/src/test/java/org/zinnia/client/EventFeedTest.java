@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** The feed of bank 0, against replicas that stop, lag and lie. */
@@ -132,6 +134,42 @@ class EventFeedTest {
 
     assertThat(listAmounts()).containsExactly(2L, 3L, 4L);
     assertThat(batches.getFirst().mayRepeat()).isTrue();
+  }
+
+  @Test
+  void marksTheRepeatsOfAReplicaThatUnderstatedTheFinalHeight() throws Exception {
+    replicas.stoppedBanks.addAll(List.of(0, 1));
+    replicas.edits.put(2, batch -> batch.setCursor(batch.getCursorBuilder().clearFinalHeight()));
+    replicas.addTransfers(2);
+    var cursor = readUntil(batch -> batch.completeHeight() == 2).cursor();
+    batches.clear();
+    replicas.addTransfers(1);
+    replicas.chain.recoverFromFork(3);
+    replicas.addTransfers(1);
+    replicas.forkHeight = 0;
+    feed = openFeed(cursor);
+
+    readUntil(batch -> batch.completeHeight() == 2 && !batch.transfers().isEmpty());
+
+    assertThat(listAmounts()).contains(1L, 2L);
+    assertThat(batches).allMatch(EventFeed.Batch::mayRepeat);
+  }
+
+  @Test
+  void continuesAfterAReplicaHasFilledTheCursorWithInventedSegments() throws Exception {
+    replicas.edits.put(0, batch -> addSegments(batch, 2048));
+    replicas.addTransfers(1);
+    readUntil(batch -> batch.completeHeight() == 1);
+    replicas.stoppedBanks.add(0);
+    for (int bank = 1; bank < MockChain.SIZE; bank++) {
+      replicas.edits.put(bank, batch -> addSegments(batch, 1));
+    }
+    replicas.addTransfers(1);
+
+    var last = readUntil(batch -> batch.completeHeight() == 2);
+
+    assertThat(listAmounts()).containsExactly(1L, 2L);
+    assertThat(last.cursor().getSerializedSize()).isLessThan(65_536);
   }
 
   @Test
@@ -330,6 +368,14 @@ class EventFeedTest {
         .addAllProofs(
             WireCodec.encodeValues(replicas.getHistory().getRecords().getLast().getAllProofs()))
         .setWithdrawsEvents(true);
+  }
+
+  private static Wire.EventBatch.Builder addSegments(Wire.EventBatch.Builder batch, int count) {
+    for (int index = 0; index < count; index++) {
+      Digest tipHash = Digest.compute(Ints.toByteArray(count + index));
+      batch.getCursorBuilder().addSegmentsBuilder().setTipHash(WireCodec.encodeValue(tipHash));
+    }
+    return batch;
   }
 
   private static UnaryOperator<Wire.EventBatch.Builder> omitHeight(long height) {
