@@ -12,6 +12,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.cli.payment.Payment;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.client.journal.Retention;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import tools.jackson.databind.JsonNode;
 
 /** Pays from account 0:0, which has 10.00 EUR, through more than one journal or attempt. */
 @Timeout(300)
@@ -61,10 +73,40 @@ class JournalCommandsTest {
   }
 
   @Test
-  void sendsOnlyWhatEachCommandNames() throws IOException {
-    leaveFilePending();
+  void reportsAPendingTransferThatExecutedBeforeCancellingAll() throws IOException {
+    writeNumberedRows();
+    banks.runJson(0, SUBMIT_FILE + " --journal @standby");
 
-    banks.runJson(0, "transfer cancel 0" + CALLER);
+    assertThat(banks.runJson(1, "transfer cancel --all" + CALLER).findValuesAsString("outcome"))
+        .containsExactly("APPLIED", "APPLIED", "APPLIED");
+  }
+
+  @Test
+  void refusesOnAStandbyASecondKeyForAPaidReference() {
+    String reference = " --reference eb6305c9-1f7f-49de-aed0-16487c27b42d";
+    banks.runJson(0, SUBMIT_ONE + "first" + reference);
+    banks.runJson(0, SUBMIT_ONE + "first --journal @standby" + reference);
+
+    banks.assertError(
+        1, SUBMIT_ONE + "second --journal @standby" + reference, "paid under another id");
+    assertBalance(1000 - 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sendsOnlyWhatEachCommandNames(boolean hasNumbers) throws IOException {
+    if (hasNumbers) {
+      writeNumberedRows();
+    } else {
+      leaveFilePending();
+      assertThat(banks.runJson(0, "transfer pending" + CALLER).findValues("sequence"))
+          .hasSize(3)
+          .allMatch(JsonNode::isNull);
+    }
+
+    banks.assertError(
+        3, "transfer cancel --idempotency-key unknown" + CALLER, "nothing was cancelled");
+    banks.runJson(0, "transfer cancel " + (hasNumbers ? "0" : "--idempotency-key a") + CALLER);
     banks.runJson(0, SUBMIT_ONE + "order");
     assertThat(banks.runJson(0, "transfer pending" + CALLER).findValuesAsString("idempotency_key"))
         .containsExactly("b", "c");
@@ -80,7 +122,7 @@ class JournalCommandsTest {
   void callsNoOrderRejectedWhenTheCredentialsAreRefused() throws IOException {
     String asAdmin = " --sender 0:1 --gateway 0:0 --key @bank0/admin.key" + GENESIS;
     banks.runJson(0, SUBMIT_ONE + "paid");
-    leaveFilePending();
+    writeNumberedRows();
     banks.runJson(3, "transfer get 1" + asAdmin);
     banks.runJson(0, "transfer prove-unused 1 --output @early.json" + CALLER);
     assertThat(banks.runJson(0, "verify @early.json" + GENESIS).get("status").asString())
@@ -112,6 +154,33 @@ class JournalCommandsTest {
         .startsWith("VALID unused_sequence: UNUSABLE")
         .contains("Sequence number 3 of gateway 0:1 is unused");
     banks.assertError(1, "gateway revoke 0:7" + ADMIN, "no replica knows gateway 0:7");
+  }
+
+  /** Leaves the journal of a command that was killed before it sent the file's rows. */
+  private void writeNumberedRows() throws IOException {
+    int gatewayId = Ids.createGatewayId(0, 1);
+    try (var runtime = new ClientRuntime(Documents.readAnchor(directory.resolve("genesis.json")));
+        var journal =
+            ClientJournal.open(
+                directory.resolve("bank0/gateway.key.journal"),
+                runtime.getHistory().getChainId(),
+                gatewayId,
+                Retention.DEFAULT)) {
+      long amount = 1;
+      for (String key : List.of("a", "b", "c")) {
+        var transfer =
+            new Operation.Transfer(
+                Ids.createAccountId(0, 0),
+                Ids.createAccountId(1, 0),
+                amount,
+                Payment.deriveReference(gatewayId, key));
+        var content = new EntryContent(gatewayId, journal.getNextSequence(), transfer);
+        journal.appendEntry(
+            new JournalEntry(key, content, false, null, null, null, JournalEntry.NOT_FINAL),
+            () -> {});
+        amount *= 2;
+      }
+    }
   }
 
   private void leaveFilePending() throws IOException {

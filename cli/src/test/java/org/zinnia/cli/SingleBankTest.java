@@ -123,9 +123,13 @@ class SingleBankTest {
     assertThat(rejected.get("outcome").asString()).isEqualTo("REJECTED");
     assertThat(rejected.get("reason").asString()).isEqualTo("INSUFFICIENT_FUNDS");
 
-    assertThat(runJson(3, "transfer get 1" + CALLER).get("outcome").asString())
+    // Number 1 has the abort, which is the outcome of no order.
+    runJson(3, "transfer get 1" + CALLER);
+    assertThat(runJson(1, "transfer cancel 1" + CALLER).get("error").asString())
+        .contains("nothing was cancelled");
+    assertThat(runJson(3, "transfer get 2" + CALLER).get("outcome").asString())
         .isEqualTo("UNKNOWN");
-    assertThat(runJson(0, "transfer cancel 1" + CALLER).get("outcome").asString())
+    assertThat(runJson(0, "transfer cancel 2" + CALLER).get("outcome").asString())
         .isEqualTo("CANCELLED");
     assertThat(runJson(1, "transfer cancel 0" + CALLER).get("outcome").asString())
         .isEqualTo("REJECTED");

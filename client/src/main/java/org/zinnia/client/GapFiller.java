@@ -1,7 +1,7 @@
 package org.zinnia.client;
 
 /**
- * Cancels unused numbers that belong to no submission, such as those of a lost journal, once they
+ * Consumes unused numbers that belong to no submission, such as those of a lost journal, once they
  * keep the gateway's later entries beyond the ledger's gap bound. Runs on the client's loop.
  */
 final class GapFiller {
@@ -42,7 +42,7 @@ final class GapFiller {
         refusedSequence - start >= Outbox.GAP_BOUND && sequence < end;
         sequence++) {
       if (!survey.isUsed(sequence) && !registry.hasSequence(sequence)) {
-        registry.registerCancel(sequence);
+        registry.registerGap(sequence);
       }
     }
   }

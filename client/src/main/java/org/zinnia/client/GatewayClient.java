@@ -36,6 +36,7 @@ public final class GatewayClient implements AutoCloseable {
   private final boolean acceptsKeys;
   private final boolean resumesPending;
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private volatile List<Submission> heldAtOpen = List.of();
 
   /** The options of a client. */
   public static final class Builder {
@@ -188,7 +189,7 @@ public final class GatewayClient implements AutoCloseable {
   /**
    * Submits {@code operation} at most once for {@code idempotencyKey}. Repeating the call, also
    * after a crash, leads to the first call's surviving outcome. If the journal lacks the key, and
-   * another journal has executed the same operation with the same reference, that is the outcome.
+   * it has failed in another journal, or that has paid the same operation, that is the outcome.
    *
    * @throws IllegalArgumentException if the key is not 1 to 256 bytes or names another operation
    * @throws IllegalStateException if the client has no journal
@@ -198,7 +199,7 @@ public final class GatewayClient implements AutoCloseable {
   public Submission submit(String idempotencyKey, Operation operation) {
     checkKey(idempotencyKey);
     Submission submission = registry.registerOperation(idempotencyKey, operation);
-    if (!resumesPending) {
+    if (!submission.isRequested) {
       loop.execute(() -> tracker.releaseSubmission(submission));
     }
     return submission;
@@ -219,11 +220,22 @@ public final class GatewayClient implements AutoCloseable {
 
   /**
    * Returns what {@link #submit(String, Operation)} would repeat, or null if it would submit
-   * something new. It throws like that method, and sends no new entry.
+   * something new or must wait for the journal to be completed. It throws like that method, and
+   * sends no new order.
    */
   public @Nullable Submission findSubmission(String idempotencyKey, Operation operation) {
     checkKey(idempotencyKey);
     return registry.findPrevious(idempotencyKey, operation);
+  }
+
+  /**
+   * Returns whether {@code idempotencyKey} is unknown, and another journal's payment of the
+   * reference already answers another key. {@link #submit(String, Operation)} would then pay
+   * nothing, although the order may be a new one.
+   */
+  public boolean isPaidUnderOtherKey(String idempotencyKey, Operation operation) {
+    checkKey(idempotencyKey);
+    return registry.isPaidUnderOtherKey(idempotencyKey, operation);
   }
 
   /**
@@ -241,7 +253,8 @@ public final class GatewayClient implements AutoCloseable {
 
   /**
    * Tries to consume {@code sequence} with a cancel. The result is CANCELLED, or the outcome of the
-   * entry that executed first. Only a <b>final</b> CANCELLED permits another payment.
+   * entry that executed first. Only a <b>final</b> CANCELLED permits another payment. The futures
+   * fail with {@link IllegalArgumentException} if the number has an abort and no known order.
    *
    * @throws IllegalArgumentException if the number was never assigned, if two journals have given
    *     it to different orders, or if its order lost it before a restart
@@ -261,7 +274,15 @@ public final class GatewayClient implements AutoCloseable {
 
   /** Returns the submissions that are not final, those resumed from the journal included. */
   public List<Submission> listOpenSubmissions() {
-    return registry.listSubmissions().stream().filter(SubmissionTracker::isVisible).toList();
+    return registry.listAllSubmissions().stream().filter(SubmissionTracker::isVisible).toList();
+  }
+
+  /**
+   * With {@code setResumePending(false)}, returns the submissions that were unfinished in the
+   * journal when the client opened, also those that have become final since. Otherwise it is empty.
+   */
+  public List<Submission> listSubmissionsHeldAtOpen() {
+    return heldAtOpen.stream().filter(SubmissionTracker::isVisible).toList();
   }
 
   /**
@@ -322,7 +343,9 @@ public final class GatewayClient implements AutoCloseable {
       journal
           .getFailure()
           .thenAcceptAsync(failure -> tracker.close("cannot write the journal: " + failure), loop);
-      journal.listOpenEntries().forEach(entry -> registry.restoreEntry(entry, !resumesPending));
+      List<Submission> restored =
+          registry.restoreEntries(journal.listOpenEntries(), !resumesPending);
+      heldAtOpen = resumesPending ? List.of() : restored;
     }
     String conflict = runtime.findEpochConflict();
     if (conflict != null) {

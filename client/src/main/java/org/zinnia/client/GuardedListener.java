@@ -8,7 +8,8 @@ import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
- * Logs an application's exception, so that it cannot interrupt the accounting of other receipts.
+ * Logs an application's exception or error, so that it cannot interrupt the accounting of other
+ * receipts.
  */
 record GuardedListener(GatewayListener delegate) implements GatewayListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(GuardedListener.class);
@@ -30,7 +31,9 @@ record GuardedListener(GatewayListener delegate) implements GatewayListener {
 
   @Override
   public void onReversal(Submission submission, ReversalProof proof) {
-    runCallback(() -> delegate.onReversal(submission, proof));
+    if (!submission.isAbort()) {
+      runCallback(() -> delegate.onReversal(submission, proof));
+    }
   }
 
   @Override
@@ -41,7 +44,7 @@ record GuardedListener(GatewayListener delegate) implements GatewayListener {
   private static void runCallback(Runnable callback) {
     try {
       callback.run();
-    } catch (RuntimeException exception) {
+    } catch (Throwable exception) {
       LOGGER.error("a GatewayListener method failed", exception);
     }
   }

@@ -4,17 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.zinnia.client.grpc.GatewayServiceGrpc;
-import org.zinnia.client.grpc.Wire;
 
 /**
- * Before a client sends after a time without receipts, asks its replica whether another journal has
- * used numbers meanwhile, as the active host does while a standby waits. A false claim only causes
- * a {@link JournalCheck}. Runs on the client's loop.
+ * Before a client sends after a time without receipts, asks a quorum whether another journal has
+ * used numbers meanwhile, as the active host does while a standby waits. Runs on the client's loop.
  */
 final class IdleCheck {
   static final long IDLE_MILLIS = 2_000;
-  private static final long CALL_TIMEOUT_MILLIS = 2_000;
 
   private final Caller caller;
   private final int gatewayId;
@@ -25,6 +21,9 @@ final class IdleCheck {
 
   /** No number from this one on has been sent, or is known to be used. */
   private long unusedSequence;
+
+  /** A receipt for a lower number can be old, and so says nothing about the present. */
+  private long surveyedSequence;
 
   /** {@code onCleared} gets the deferred submissions in their order. */
   IdleCheck(
@@ -39,49 +38,44 @@ final class IdleCheck {
   void recordCurrent(long nextSequence) {
     lastCurrentMillis = caller.getLoop().getNowMillis();
     unusedSequence = Math.max(unusedSequence, nextSequence);
+    surveyedSequence = Math.max(surveyedSequence, nextSequence);
+  }
+
+  /** Records that a submission of this client has got its own receipt. */
+  void recordReceipt(long sequence) {
+    if (sequence >= surveyedSequence) {
+      recordCurrent(0);
+    }
   }
 
   boolean isIdle() {
     return caller.getLoop().getNowMillis() - lastCurrentMillis > IDLE_MILLIS;
   }
 
-  /** Returns whether {@code submission} may be sent now. Otherwise it asks {@code bank} first. */
-  boolean clearSubmission(Submission submission, int bank) {
-    if (submission.getSequence() < unusedSequence) {
+  /** Returns whether {@code submission} may be sent now. Otherwise it asks the replicas first. */
+  boolean clearSubmission(Submission submission) {
+    if (submission.getContent().sequence() < unusedSequence) {
       return true;
     }
     if (deferred.isEmpty() && !isIdle()) {
-      unusedSequence = submission.getSequence() + 1;
+      unusedSequence = submission.getContent().sequence() + 1;
       return true;
     }
     deferred.add(submission);
     if (deferred.size() == 1) {
-      askReplica(bank);
+      askReplicas();
     }
     return false;
   }
 
-  /** Completes with whether {@code bank} claims that no number from {@code sequence} on is used. */
-  static CompletableFuture<Boolean> isUnusedFrom(
-      Caller caller, int bank, int gatewayId, long sequence) {
-    Wire.GetGatewayRequest request =
-        Wire.GetGatewayRequest.newBuilder()
-            .setKnownEpoch(caller.getRuntime().getHistory().getEpoch())
-            .setGatewayId(gatewayId)
-            .build();
-    return caller
-        .callReplica(
-            bank, GatewayServiceGrpc.getGetGatewayMethod(), request, true, CALL_TIMEOUT_MILLIS)
-        .thenApply(
-            response ->
-                !response.getView().getStale()
-                    && SequenceSurvey.findNextSequence(
-                            gatewayId, SequenceSurvey.decodeUsed(response))
-                        <= sequence);
+  /** Completes with whether no number from {@code sequence} on is used. Fails without a quorum. */
+  static CompletableFuture<Boolean> isUnusedFrom(Caller caller, int gatewayId, long sequence) {
+    return SequenceSurvey.surveyQuorum(caller, gatewayId, sequence)
+        .thenApply(survey -> survey.nextSequence() <= sequence);
   }
 
-  private void askReplica(int bank) {
-    isUnusedFrom(caller, bank, gatewayId, unusedSequence)
+  private void askReplicas() {
+    isUnusedFrom(caller, gatewayId, unusedSequence)
         .whenCompleteAsync(
             (isCurrent, failure) -> {
               List<Submission> cleared = List.copyOf(deferred);

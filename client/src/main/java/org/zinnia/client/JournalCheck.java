@@ -3,8 +3,10 @@ package org.zinnia.client;
 import com.google.common.collect.ImmutableRangeSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -14,16 +16,15 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * Completes the journal from the log: at the start, and whenever a receipt shows that another
- * journal has used a number. The client sends none of its own entries meanwhile.
+ * journal has used a number. The client sends no order and assigns no number meanwhile.
  *
- * <p>It reads the final receipt of each number that the journal lacks, and cancels those that are
- * unused, because their entries may be in flight. It repeats that until the log has nothing new.
- * Runs on the client's loop.
+ * <p>If the journal lacks a number, every open submission's number is released. The check reads the
+ * final receipt of each missing or released number. It consumes the unused ones with an abort,
+ * because their entries may be in flight, and repeats that until the log has nothing new. Runs on
+ * the client's loop.
  */
 final class JournalCheck {
   private static final int WINDOW_SIZE = 16_384;
@@ -39,8 +40,14 @@ final class JournalCheck {
 
     void repeatLookup(Submission submission);
 
-    /** Looks up a held submission, or else sends it, although the check has not ended. */
+    /** Gets a receipt for a released number, although the check has not ended. */
     void queueSubmission(Submission submission);
+
+    /** Sets {@link Submission#isReleased}, durably. */
+    void releaseSequence(Submission submission);
+
+    /** The log has entries of unknown orders, for which the user has answered. */
+    void holdResumedKeys();
 
     /** The journal accounts for every used number, and all are below {@code nextSequence}. */
     void onJournalComplete(long nextSequence);
@@ -57,13 +64,14 @@ final class JournalCheck {
   private final Caller caller;
   private final ClientJournal journal;
   private final SubmissionRegistry registry;
+  private final ReceiptImporter importer;
   private final Handler handler;
   private final Options options;
   private final CompletableFuture<Boolean> firstAttempt = new CompletableFuture<>();
   private final CompletableFuture<Boolean> firstCompletion = new CompletableFuture<>();
 
   /** The submissions whose receipts the check waits for. */
-  private final List<Submission> awaited = new ArrayList<>();
+  private final SequencedSet<Submission> awaited = new LinkedHashSet<>();
 
   private final List<Submission> window = new ArrayList<>();
   private SequenceSurvey.Result survey =
@@ -73,6 +81,7 @@ final class JournalCheck {
   private long importedSequence;
 
   private boolean needsSurvey = true;
+  private boolean hasReleased;
   private boolean isSurveying;
   private boolean isRunScheduled;
   private long nextSurveyMillis;
@@ -94,6 +103,7 @@ final class JournalCheck {
     this.registry = registry;
     this.handler = handler;
     this.options = options;
+    importer = new ReceiptImporter(journal, caller.getRuntime().getClock());
   }
 
   boolean isComplete() {
@@ -133,30 +143,22 @@ final class JournalCheck {
     return false;
   }
 
-  /** Starts again, because the receipt of {@code submission} is of another journal's entry. */
+  /** Starts again, because {@code submission} has another journal's receipt, or is released. */
   void addForeignReceipt(Submission submission) {
-    awaited.add(submission);
-    needsSurvey = true;
-    isComplete = false;
+    markIncomplete();
+    hasReleased &= submission.isReleased;
+    releaseOpenSequences();
   }
 
   /** Starts again, because another journal may have used numbers. */
   void restartCheck() {
-    needsSurvey = true;
-    isComplete = false;
+    markIncomplete();
     runTasks();
   }
 
   /** A recovery has displaced the use of a number that the check waits for. */
   void acceptUnused(Submission submission) {
-    if (isComplete || !awaited.contains(submission)) {
-      return;
-    }
-    if (submission.isHistorical) {
-      submission.isHeld = false;
-      handler.queueSubmission(submission);
-    } else {
-      awaited.remove(submission);
+    if (!isComplete && !submission.isReleased && awaited.remove(submission)) {
       needsSurvey = true;
     }
   }
@@ -181,14 +183,14 @@ final class JournalCheck {
       return;
     }
     long nowMillis = caller.getLoop().getNowMillis();
-    if (awaited.removeIf(JournalCheck::isSettled)) {
+    if (awaited.removeIf(this::isSettled)) {
       progressMillis = nowMillis;
       progressCount.incrementAndGet();
     }
     if (!awaited.isEmpty()) {
       progress =
           "the journal is behind the log, and waits for %d final receipts from sequence number %d on"
-              .formatted(awaited.size(), awaited.getFirst().getSequence());
+              .formatted(awaited.size(), awaited.getFirst().getContent().sequence());
       if (!hasSurveyed()) {
         // The journal had foreign receipts, and they are followed only after a survey.
         startSurvey();
@@ -212,6 +214,25 @@ final class JournalCheck {
       firstAttempt.completeExceptionally(exception);
       firstCompletion.completeExceptionally(exception);
       handler.onJournalBehind(exception);
+    }
+  }
+
+  private void markIncomplete() {
+    needsSurvey = true;
+    isComplete = false;
+    registry.suspendDecisions();
+  }
+
+  private void releaseOpenSequences() {
+    if (hasReleased) {
+      return;
+    }
+    hasReleased = true;
+    for (Submission submission : registry.listSubmissions()) {
+      if (!submission.isHistorical) {
+        handler.releaseSequence(submission);
+        awaited.add(submission);
+      }
     }
   }
 
@@ -254,7 +275,7 @@ final class JournalCheck {
     for (Submission submission : awaited) {
       if (submission.isKnownUsed
           && submission.needsReceipt()
-          && !result.isUsed(submission.getSequence())) {
+          && !result.isUsed(submission.getContent().sequence())) {
         submission.isKnownUsed = false;
         handler.repeatLookup(submission);
       }
@@ -269,7 +290,7 @@ final class JournalCheck {
     for (Submission submission : registry.listSubmissions()) {
       if (!submission.isHistorical
           && submission.needsReceipt()
-          && result.isUsed(submission.getSequence())) {
+          && result.isUsed(submission.getContent().sequence())) {
         submission.isKnownUsed = true;
         awaited.add(submission);
         handler.lookUpReceipt(submission);
@@ -285,6 +306,8 @@ final class JournalCheck {
           oldestRetained - 1,
           "it lacks %d entries, and the retention has %d"
               .formatted(end - journal.getKnownSequence(), options.maximumImportCount));
+      releaseOpenSequences();
+      handler.holdResumedKeys();
       journal.skipSequences(oldestRetained);
     }
     long start = journal.getKnownSequence();
@@ -293,30 +316,22 @@ final class JournalCheck {
       Submission lookup = registry.registerLookup(sequence);
       if (lookup != null) {
         lookup.isKnownUsed = survey.isUsed(sequence);
-        lookup.isHeld = lookup.isKnownUsed;
+        lookup.isReleased = true;
         window.add(lookup);
         handler.queueSubmission(lookup);
       }
     }
     awaited.addAll(window);
+    if (!window.isEmpty()) {
+      releaseOpenSequences();
+    }
     needsSurvey = true;
   }
 
   private void importWindow() {
-    for (Submission lookup : window) {
-      if (lookup.isKnownUsed
-          && getReceipt(lookup).content().operation() instanceof Operation.Cancel) {
-        requireAcknowledged(
-            lookup.getSequence(),
-            "sequence number %d was cancelled, and the log does not say for which order"
-                .formatted(lookup.getSequence()));
-      }
+    if (!window.isEmpty()) {
+      importer.importReceipts(window.stream().map(ReceiptImporter::getReceipt).toList());
     }
-    long nowMillis = caller.getRuntime().getClock().millis();
-    window.forEach(
-        lookup ->
-            journal.appendEntry(
-                JournalEntry.importReceipt(getReceipt(lookup), nowMillis), () -> {}));
     window.clear();
     journal.skipSequences(importedSequence);
   }
@@ -339,10 +354,40 @@ final class JournalCheck {
       openWindow(gapEnd);
       return;
     }
+    List<Submission> released =
+        registry.listSubmissions().stream()
+            .filter(submission -> submission.isReleased && !submission.isHistorical)
+            .toList();
+    if (!released.stream().allMatch(this::isSettled)) {
+      awaited.addAll(released);
+      needsSurvey = true;
+      return;
+    }
+    importer.importReleasedSequences(released);
+    closeImportedCancels();
+    hasReleased = false;
     isComplete = true;
     handler.onJournalComplete(survey.nextSequence());
     firstAttempt.complete(true);
     firstCompletion.complete(true);
+  }
+
+  /** A cancel's abort has a higher number, so only a complete import shows that there is none. */
+  private void closeImportedCancels() {
+    List<JournalEntry> cancels = journal.listImportedCancels();
+    cancels.stream()
+        .mapToLong(cancel -> cancel.content().sequence())
+        .filter(sequence -> !journal.isAborted(sequence))
+        .max()
+        .ifPresent(
+            sequence -> {
+              requireAcknowledged(
+                  sequence,
+                  "sequence number %d was cancelled, and the log does not say for which order"
+                      .formatted(sequence));
+              handler.holdResumedKeys();
+            });
+    cancels.forEach(cancel -> journal.removeEntry(cancel.id()));
   }
 
   private void requireAcknowledged(long sequence, String cause) {
@@ -352,15 +397,17 @@ final class JournalCheck {
   }
 
   /** Another journal's entry is imported only with a final receipt. */
-  private static boolean isSettled(Submission submission) {
+  private boolean isSettled(Submission submission) {
     if (submission.needsReceipt()) {
       return false;
     }
-    return submission.isProvenFinal
-        || !(submission.isHistorical || submission.isForeign(getReceipt(submission)));
-  }
-
-  private static Receipt getReceipt(Submission submission) {
-    return Objects.requireNonNull(submission.result.receipt());
+    if (submission.isHistorical) {
+      return submission.isProvenFinal;
+    }
+    return !submission.isReleased
+        || (submission.isProvenFinal
+            && caller
+                .getRuntime()
+                .isInHistory(ReceiptImporter.getReceipt(submission).blockProof()));
   }
 }

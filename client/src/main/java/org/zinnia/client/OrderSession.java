@@ -198,13 +198,10 @@ final class OrderSession implements AutoCloseable {
   /** Returns false if entries that this session has not sent may have executed since its survey. */
   private boolean pollIdleCheck() {
     if (idleCheck == null) {
-      int connectedBank = client.getStatus().bank();
-      int bank = connectedBank < 0 ? caller.getBank() : connectedBank;
       idleCheck =
           CompletableFuture.completedFuture(cursor)
               .thenComposeAsync(
-                  sequence -> IdleCheck.isUnusedFrom(caller, bank, gatewayId, sequence),
-                  caller.getLoop())
+                  sequence -> IdleCheck.isUnusedFrom(caller, gatewayId, sequence), caller.getLoop())
               .exceptionally(failure -> false);
     }
     if (!idleCheck.isDone()) {

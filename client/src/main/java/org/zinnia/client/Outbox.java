@@ -10,7 +10,6 @@ import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** The submissions that need a receipt: turns them into requests, and matches receipts to them. */
@@ -54,7 +53,7 @@ final class Outbox {
   }
 
   boolean isQueued(Submission submission) {
-    long sequence = submission.getSequence();
+    long sequence = submission.getContent().sequence();
     return entries.findSubmission(sequence) != null || lookups.findSubmission(sequence) != null;
   }
 
@@ -98,7 +97,7 @@ final class Outbox {
     if (sendsLookups) {
       lookups
           .takeUnsent(LOOKUP_WINDOW, Long.MAX_VALUE, nowMillis)
-          .forEach(submission -> request.addLookupSequences(submission.getSequence()));
+          .forEach(submission -> request.addLookupSequences(submission.getContent().sequence()));
     }
     return request.build();
   }
@@ -172,10 +171,7 @@ final class Outbox {
   private Entry signEntry(Submission submission, int epoch) {
     Entry entry = submission.entry;
     if (entry == null || entry.epoch() != epoch) {
-      EntryContent content = submission.getContent();
-      if (submission.isCancelRequested) {
-        content = new EntryContent(content.gatewayId(), content.sequence(), new Operation.Cancel());
-      }
+      EntryContent content = submission.getOutgoingContent();
       entry = Entry.sign(runtime.getHistory().getChainId(), epoch, content, credentials.key());
       submission.entry = entry;
     }

@@ -133,8 +133,8 @@ final class ReversalResolver {
     proof.verifyCurrentReceipt(history);
     TrackedBlock block = runtime.getBlocks().addVerifiedBlock(current.blockProof());
     if (runtime.isInHistory(block.getProof())) {
-      outbox.entries.removeSubmission(query.submission.getSequence());
-      outbox.lookups.removeSubmission(query.submission.getSequence());
+      outbox.entries.removeSubmission(query.submission.getContent().sequence());
+      outbox.lookups.removeSubmission(query.submission.getContent().sequence());
       query.submission.entry = null;
       outbox.handler.onReceipt(
           query.submission, current.withBlockProof(block.getProof()), block, bank);

@@ -31,9 +31,9 @@ final class SendQueue {
 
   /** Adds {@code submission}, or marks it as unsent. */
   void addSubmission(Submission submission) {
-    int index = findIndex(submission.getSequence());
+    int index = findIndex(submission.getContent().sequence());
     if (index < 0) {
-      index = insertSlot(submission.getSequence());
+      index = insertSlot(submission.getContent().sequence());
     }
     if (submissions[index] == null) {
       submissions[index] = submission;
@@ -134,14 +134,16 @@ final class SendQueue {
     return taken;
   }
 
-  /** Like {@link #takeUnsent}, for up to {@code count} cancels and without a window. */
+  /** Like {@link #takeUnsent}, for up to {@code count} cancels or aborts and without a window. */
   List<Submission> takeUnsentCancels(int count, long gapBound, long nowMillis) {
     List<Submission> taken = new ArrayList<>();
     for (int index = start;
         index < end && taken.size() < count && sequences[index] - sequences[start] < gapBound;
         index++) {
       Submission submission = submissions[index];
-      if (submission != null && submission.isUnsent && submission.isCancelRequested) {
+      if (submission != null
+          && submission.isUnsent
+          && (submission.isCancelRequested || submission.isReleased || submission.isAbort())) {
         taken.add(markInFlight(submission, nowMillis));
       }
     }

@@ -5,7 +5,7 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * A final receipt shows that different content consumed the submission's sequence number. With a
- * journal, the client has also found no entry with the submission's operation under another number.
+ * journal, a submission that has an idempotency key takes another number instead.
  */
 public final class SequenceConflictException extends RuntimeException {
   private static final long serialVersionUID = 1;

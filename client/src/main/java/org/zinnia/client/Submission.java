@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
@@ -16,28 +17,57 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * One entry from its submission until it is final. The futures complete on the client's event loop,
- * and never by a timeout. They fail with {@link SequenceConflictException}, or with {@link
- * UnavailableException} if the client stops first, which leaves the outcome unknown.
+ * and never by a timeout. They fail with {@link SequenceConflictException}; with {@link
+ * IllegalArgumentException} if another journal has paid the reference with other values; or with
+ * {@link UnavailableException} if the client stops first, which leaves the outcome unknown.
  */
 public final class Submission {
+  /** The result of {@link #getSequence} while the submission has no sequence number. */
+  public static final long NO_SEQUENCE = JournalEntry.NO_SEQUENCE;
+
   static final long NOT_SENT = -1;
 
   /**
    * Whether its number has been used for some time, or belongs to no submission of this client. It
    * then has no open entry in the journal, and only a final receipt counts.
    */
-  final boolean isHistorical;
+  volatile boolean isHistorical;
+
+  /**
+   * Whether {@link Abort#forGap} is sent in place of the content, because another journal may have
+   * executed the order. The final receipt for the number then shows whether the order keeps it.
+   */
+  volatile boolean isReleased;
+
+  /** False until the application has submitted or cancelled it in this process. */
+  volatile boolean isRequested = true;
 
   private final @Nullable String idempotencyKey;
-  private final EntryContent content;
+  private final boolean isAbort;
+  private volatile EntryContent content;
 
   private volatile CompletableFuture<SubmissionResult> finalResult = new CompletableFuture<>();
   private volatile CompletableFuture<SubmissionResult> saved = new CompletableFuture<>();
 
-  /** The submission that has taken over its key, because another journal had used its number. */
-  volatile @Nullable Submission replacement;
-
   // The remaining fields belong to the client's event loop.
+
+  /** The id of its open entry in the journal. */
+  long id = JournalEntry.NO_ID;
+
+  /** See {@link JournalEntry#NEEDS_REPEAT_FLAG}. */
+  boolean needsRepeat;
+
+  /** See {@link JournalEntry#RECEIPT_UNCHECKED_FLAG}. */
+  boolean isReceiptUnchecked;
+
+  /** Whether a final abort names its number. */
+  boolean isAborted;
+
+  /** Whether it has its result, and no open entry in the journal. */
+  boolean isFinished;
+
+  /** Counts the calls of {@link #invalidateEntry}. */
+  int entryVersion;
 
   /** Whether a cancel is sent in place of the content. */
   boolean isCancelRequested;
@@ -48,7 +78,7 @@ public final class Submission {
   /** Whether its present content, or cancel request, is durable and so may be sent. */
   boolean isRecorded;
 
-  /** Whether an entry for it may have left this or an earlier process. */
+  /** Whether an entry for it, with its present number, may have left this or an earlier process. */
   boolean wasSent;
 
   /** Whether enough replicas have said that its number is used to overrule a denial. */
@@ -75,14 +105,23 @@ public final class Submission {
     this.idempotencyKey = idempotencyKey;
     this.content = content;
     this.isHistorical = isHistorical;
+    isAbort = Abort.fromOperation(content.operation()) != null;
   }
 
   static Submission restoreEntry(JournalEntry entry) {
     Submission submission =
         new Submission(entry.idempotencyKey(), entry.content(), entry.isFinal());
     submission.isCancelRequested = entry.isCancelRequested();
+    submission.isAborted = entry.hasFlag(JournalEntry.ABORTED_FLAG);
+    if (!entry.isFinal()) {
+      submission.id = entry.id();
+      submission.isRequested = false;
+      submission.isReleased = entry.hasFlag(JournalEntry.RELEASED_FLAG);
+      submission.needsRepeat = entry.hasFlag(JournalEntry.NEEDS_REPEAT_FLAG);
+      submission.isReceiptUnchecked = entry.hasFlag(JournalEntry.RECEIPT_UNCHECKED_FLAG);
+    }
     submission.isRecorded = true;
-    submission.wasSent = true;
+    submission.wasSent = submission.hasSequence();
     submission.result =
         new SubmissionResult(entry.receipt(), entry.disposition(), entry.previousOutcome());
     return submission;
@@ -92,14 +131,18 @@ public final class Submission {
     return idempotencyKey;
   }
 
+  /** Its sequence number is the order's only if {@link #getSequence} returns that too. */
   public EntryContent getContent() {
     return content;
   }
 
-  /** It changes if the client finds that another journal has used the number. */
+  /**
+   * Returns {@link #NO_SEQUENCE} while the submission waits for the journal to be completed from
+   * the log, or is 32,768 numbers above one without a receipt. The number changes if the client
+   * finds that another journal has sent for this gateway.
+   */
   public long getSequence() {
-    Submission successor = replacement;
-    return successor == null ? content.sequence() : successor.getSequence();
+    return isReleased && !isHistorical ? NO_SEQUENCE : content.sequence();
   }
 
   /**
@@ -139,10 +182,57 @@ public final class Submission {
     return result.receipt() == null || displacement != null;
   }
 
+  boolean hasSequence() {
+    return content.sequence() != NO_SEQUENCE;
+  }
+
+  /** Returns whether it is the client's own abort for a failed submission. */
+  boolean isAbort() {
+    return isAbort;
+  }
+
+  /** Returns what must be signed for it now. */
+  EntryContent getOutgoingContent() {
+    if (!isReleased && !isCancelRequested) {
+      return content;
+    }
+    long sequence = content.sequence();
+    return new EntryContent(
+        content.gatewayId(),
+        sequence,
+        isReleased ? Abort.forGap(sequence).toOperation() : new Operation.Cancel());
+  }
+
+  /** Returns whether {@code receipt} has its content, or a cancel that it may have sent. */
+  boolean matchesReceipt(Receipt receipt) {
+    return receipt.content().equals(content)
+        || (isCancelRequested
+            && wasSent
+            && receipt.content().operation() instanceof Operation.Cancel);
+  }
+
   /** Returns whether {@code receipt} is for an entry that this submission did not send. */
   boolean isForeign(Receipt receipt) {
-    return !receipt.content().equals(content)
-        && !(isCancelRequested && receipt.content().operation() instanceof Operation.Cancel);
+    return !matchesReceipt(receipt) && !(isReleased && Abort.isGap(receipt.content()));
+  }
+
+  /** Keeps it from being sent until its present state is durable. */
+  void invalidateEntry() {
+    isRecorded = false;
+    entry = null;
+    entryVersion++;
+  }
+
+  /** Forgets all that concerns its previous number, which must be absent or finally used. */
+  void setSequence(long sequence) {
+    content = new EntryContent(content.gatewayId(), sequence, content.operation());
+    invalidateEntry();
+    withdrawSavedResult();
+    result = SubmissionResult.UNKNOWN;
+    isReleased = false;
+    wasSent = false;
+    isKnownUsed = false;
+    isProvenFinal = false;
   }
 
   /** Withdraws a saved result that may be displaced. */
@@ -166,6 +256,15 @@ public final class Submission {
       fail(new SequenceConflictException(receipt));
       return;
     }
+    if (content.operation() instanceof Operation.Cancel
+        && Abort.fromOperation(receipt.content().operation()) != null) {
+      fail(
+          new IllegalArgumentException(
+              ("nothing was cancelled: sequence=%d has an abort. An order that had this number can be"
+                      + " paid under another one; cancel it by its idempotency key")
+                  .formatted(content.sequence())));
+      return;
+    }
     if (!saved.complete(outcome)) {
       saved = CompletableFuture.completedFuture(outcome);
     }
@@ -173,42 +272,51 @@ public final class Submission {
   }
 
   void fail(Throwable failure) {
-    if (!saved.completeExceptionally(failure) && failure instanceof SequenceConflictException) {
+    if (!saved.completeExceptionally(failure) && !(failure instanceof UnavailableException)) {
       saved = finalResult;
     }
     finalResult.completeExceptionally(failure);
   }
 
   JournalEntry createOpenEntry() {
-    return createJournalEntry(result.receipt(), JournalEntry.NOT_FINAL, false);
+    return createJournalEntry(
+        result.receipt(),
+        JournalEntry.NOT_FINAL,
+        (isReleased ? JournalEntry.RELEASED_FLAG : 0)
+            | (needsRepeat ? JournalEntry.NEEDS_REPEAT_FLAG : 0)
+            | (isReceiptUnchecked ? JournalEntry.RECEIPT_UNCHECKED_FLAG : 0));
   }
 
   JournalEntry createFinalEntry(long finalMillis) {
-    boolean isSuperseded =
-        getSequence() != content.sequence()
-            || isSequenceConflict(Objects.requireNonNull(result.receipt()));
-    return createJournalEntry(null, finalMillis, isSuperseded);
+    Receipt receipt = Objects.requireNonNull(result.receipt());
+    boolean isSuperseded = isAbort ? !matchesReceipt(receipt) : isSequenceConflict(receipt);
+    return createJournalEntry(
+        null,
+        finalMillis,
+        (isSuperseded ? JournalEntry.SUPERSEDED_FLAG : 0)
+            | (isAborted ? JournalEntry.ABORTED_FLAG | JournalEntry.CANCEL_REQUESTED_FLAG : 0));
   }
 
+  /** An abort ties a rejection to the key, also if that attempt had other values. */
   private boolean isSequenceConflict(Receipt receipt) {
     Operation executed = receipt.content().operation();
     return !executed.equals(content.operation())
         && !(executed instanceof Operation.Cancel)
-        && !(content.operation() instanceof Operation.Cancel);
+        && !(content.operation() instanceof Operation.Cancel)
+        && !(isAborted && receipt.outcome().isRejected());
   }
 
-  private JournalEntry createJournalEntry(
-      @Nullable Receipt receipt, long finalMillis, boolean isSuperseded) {
+  private JournalEntry createJournalEntry(@Nullable Receipt receipt, long finalMillis, int flags) {
     return new JournalEntry(
+        id,
         idempotencyKey,
         content,
-        isCancelRequested,
+        flags | (isCancelRequested ? JournalEntry.CANCEL_REQUESTED_FLAG : 0),
         receipt,
         result.disposition(),
         result.previousOutcome(),
         finalMillis,
-        null,
-        isSuperseded);
+        null);
   }
 
   private static SubmissionResult awaitResult(
@@ -223,6 +331,9 @@ public final class Submission {
     } catch (ExecutionException exception) {
       if (exception.getCause() instanceof SequenceConflictException conflict) {
         throw conflict;
+      }
+      if (exception.getCause() instanceof IllegalArgumentException refusal) {
+        throw refusal;
       }
       return SubmissionResult.UNKNOWN;
     }

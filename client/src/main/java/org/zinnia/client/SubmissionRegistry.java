@@ -2,15 +2,17 @@ package org.zinnia.client;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BinaryOperator;
@@ -29,7 +31,11 @@ import org.zinnia.protocol.entry.Outcome;
 final class SubmissionRegistry {
   static final int MAXIMUM_SUBMISSION_COUNT = 1 << 20;
 
-  private static final UUID NO_REFERENCE = new UUID(0, 0);
+  /**
+   * With a journal, an order gets a number only within this distance of the lowest one without a
+   * receipt. The rest of the gap bound stays free for aborts, which a suspended bank needs too.
+   */
+  static final long ASSIGNMENT_WINDOW = Outbox.GAP_BOUND / 2;
 
   private final int gatewayId;
   private final @Nullable ClientJournal journal;
@@ -49,10 +55,24 @@ final class SubmissionRegistry {
   /** The numbers of both an imported order and a submission that had to give way to it. */
   private final Set<Long> ambiguousSequences = new HashSet<>();
 
+  /** The submissions without a sequence number, by id. */
+  private final NavigableMap<Long, Submission> unnumbered = new TreeMap<>();
+
+  /** Those of them that wait for {@link #decideUnnumbered}. The others are held. */
+  private final NavigableMap<Long, Submission> undecided = new TreeMap<>();
+
+  /** The open submissions that have a number and no receipt, if there is a journal. */
+  private final NavigableMap<Long, Submission> unanswered = new TreeMap<>();
+
+  private final Set<Operation> openAborts = new HashSet<>();
+  private boolean isJournalComplete;
   private long nextSequence;
   private @Nullable String closeCause;
 
-  /** {@code onAdded} runs under the registry's lock, for new submissions in sequence order. */
+  /**
+   * {@code onAdded} runs under the registry's lock, whenever a submission is added, gets a number
+   * or loses it.
+   */
   SubmissionRegistry(
       int gatewayId,
       @Nullable ClientJournal journal,
@@ -67,8 +87,8 @@ final class SubmissionRegistry {
 
   /** Returns the submission under {@code key} or a new one. */
   synchronized Submission registerOperation(@Nullable String key, Operation operation) {
-    Submission submission = key == null ? null : findPrevious(key, operation);
-    return submission == null ? addOperation(key, operation) : submission;
+    Submission submission = key == null ? null : findEqual(key, operation);
+    return submission == null ? addOperation(key, operation, false) : submission;
   }
 
   synchronized Submission registerOrder(Order order) {
@@ -80,24 +100,38 @@ final class SubmissionRegistry {
     return addSubmission(submission);
   }
 
+  /** Gives {@code abort} the next number, unless it is open already. */
+  synchronized void registerAbort(Operation abort) {
+    if (closeCause == null && !openAborts.contains(abort)) {
+      Submission submission =
+          new Submission(null, new EntryContent(gatewayId, nextSequence++, abort), false);
+      indexSubmission(submission);
+      startSubmission(submission);
+    }
+  }
+
   /**
-   * Returns the submission under {@code key}, or binds the key to an imported entry with {@code
-   * operation}, or returns null.
+   * Returns the submission under {@code key}, or a new one if the complete journal has another
+   * journal's entry for it, or null.
    */
   synchronized @Nullable Submission findPrevious(String key, Operation operation) {
-    Submission submission = findByKey(key);
-    if (submission == null) {
-      JournalEntry imported = findImportedEntry(operation);
-      if (imported != null) {
-        return restoreEntry(claimEntry(imported, key), false);
-      }
-      requireUnusedReference(key, operation);
-    } else if (!submission.getContent().operation().equals(operation)) {
-      throw new IllegalArgumentException(
-          "idempotencyKey \"%s\" was used for a different operation, with sequence number %d"
-              .formatted(key, submission.getSequence()));
-    }
-    return submission;
+    Submission submission = findEqual(key, operation);
+    return submission == null && resolveNewKey(key, operation) != null && isJournalComplete
+        ? addOperation(key, operation, true)
+        : submission;
+  }
+
+  /**
+   * Returns whether {@code key} is new, and another key has the imported payment that answers it.
+   */
+  synchronized boolean isPaidUnderOtherKey(String key, Operation operation) {
+    return journal != null
+        && KeyResolver.hasReference(operation)
+        && findByKey(key) == null
+        && journal.findAbortedEntry(key, operation) == null
+        && journal.findImportedEntries(operation).stream()
+            .anyMatch(
+                match -> match.isClaimed() && match.entry().importedOutcome() == Outcome.APPLIED);
   }
 
   /** A key that is final but retained becomes a submission again, which fetches its receipt. */
@@ -106,14 +140,22 @@ final class SubmissionRegistry {
     Submission submission = byKey.get(key);
     JournalEntry retained =
         submission == null && journal != null ? journal.findFinalEntry(key) : null;
-    return retained == null ? submission : restoreEntry(retained, false);
+    if (retained == null) {
+      return submission;
+    }
+    // In format 2 a key has another journal's rejection, although a later attempt may have paid.
+    Outcome imported = retained.importedOutcome();
+    Operation operation = retained.content().operation();
+    return imported != null && imported.isRejected() && KeyResolver.hasReference(operation)
+        ? addOperation(key, operation, true)
+        : restoreEntry(retained, false);
   }
 
   synchronized @Nullable Submission findByReference(UUID reference) {
     requireOpen();
     Submission open = byReference.get(reference);
     JournalEntry retained = journal == null ? null : journal.findFinalEntry(reference);
-    return retained == null || (open != null && open.getSequence() >= retained.content().sequence())
+    return retained == null || (open != null && getRank(open) >= retained.content().sequence())
         ? open
         : restoreEntry(retained, false);
   }
@@ -147,105 +189,120 @@ final class SubmissionRegistry {
     return submission;
   }
 
-  /** Returns a held cancel that looks {@code sequence} up, or null if it is this client's own. */
+  /** Consumes an unused number of no submission. Another journal would stop at a cancel. */
+  synchronized void registerGap(long sequence) {
+    if (journal == null) {
+      registerCancel(sequence);
+    } else if (sequence < nextSequence) {
+      Submission submission = createCancel(sequence, true);
+      submission.isReleased = true;
+      addSubmission(submission);
+    }
+  }
+
+  /** Returns a submission that looks {@code sequence} up, or null if it is this client's own. */
   synchronized @Nullable Submission registerLookup(long sequence) {
     Submission existing = bySequence.get(sequence);
     if (existing != null) {
       return existing.isHistorical ? existing : null;
     }
     Submission submission = createCancel(sequence, true);
-    submission.isHeld = true;
-    return addSubmission(submission);
+    startSubmission(submission);
+    return submission;
   }
 
-  synchronized Submission restoreEntry(JournalEntry entry, boolean isHeld) {
-    Submission submission = Submission.restoreEntry(entry);
-    Submission holder = findHolder(submission.getSequence());
-    if (holder != null
-        && !holder.isHistorical
-        && !Objects.equals(holder.getIdempotencyKey(), entry.idempotencyKey())) {
-      ambiguousSequences.add(submission.getSequence());
-    }
-    submission.isHeld = isHeld;
-    return addSubmission(submission);
+  /** Adds the journal's open entries at once, so that the client's loop sees all or none. */
+  synchronized List<Submission> restoreEntries(List<JournalEntry> entries, boolean isHeld) {
+    return entries.stream().map(entry -> restoreEntry(entry, isHeld)).toList();
   }
 
   /** Adds a final submission again. Returns false if another one has its number. */
   synchronized boolean reopenSubmission(Submission submission) {
-    return closeCause == null
-        && bySequence.putIfAbsent(submission.getSequence(), submission) == null;
-  }
-
-  /**
-   * Returns the entry that another journal sent for {@code operation}, unless each such entry has
-   * its key. An applied one comes first, so that a paid order is never reported as rejected. A paid
-   * order with a reference answers every key, because each of its attempts has another one.
-   */
-  @Nullable JournalEntry findImportedEntry(Operation operation) {
-    List<ClientJournal.ImportedEntry> matches =
-        listImportedEntries(operation).stream()
-            .filter(match -> match.entry().content().operation().equals(operation))
-            .toList();
-    boolean isPaid =
-        hasReference(operation)
-            && matches.stream()
-                .anyMatch(match -> match.entry().importedOutcome() == Outcome.APPLIED);
-    return !isPaid && matches.stream().allMatch(ClientJournal.ImportedEntry::isClaimed)
-        ? null
-        : Collections.min(
-                matches,
-                Comparator.comparing(
-                        (ClientJournal.ImportedEntry match) ->
-                            match.entry().importedOutcome() != Outcome.APPLIED)
-                    .thenComparing(ClientJournal.ImportedEntry::isClaimed))
-            .entry();
-  }
-
-  /** Returns whether its key is bound to another journal's rejected transfer with a reference. */
-  boolean isImportedRejection(Submission submission) {
-    String key = submission.getIdempotencyKey();
-    if (journal == null
-        || key == null
-        || !submission.isHistorical
-        || !hasReference(submission.getContent().operation())) {
+    if (closeCause != null
+        || bySequence.putIfAbsent(submission.getContent().sequence(), submission) != null) {
       return false;
     }
-    JournalEntry entry = journal.findFinalEntry(key);
-    return entry != null
-        && entry.importedOutcome() != null
-        && Objects.requireNonNull(submission.result.receipt()).outcome() != Outcome.APPLIED;
+    submission.isFinished = false;
+    indexSubmission(submission);
+    return true;
+  }
+
+  synchronized KeyResolver.@Nullable Resolution resolveSubmission(Submission submission) {
+    return resolveKey(submission.getIdempotencyKey(), submission.getContent().operation());
+  }
+
+  /** Assigns no number and answers no new key until {@link #decideUnnumbered}. */
+  synchronized void suspendDecisions() {
+    isJournalComplete = false;
   }
 
   /**
-   * Ends {@code submission}, whose number another entry has used. Returns the submission of an
-   * imported entry with its operation, or else a new one if it was never sent. That takes over its
-   * key. Otherwise returns null.
+   * Decides the submissions without a number, in their order, from a complete journal. Returns the
+   * refused ones, whose futures the caller must fail. Only on the client's loop.
    */
-  synchronized @Nullable Submission replaceSubmission(Submission submission) {
+  synchronized Map<Submission, IllegalArgumentException> decideUnnumbered() {
+    if (!isJournalComplete) {
+      isJournalComplete = true;
+      undecided.putAll(unnumbered);
+    }
+    Map<Submission, IllegalArgumentException> refusals = new LinkedHashMap<>();
+    while (closeCause == null && !undecided.isEmpty()) {
+      Submission submission = undecided.firstEntry().getValue();
+      KeyResolver.Resolution resolution = resolveSubmission(submission);
+      if (resolution instanceof KeyResolver.Refused(IllegalArgumentException exception)) {
+        Objects.requireNonNull(journal).removeEntry(submission.id);
+        removeSubmission(submission);
+        refusals.put(submission, exception);
+      } else if ((resolution != null || !submission.isHeld)
+          && !applyResolution(submission, resolution)) {
+        break;
+      }
+      undecided.remove(submission.id);
+    }
+    return refusals;
+  }
 
-    String key = submission.getIdempotencyKey();
-    if (journal == null || closeCause != null) {
-      return null;
+  synchronized boolean hasUndecided() {
+    return !undecided.isEmpty();
+  }
+
+  /** {@code submission} has no number, and is not held any more. */
+  synchronized void requestDecision(Submission submission) {
+    undecided.put(submission.id, submission);
+  }
+
+  /**
+   * Takes its number, which has a final receipt, from {@code submission}. A cancel of that number
+   * still refers to the submission, not to the log's entry.
+   */
+  synchronized void removeSequence(Submission submission) {
+    superseded.put(submission.getContent().sequence(), submission);
+    releaseSequence(submission);
+    submission.setSequence(Submission.NO_SEQUENCE);
+    startSubmission(submission);
+  }
+
+  /** Records that {@code submission} has got a receipt, or that its receipt is displaced. */
+  synchronized void updateReceiptState(Submission submission) {
+    if (journal == null || submission.isHistorical) {
+      return;
     }
-    Operation operation = submission.getContent().operation();
-    if (key != null && submission.isHistorical) {
-      return replaceRejection(submission, key);
+    if (submission.needsReceipt()) {
+      unanswered.put(submission.getContent().sequence(), submission);
+    } else {
+      unanswered.remove(submission.getContent().sequence());
     }
-    // A crash can follow the claim and precede the submission's own final entry.
-    JournalEntry replacement = key == null ? null : journal.findFinalEntry(key);
-    if (key != null && replacement == null) {
-      JournalEntry imported = findImportedEntry(operation);
-      replacement = imported == null ? null : claimEntry(imported, key);
-    }
-    if (replacement != null) {
-      return restoreEntry(replacement, false);
-    }
-    return submission.wasSent
-            || !submission.isForeign(Objects.requireNonNull(submission.result.receipt()))
-            || submission.isCancelRequested
-            || operation instanceof Operation.Cancel
-        ? null
-        : addOperation(key, operation);
+  }
+
+  /** Returns the held submissions for whose numbers nothing is sent. Only on the client's loop. */
+  synchronized List<Submission> listHeldSubmissions() {
+    return unanswered.values().stream()
+        .filter(submission -> submission.isHeld && !submission.isReleased)
+        .toList();
+  }
+
+  synchronized boolean isBlockedByHeldSubmission() {
+    return !undecided.isEmpty() && isWindowFull() && unanswered.firstEntry().getValue().isHeld;
   }
 
   /** Assigns no number below {@code sequence} from now on. */
@@ -257,14 +314,9 @@ final class SubmissionRegistry {
     return bySequence.containsKey(sequence);
   }
 
-  /** Makes a cancel of the number of {@code submission} refer to it, not to the foreign entry. */
-  synchronized void markSuperseded(Submission submission) {
-    superseded.put(submission.getSequence(), submission);
-  }
-
   /** Frees the number of a submission that has a final receipt, and keeps its key. */
   synchronized void releaseSequence(Submission submission) {
-    long sequence = submission.getSequence();
+    long sequence = submission.getContent().sequence();
     Queue<Submission> queue =
         bySequence.remove(sequence, submission) && !waiting.isEmpty()
             ? waiting.remove(sequence)
@@ -275,7 +327,12 @@ final class SubmissionRegistry {
   }
 
   synchronized void removeSubmission(Submission submission) {
+    submission.isFinished = true;
     releaseSequence(submission);
+    unnumbered.remove(submission.id);
+    if (submission.isAbort()) {
+      openAborts.remove(submission.getContent().operation());
+    }
     if (submission.getIdempotencyKey() != null) {
       byKey.remove(submission.getIdempotencyKey(), submission);
     }
@@ -286,71 +343,141 @@ final class SubmissionRegistry {
   }
 
   synchronized int getSubmissionCount() {
-    return bySequence.size();
+    return bySequence.size() + unnumbered.size();
   }
 
+  /** Returns those that have a sequence number, then the others in the order of submission. */
+  synchronized List<Submission> listAllSubmissions() {
+    List<Submission> all = new ArrayList<>(listSubmissions());
+    all.addAll(unnumbered.values());
+    return all;
+  }
+
+  /** Returns those that have a sequence number, released or not. */
   synchronized List<Submission> listSubmissions() {
     return bySequence.values().stream()
-        .sorted(Comparator.comparingLong(Submission::getSequence))
+        .sorted(Comparator.comparingLong(SubmissionRegistry::getRank))
         .toList();
   }
 
   /** Refuses further submissions and returns the open ones. */
   synchronized List<Submission> close(String cause) {
     closeCause = closeCause == null ? cause : closeCause;
-    List<Submission> open = new ArrayList<>(listSubmissions());
+    List<Submission> open = listAllSubmissions();
     waiting.values().forEach(open::addAll);
     return open;
   }
 
-  /** Moves {@code key} from an imported rejection to the order's payment, if there is one. */
-  private @Nullable Submission replaceRejection(Submission rejection, String key) {
-    JournalEntry imported = findImportedEntry(rejection.getContent().operation());
-    if (imported == null
-        || imported.importedOutcome() != Outcome.APPLIED
-        || imported.content().equals(rejection.getContent())) {
-      return null;
-    }
-    ambiguousSequences.add(rejection.getSequence());
-    return restoreEntry(claimEntry(imported, key), false);
-  }
-
-  private static boolean hasReference(Operation operation) {
-    return operation instanceof Operation.Transfer transfer
-        && !transfer.reference().equals(NO_REFERENCE);
+  /** A submission without a number is newer than all others. */
+  private static long getRank(Submission submission) {
+    return submission.hasSequence() ? submission.getContent().sequence() : Long.MAX_VALUE;
   }
 
   private @Nullable Submission findHolder(long sequence) {
     return superseded.getOrDefault(sequence, bySequence.get(sequence));
   }
 
-  private Submission addOperation(@Nullable String key, Operation operation) {
-    Submission submission =
-        addSubmission(
-            new Submission(key, new EntryContent(gatewayId, nextSequence, operation), false));
-    nextSequence++;
+  private @Nullable Submission findEqual(String key, Operation operation) {
+    Submission submission = findByKey(key);
+    if (submission != null && !submission.getContent().operation().equals(operation)) {
+      long sequence = submission.getSequence();
+      throw new IllegalArgumentException(
+          "idempotencyKey \"%s\" was used for a different operation%s"
+              .formatted(key, sequence < 0 ? "" : ", with sequence number " + sequence));
+    }
     return submission;
   }
 
-  private List<ClientJournal.ImportedEntry> listImportedEntries(Operation operation) {
-    return journal == null ? List.of() : journal.findImportedEntries(operation);
+  private KeyResolver.@Nullable Resolution resolveKey(@Nullable String key, Operation operation) {
+    return journal == null || key == null
+        ? null
+        : new KeyResolver(journal).resolveKey(key, operation, this::isAssigned);
   }
 
-  /** The log has no idempotency keys, so a changed order shows only by its reference. */
-  private void requireUnusedReference(String key, Operation operation) {
-    for (ClientJournal.ImportedEntry match : listImportedEntries(operation)) {
-      if (!match.isClaimed() && match.entry().importedOutcome() == Outcome.APPLIED) {
-        throw new IllegalArgumentException(
-            "the reference of idempotencyKey \"%s\" was used for a different operation, with sequence number %d, by another journal"
-                .formatted(key, match.entry().content().sequence()));
-      }
+  private KeyResolver.@Nullable Resolution resolveNewKey(
+      @Nullable String key, Operation operation) {
+    KeyResolver.Resolution resolution = resolveKey(key, operation);
+    if (resolution instanceof KeyResolver.Refused(IllegalArgumentException exception)) {
+      throw exception;
     }
+    return resolution;
   }
 
-  private JournalEntry claimEntry(JournalEntry imported, String key) {
-    JournalEntry claimed = imported.withIdempotencyKey(key);
-    Objects.requireNonNull(journal).appendEntry(claimed, () -> {});
-    return claimed;
+  private boolean isAssigned(long sequence) {
+    Submission holder = bySequence.get(sequence);
+    return holder != null && !holder.isHistorical;
+  }
+
+  private boolean isWindowFull() {
+    return !unanswered.isEmpty() && nextSequence - unanswered.firstKey() >= ASSIGNMENT_WINDOW;
+  }
+
+  private Submission addOperation(@Nullable String key, Operation operation, boolean isHeld) {
+    requireCapacity();
+    if (journal == null) {
+      return addSubmission(
+          new Submission(key, new EntryContent(gatewayId, nextSequence++, operation), false));
+    }
+    KeyResolver.Resolution resolution = resolveNewKey(key, operation);
+    Submission submission =
+        new Submission(key, new EntryContent(gatewayId, Submission.NO_SEQUENCE, operation), false);
+    submission.isHeld = isHeld;
+    submission.isRequested = !isHeld;
+    indexSubmission(submission);
+    if (!isJournalComplete
+        || (resolution == null && !undecided.isEmpty())
+        || !applyResolution(submission, resolution)) {
+      startSubmission(submission);
+    }
+    return submission;
+  }
+
+  /** Gives {@code submission} its number. Returns false if it must wait for one. */
+  private boolean applyResolution(
+      Submission submission, KeyResolver.@Nullable Resolution resolution) {
+    if (resolution instanceof KeyResolver.Answered(JournalEntry entry)) {
+      Objects.requireNonNull(journal).appendEntry(entry.withId(submission.id), () -> {});
+      submission.setSequence(entry.content().sequence());
+      submission.isHistorical = true;
+      submission.isCancelRequested |= entry.isCancelRequested();
+      submission.isAborted = entry.hasFlag(JournalEntry.ABORTED_FLAG);
+    } else if (resolution instanceof KeyResolver.Rejected(long sequence)) {
+      if (bySequence.containsKey(sequence)) {
+        return false;
+      }
+      submission.setSequence(sequence);
+    } else if (isWindowFull()) {
+      return false;
+    } else {
+      submission.setSequence(nextSequence++);
+    }
+    submission.isHeld = false;
+    submission.needsRepeat = false;
+    unnumbered.remove(submission.id);
+    recordAmbiguity(submission);
+    startSubmission(submission);
+    return true;
+  }
+
+  private Submission restoreEntry(JournalEntry entry, boolean isHeld) {
+    if (entry.isFinal()) {
+      requireCapacity();
+    }
+    Submission submission = Submission.restoreEntry(entry);
+    submission.isHeld = (isHeld || submission.needsRepeat) && !submission.isAbort();
+    recordAmbiguity(submission);
+    indexSubmission(submission);
+    startSubmission(submission);
+    return submission;
+  }
+
+  private void recordAmbiguity(Submission submission) {
+    long sequence = submission.getContent().sequence();
+    Submission former = superseded.isEmpty() ? null : superseded.get(sequence);
+    if (former != null
+        && !Objects.equals(former.getIdempotencyKey(), submission.getIdempotencyKey())) {
+      ambiguousSequences.add(sequence);
+    }
   }
 
   private Submission createCancel(long sequence, boolean isHistorical) {
@@ -364,11 +491,27 @@ final class SubmissionRegistry {
     }
   }
 
-  private Submission addSubmission(Submission submission) {
+  private void requireCapacity() {
     requireOpen();
-    if (bySequence.size() >= MAXIMUM_SUBMISSION_COUNT) {
+    if (getSubmissionCount() >= MAXIMUM_SUBMISSION_COUNT) {
       throw new RejectedExecutionException(
-          "nothing was submitted: " + bySequence.size() + " submissions are not final");
+          "nothing was submitted: " + getSubmissionCount() + " submissions are not final");
+    }
+  }
+
+  private Submission addSubmission(Submission submission) {
+    requireCapacity();
+    indexSubmission(submission);
+    startSubmission(submission);
+    return submission;
+  }
+
+  private void indexSubmission(Submission submission) {
+    if (journal != null && !submission.isHistorical && submission.id == JournalEntry.NO_ID) {
+      submission.id = journal.allocateId();
+    }
+    if (submission.isAbort()) {
+      openAborts.add(submission.getContent().operation());
     }
     if (submission.getIdempotencyKey() != null) {
       byKey.put(submission.getIdempotencyKey(), submission);
@@ -378,19 +521,23 @@ final class SubmissionRegistry {
       byReference.merge(
           transfer.reference(),
           submission,
-          BinaryOperator.maxBy(Comparator.comparingLong(Submission::getSequence)));
+          BinaryOperator.maxBy(
+              Comparator.comparingLong(SubmissionRegistry::getRank)
+                  .thenComparingLong(open -> open.id)));
     }
-    startSubmission(submission);
-    return submission;
   }
 
   private void startSubmission(Submission submission) {
-    if (bySequence.putIfAbsent(submission.getSequence(), submission) == null) {
+    long sequence = submission.getContent().sequence();
+    if (!submission.hasSequence()) {
+      unnumbered.put(submission.id, submission);
+      undecided.put(submission.id, submission);
+      onAdded.accept(submission);
+    } else if (bySequence.putIfAbsent(sequence, submission) == null) {
+      updateReceiptState(submission);
       onAdded.accept(submission);
     } else {
-      waiting
-          .computeIfAbsent(submission.getSequence(), unused -> new ArrayDeque<>())
-          .add(submission);
+      waiting.computeIfAbsent(sequence, unused -> new ArrayDeque<>()).add(submission);
     }
   }
 }

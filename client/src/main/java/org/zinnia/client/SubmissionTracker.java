@@ -1,15 +1,14 @@
 package org.zinnia.client;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.journal.ClientJournal;
-import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.Disposition;
@@ -23,7 +22,10 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * is durable in the journal before it has an effect outside the process. Runs on the client's loop.
  */
 final class SubmissionTracker
-    implements Outbox.Handler, ReceiptAuditor.Handler, JournalCheck.Handler {
+    implements Outbox.Handler,
+        ReceiptAuditor.Handler,
+        JournalCheck.Handler,
+        SubmissionDecider.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubmissionTracker.class);
   private static final long TICK_MILLIS = 250;
 
@@ -44,7 +46,8 @@ final class SubmissionTracker
   private final @Nullable ClientJournal journal;
   private final @Nullable JournalCheck check;
   private final @Nullable IdleCheck idleCheck;
-  private final int homeBank;
+  private final @Nullable HeldSubmissionCheck heldCheck;
+  private final @Nullable SubmissionDecider decider;
   private final SubmissionRegistry registry;
   private final GatewayListener listener;
   private final Outbox outbox;
@@ -54,9 +57,6 @@ final class SubmissionTracker
   private final ReversalResolver reversals;
   private final GapFiller gapFiller;
   private final DeadlineQueue deadlines = new DeadlineQueue();
-
-  /** Those whose final receipt may be of another journal's entry. They end with the check. */
-  private final List<Submission> superseded = new ArrayList<>();
 
   /** The calls of {@link #completeJournal} that wait for the check. */
   private final List<CompletableFuture<Boolean>> journalCompletions = new ArrayList<>();
@@ -68,6 +68,7 @@ final class SubmissionTracker
 
   private int alarmedEpoch;
   private boolean isResolutionScheduled;
+  private boolean isDecisionScheduled;
   private boolean isClosed;
 
   SubmissionTracker(Caller caller, @Nullable ClientJournal journal, Options options) {
@@ -76,11 +77,7 @@ final class SubmissionTracker
     this.journal = journal;
     listener = options.listener;
     registry =
-        new SubmissionRegistry(
-            gatewayId,
-            journal,
-            options.firstSequence,
-            submission -> caller.getLoop().execute(() -> addSubmission(submission)));
+        new SubmissionRegistry(gatewayId, journal, options.firstSequence, this::scheduleSubmission);
     check =
         journal == null
             ? null
@@ -93,7 +90,14 @@ final class SubmissionTracker
                     gatewayId, options.firstSequence, options.retention.entryCount()));
     idleCheck =
         check == null ? null : new IdleCheck(caller, gatewayId, check, this::queueIfPermitted);
-    homeBank = options.order.getFirst();
+    heldCheck =
+        check == null
+            ? null
+            : new HeldSubmissionCheck(caller, gatewayId, registry, check, this::releaseSequence);
+    decider =
+        journal == null
+            ? null
+            : new SubmissionDecider(caller.getRuntime(), journal, registry, this);
     outbox = new Outbox(caller.getRuntime(), options.credentials, this);
     sender =
         new EntrySender(
@@ -148,11 +152,11 @@ final class SubmissionTracker
     reversals.close();
     if (check != null) {
       check.close();
+      Objects.requireNonNull(decider).close();
     }
     updateStatus(cause);
     UnavailableException exception = new UnavailableException(cause + "; the outcome is unknown");
     registry.close(cause).forEach(submission -> submission.fail(exception));
-    superseded.forEach(submission -> submission.fail(exception));
     journalCompletions.forEach(completion -> completion.completeExceptionally(exception));
   }
 
@@ -173,28 +177,32 @@ final class SubmissionTracker
 
   /** Sends a submission that was only looked up so far. */
   void releaseSubmission(Submission submission) {
-    if (submission.isHeld) {
-      submission.isHeld = false;
+    submission.isRequested = true;
+    if (isClosed || !submission.isHeld || submission.isFinished) {
+      return;
+    }
+    submission.isHeld = false;
+    if (submission.needsRepeat) {
+      submission.needsRepeat = false;
+      recordEntry(submission);
+    }
+    if (submission.hasSequence()) {
       queueIfPermitted(submission);
+    } else {
+      registry.requestDecision(submission);
+      scheduleDecisions();
     }
   }
 
   void cancelSubmission(Submission submission) {
-    Submission replacement = submission.replacement;
-    if (replacement != null) {
-      cancelSubmission(replacement);
-      return;
-    }
-    if (isClosed) {
+    if (isClosed || submission.isAbort()) {
       return;
     }
     // Also with a receipt: it can be another journal's, or a recovery can displace it.
     if (!submission.isCancelRequested && !submission.isHistorical) {
       submission.isCancelRequested = true;
-      if (!submission.getFinal().isDone()) {
-        submission.isRecorded = false;
-        submission.entry = null;
-        outbox.entries.removeSubmission(submission.getSequence());
+      if (!submission.isFinished) {
+        outbox.entries.removeSubmission(submission.getContent().sequence());
         recordEntry(submission);
       }
     }
@@ -208,6 +216,15 @@ final class SubmissionTracker
     TrackedBlock.Displacement displacement = submission.displacement;
     submission.result = previous.withReceipt(receipt);
     submission.displacement = null;
+    if (displacement == null) {
+      submission.isReceiptUnchecked = !isJournalComplete();
+    }
+    if (journal != null) {
+      registry.updateReceiptState(submission);
+      if (registry.hasUndecided()) {
+        scheduleDecisions();
+      }
+    }
     if (isVisible(submission)) {
       listener.onReceipt(submission, receipt, bank);
     }
@@ -227,7 +244,7 @@ final class SubmissionTracker
       listener.onReversal(submission, proof);
     }
     if (idleCheck != null && !submission.isHistorical) {
-      idleCheck.recordCurrent(0);
+      idleCheck.recordReceipt(receipt.content().sequence());
     }
     checkOrigin(submission, receipt);
     recordState(submission, () -> trackReceipt(submission, block));
@@ -260,6 +277,9 @@ final class SubmissionTracker
     }
     auditor.listSubmissions().forEach(Submission::withdrawSavedResult);
     finalAuditor.auditClosedEpoch();
+    if (decider != null) {
+      decider.auditClosedEpoch();
+    }
   }
 
   @Override
@@ -268,33 +288,33 @@ final class SubmissionTracker
     Receipt receipt = firstReceipt.withBlockProof(finalProof);
     submission.result = submission.result.withReceipt(receipt);
     submission.isProvenFinal = true;
-
-    if (registry.isImportedRejection(submission)) {
-      deferRejection(submission);
-      return;
-    }
-    if (journal == null || submission.isHistorical || isOwnOutcome(submission, receipt)) {
-      finishSubmission(submission);
-      if (!submission.isHistorical) {
-        finalAuditor.retainReceipt(submission, firstReceipt, block);
-      }
-      return;
-    }
-    if (submission.isForeign(receipt)) {
-      journal.appendEntry(JournalEntry.importReceipt(receipt, getWallClockMillis()), () -> {});
-    }
-    if (submission.isForeign(receipt) || !isJournalComplete() || isDuplicate(submission)) {
-      registry.markSuperseded(submission);
+    SubmissionDecider.FirstReceipt first = new SubmissionDecider.FirstReceipt(firstReceipt, block);
+    boolean isOwnPayment =
+        receipt.outcome() == Outcome.APPLIED
+            && !submission.isReleased
+            && (isJournalComplete() || !submission.isReceiptUnchecked);
+    if (decider == null || submission.isHistorical || isOwnPayment) {
+      reportResult(submission, first);
     } else {
-      finalAuditor.retainReceipt(submission, firstReceipt, block);
+      decider.addFinalSubmission(submission, first);
+      scheduleDecisions();
+      Objects.requireNonNull(check).scheduleTasks();
     }
-    // No epoch change withdraws it from now on, and the check can still replace it.
-    submission.withdrawSavedResult();
-    registry.releaseSequence(submission);
-    superseded.add(submission);
-    if (isJournalComplete()) {
-      finishSuperseded();
+  }
+
+  @Override
+  public void reportResult(Submission submission, SubmissionDecider.FirstReceipt first) {
+    finishSubmission(submission);
+    if (!submission.isHistorical && !submission.isReleased) {
+      finalAuditor.retainReceipt(submission, first.receipt(), first.block());
     }
+  }
+
+  @Override
+  public void auditAgain(Submission submission, SubmissionDecider.FirstReceipt first) {
+    submission.isProvenFinal = false;
+    submission.result = submission.result.withReceipt(first.receipt());
+    auditor.trackReceipt(submission, first.block());
   }
 
   @Override
@@ -308,10 +328,12 @@ final class SubmissionTracker
       // The journal's check may have counted the displaced entry, whose number can now be unused.
       submission.isKnownUsed = false;
       // The application may have repeated a payment that did not apply, so only its number is
-      // consumed.
+      // consumed. It has not seen another entry's receipt for a released number.
       submission.isCancelRequested |=
-          receipt.outcome() != Outcome.APPLIED
-              || !receipt.content().equals(submission.getContent());
+          receipt.content().equals(submission.getContent())
+              ? receipt.outcome() != Outcome.APPLIED && !submission.isAbort()
+              : !submission.isReleased;
+      registry.updateReceiptState(submission);
       displacedCount++;
       reversals.addSubmission(submission);
     }
@@ -337,24 +359,45 @@ final class SubmissionTracker
     if (!submission.needsReceipt() || outbox.isQueued(submission)) {
       return;
     }
-    if (!submission.isHeld) {
+    boolean isLookup = submission.isReleased ? submission.isKnownUsed : submission.isHeld;
+    if (!isLookup && !submission.isReleased) {
       deadlines.addSubmission(submission);
+      submission.wasSent = true;
     }
-    submission.wasSent |= !submission.isHeld;
-    (submission.isHeld ? outbox.lookups : outbox.entries).addSubmission(submission);
+    (isLookup ? outbox.lookups : outbox.entries).addSubmission(submission);
     sender.scheduleFlush();
+  }
+
+  @Override
+  public void releaseSequence(Submission submission) {
+    if (!submission.isReleased) {
+      submission.isReleased = true;
+      submission.withdrawSavedResult();
+      deadlines.removeSubmission(submission);
+      outbox.entries.removeSubmission(submission.getContent().sequence());
+      recordEntry(submission);
+    }
+  }
+
+  @Override
+  public void holdResumedKeys() {
+    for (Submission submission : registry.listAllSubmissions()) {
+      if (!submission.isRequested
+          && !submission.isHistorical
+          && !submission.isCancelRequested
+          && submission.getIdempotencyKey() != null) {
+        submission.isHeld = true;
+        submission.needsRepeat = true;
+        recordState(submission, () -> {});
+      }
+    }
   }
 
   @Override
   public void onJournalComplete(long nextSequence) {
     Objects.requireNonNull(idleCheck).recordCurrent(nextSequence);
-    finishSuperseded();
-    for (Submission submission : registry.listSubmissions()) {
-      if (submission.needsReceipt() && isDuplicate(submission)) {
-        cancelSubmission(submission);
-      }
-      queueIfPermitted(submission);
-    }
+    decideSubmissions();
+    registry.listSubmissions().forEach(this::queueIfPermitted);
     auditor.listSubmissions().forEach(this::publishSaved);
     List<CompletableFuture<Boolean>> completions = List.copyOf(journalCompletions);
     journalCompletions.clear();
@@ -366,11 +409,30 @@ final class SubmissionTracker
     close(String.valueOf(exception.getMessage()));
   }
 
-  /** Starts a new submission, or continues one from the journal. */
+  /** Any thread. If the number changes before the task runs, that schedules another one. */
+  private void scheduleSubmission(Submission submission) {
+    long sequence = submission.getContent().sequence();
+    caller
+        .getLoop()
+        .execute(
+            () -> {
+              if (submission.getContent().sequence() == sequence) {
+                addSubmission(submission);
+              }
+            });
+  }
+
+  /** Starts a submission that is new or has a new number, or continues one from the journal. */
   private void addSubmission(Submission submission) {
     Receipt receipt = submission.result.receipt();
-    if (isClosed || submission.isProvenFinal) {
+    if (isClosed || submission.isProvenFinal || submission.isFinished) {
       return;
+    }
+    if (!submission.hasSequence()) {
+      scheduleDecisions();
+    } else if (check != null && submission.isReleased && !submission.isHistorical) {
+      // A crash can have interrupted the release of the other numbers.
+      check.addForeignReceipt(submission);
     }
     if (receipt != null) {
       checkOrigin(submission, receipt);
@@ -394,7 +456,7 @@ final class SubmissionTracker
       LOGGER.error(
           "a recovery displaced final receipts of gateway {}, such as that of sequence number {}; its event feed lists all of them",
           Ids.formatGatewayId(submission.getContent().gatewayId()),
-          submission.getSequence());
+          submission.getContent().sequence());
     }
     if (registry.reopenSubmission(submission)) {
       submission.withdrawFinalResult();
@@ -423,6 +485,8 @@ final class SubmissionTracker
     }
     if (check != null) {
       check.runTasks();
+      Objects.requireNonNull(heldCheck).runTasks(nowMillis);
+      decideSubmissions();
     }
     if (!isClosed) {
       updateStatus(
@@ -434,7 +498,10 @@ final class SubmissionTracker
 
   private void updateStatus(String lastError) {
     int epoch = caller.getRuntime().getHistory().getEpoch();
-    int nonFinalCount = auditor.getSubmissionCount() + displacedCount;
+    int nonFinalCount =
+        auditor.getSubmissionCount()
+            + displacedCount
+            + (decider == null ? 0 : decider.getUnreportedCount());
     status =
         new ClientStatus(
             epoch,
@@ -451,33 +518,53 @@ final class SubmissionTracker
   /** Stops sending if {@code receipt} shows that another journal uses this gateway. */
   private void checkOrigin(Submission submission, Receipt receipt) {
     if (check != null && !submission.isHistorical && submission.isForeign(receipt)) {
-      if (check.isComplete()) {
-        outbox.entries.removeAll();
-      }
       check.addForeignReceipt(submission);
     }
   }
 
   private void queueIfPermitted(Submission submission) {
-    if (!submission.isHeld
-        && submission.isRecorded
-        && submission.needsReceipt()
-        && isJournalComplete()
-        && (idleCheck == null
-            || idleCheck.clearSubmission(
-                submission, sender.getBank() < 0 ? homeBank : sender.getBank()))) {
+    if (isClosed
+        || !submission.isRecorded
+        || !submission.hasSequence()
+        || !submission.needsReceipt()) {
+      return;
+    }
+    if (submission.isReleased
+        || (!submission.isHeld
+            && isJournalComplete()
+            && (idleCheck == null || idleCheck.clearSubmission(submission)))) {
       queueSubmission(submission);
     }
   }
 
   private void recordEntry(Submission submission) {
-    boolean isCancel = submission.isCancelRequested;
+    submission.invalidateEntry();
+    int version = submission.entryVersion;
     recordState(
         submission,
         () -> {
-          submission.isRecorded |= isCancel == submission.isCancelRequested;
+          submission.isRecorded |= version == submission.entryVersion;
           queueIfPermitted(submission);
         });
+  }
+
+  /** Decides after the queued tasks, so that one run covers a burst of receipts. */
+  private void scheduleDecisions() {
+    if (!isDecisionScheduled) {
+      isDecisionScheduled = true;
+      caller.getLoop().execute(this::decideSubmissions);
+    }
+  }
+
+  private void decideSubmissions() {
+    isDecisionScheduled = false;
+    try {
+      if (decider != null && !isClosed && isJournalComplete()) {
+        decider.decideSubmissions();
+      }
+    } catch (UncheckedIOException exception) {
+      close("cannot read the journal: " + exception.getMessage());
+    }
   }
 
   private void trackReceipt(Submission submission, TrackedBlock block) {
@@ -516,66 +603,9 @@ final class SubmissionTracker
     if (!submission.isHistorical
         && isJournalComplete()
         && caller.getRuntime().isInHistory(receipt.blockProof())
-        && (isOwnOutcome(submission, receipt) || isOwnCancel(submission, receipt))) {
+        && !submission.isReleased
+        && submission.matchesReceipt(receipt)) {
       submission.getSaved().complete(submission.result);
-    }
-  }
-
-  /**
-   * A rejection with the same content can be another journal's first attempt, before a paid one.
-   */
-  private boolean isOwnOutcome(Submission submission, Receipt receipt) {
-    return receipt.content().equals(submission.getContent())
-        && (receipt.outcome() == Outcome.APPLIED
-            || (isJournalComplete() && !isDuplicate(submission)));
-  }
-
-  private boolean isOwnCancel(Submission submission, Receipt receipt) {
-    return !submission.isForeign(receipt) && !isDuplicate(submission);
-  }
-
-  /** Returns whether another journal has executed the operation of {@code submission}. */
-  private boolean isDuplicate(Submission submission) {
-    return !submission.isHistorical
-        && submission.getIdempotencyKey() != null
-        && registry.findImportedEntry(submission.getContent().operation()) != null;
-  }
-
-  /** The journal may still lack a later attempt that has paid the order. */
-  private void deferRejection(Submission submission) {
-    superseded.add(submission);
-    if (!isJournalComplete()) {
-      return;
-    }
-    if (Objects.requireNonNull(idleCheck).isIdle()) {
-      Objects.requireNonNull(check).restartCheck();
-    } else {
-      finishSuperseded();
-    }
-  }
-
-  private void finishSuperseded() {
-    List<Submission> finished = List.copyOf(superseded);
-    superseded.clear();
-    for (Submission submission : finished) {
-      Submission replacement = registry.replaceSubmission(submission);
-      if (replacement == null) {
-        finishSubmission(submission);
-      } else {
-        registry.removeSubmission(submission);
-        submission.replacement = replacement;
-        if (!submission.isHistorical) {
-          Objects.requireNonNull(journal)
-              .appendEntry(
-                  submission.createFinalEntry(getWallClockMillis()).withIdempotencyKey(null),
-                  () -> {});
-        }
-        replacement.getFinal().thenAccept(submission::completeFinal);
-        replacement
-            .getFinal()
-            .whenComplete(
-                (unused, failure) -> Optional.ofNullable(failure).ifPresent(submission::fail));
-      }
     }
   }
 
@@ -598,9 +628,10 @@ final class SubmissionTracker
     }
   }
 
-  /** The lookups of the journal's check are not the application's submissions. */
+  /** Aborts and the lookups of the journal's check are not the application's submissions. */
   static boolean isVisible(Submission submission) {
-    return !submission.isHistorical || submission.getIdempotencyKey() != null;
+    return !(submission.isHistorical || submission.isAbort())
+        || submission.getIdempotencyKey() != null;
   }
 
   private boolean isJournalComplete() {

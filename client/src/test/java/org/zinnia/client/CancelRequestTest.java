@@ -1,7 +1,6 @@
 package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.nio.file.Path;
@@ -62,8 +61,8 @@ class CancelRequestTest {
       var submission = standby.submit("order", createTransfer(1));
       process.runFor(5_000);
 
-      assertThatThrownBy(() -> process.awaitFinal(standby.cancel(submission)))
-          .hasCauseInstanceOf(SequenceConflictException.class);
+      assertThat(process.awaitFinal(standby.cancel(submission)).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.CANCELLED);
     }
     assertThat(cluster.chain.listOperations()).doesNotContain(createTransfer(1));
   }

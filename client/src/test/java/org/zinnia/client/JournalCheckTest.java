@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.journal.Retention;
+import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
@@ -70,12 +71,11 @@ class JournalCheckTest {
       var second = process.awaitFinal(client.submit("order-2", createTransfer(2)));
       assertThat(second.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
       assertThat(second.receipt().content().sequence()).isZero();
-      assertThatThrownBy(() -> process.awaitFinal(first))
-          .hasCauseInstanceOf(SequenceConflictException.class);
+      assertThat(process.awaitFinal(first).receipt().content().sequence()).isEqualTo(2);
     }
     assertThat(submitPayment(active, 2).getFirst().getOutcome())
         .isEqualTo(SubmissionResult.Kind.APPLIED);
-    assertPaidOnce(2);
+    assertPaidOnce(1, 2);
   }
 
   @Test
@@ -167,7 +167,7 @@ class JournalCheckTest {
 
     submitPayment(active, 3);
 
-    assertPaidOnce(2, 3);
+    assertPaidOnce(1, 2, 3);
   }
 
   @Test
@@ -195,18 +195,16 @@ class JournalCheckTest {
   void settlesANumberThatOnlyASurveyBeforeARestartCounted() {
     MockChain otherBranch = cluster.chain.copyBranch();
     executeTransfer(0, 1);
-    try (var process = new SimulatedProcess(cluster)) {
-      var client = process.openClient(standby);
-      process.runFor(1_000);
-      assertThat(client.submit("order-1", createTransfer(1)).getSequence()).isOne();
-      process.runFor(1_000);
-    }
+    // Version 0.2.0 assigned the number after a survey, before the import had ended.
+    cluster.writeJournal(
+        standby, MockChain.createJournalEntry("order-1", 1, createTransfer(1), false));
     cluster.replicas.forEach(replica -> replica.chain = otherBranch);
 
     try (var process = new SimulatedProcess(cluster)) {
       var submission = process.openClient(standby).submit("order-1", createTransfer(1));
       process.runFor(20_000);
-      assertThat(otherBranch.listOperations()).containsExactly(new Operation.Cancel());
+      assertThat(otherBranch.listOperations())
+          .containsExactlyInAnyOrder(Abort.forGap(0).toOperation(), Abort.forGap(1).toOperation());
       assertThat(submission.getCurrentResult()).isEqualTo(SubmissionResult.UNKNOWN);
     }
   }
@@ -234,21 +232,18 @@ class JournalCheckTest {
 
   @Test
   void cancelsTheOrderAndNotTheForeignEntryThatHasItsNumber() {
-    submitPayment(active, MockChain.BALANCE + 1, 2);
-
     try (var process = new SimulatedProcess(cluster)) {
-      cluster.replicas.forEach(replica -> replica.isSyncing = true);
       var client = process.openClient(standby);
+      submitPayment(active, MockChain.BALANCE + 1, 2);
       var submission = client.submit("order-2", createTransfer(2));
-      cluster.replicas.forEach(replica -> replica.isSyncing = false);
       assertThat(submission.getSequence()).isZero();
       var result = process.awaitFinal(submission);
 
-      assertThat(submission.getSequence()).isOne();
+      assertThat(submission.getSequence()).isEqualTo(2);
       assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
       assertThat(process.awaitFinal(client.cancel(0))).isEqualTo(result);
 
-      var imported = client.submit("rejected order", createTransfer(MockChain.BALANCE + 1));
+      var imported = client.submit("order-1001", createTransfer(MockChain.BALANCE + 1));
       assertThat(imported.getSequence()).isZero();
       assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("given to two orders");
       assertThat(process.awaitFinal(client.cancel(imported)).getOutcome())
@@ -258,11 +253,10 @@ class JournalCheckTest {
 
   @Test
   void refusesAfterARestartToCancelANumberThatItsOrderHasLost() {
-    submitPayment(active, MockChain.BALANCE + 1, 2);
     try (var process = new SimulatedProcess(cluster)) {
-      cluster.replicas.forEach(replica -> replica.isSyncing = true);
-      var submission = process.openClient(standby).submit("order-2", createTransfer(2));
-      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+      var client = process.openClient(standby);
+      submitPayment(active, MockChain.BALANCE + 1, 2);
+      var submission = client.submit("order-2", createTransfer(2));
       assertThat(submission.getSequence()).isZero();
       process.awaitFinal(submission);
     }
@@ -271,7 +265,7 @@ class JournalCheckTest {
       var client = process.openClient(standby);
 
       assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("nothing was cancelled");
-      assertThat(process.awaitFinal(client.cancel(1)).getOutcome())
+      assertThat(process.awaitFinal(client.cancel(2)).getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);
       assertThat(process.awaitFinal(client.cancel(client.findSubmission("order-2"))).getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);
@@ -283,12 +277,12 @@ class JournalCheckTest {
     leavePending(active, 1, 2);
     submitPayment(standby, 2);
     assertThat(submitPayment(active, 2).getFirst().receipt().content().sequence()).isZero();
-    assertThat(cluster.chain.findReceipt(1).outcome()).isEqualTo(Outcome.CANCELLED);
+    assertThat(cluster.chain.findReceipt(1).content()).matches(Abort::isGap);
 
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(active);
 
-      // Number 0 has the standby's entry in place of order 1, and number 1 a cancel of order 2.
+      // Number 0 has the standby's entry in place of order 1, and number 1 an abort for order 2.
       assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("sequence=0");
       assertThatThrownBy(() -> client.cancel(1)).hasMessageContaining("sequence=1");
       assertThat(process.awaitFinal(findByReference(process, client, 2)).getOutcome())
@@ -318,11 +312,11 @@ class JournalCheckTest {
     submitPayment(standby);
     appendAttempt(Outcome.APPLIED);
 
-    // The first process crashes after it has bound the key to the rejected attempt.
+    // The first process crashes before it can compare the journal with the log.
     cluster.replicas.forEach(replica -> replica.isSyncing = true);
     try (var process = new SimulatedProcess(cluster)) {
       assertThat(process.openClient(standby).submit("order-1", createTransfer(1)).getSequence())
-          .isZero();
+          .isEqualTo(Submission.NO_SEQUENCE);
       process.runFor(1_000);
     }
     try (var process = new SimulatedProcess(cluster)) {
@@ -350,11 +344,11 @@ class JournalCheckTest {
       assertThat(submission.getSequence()).isZero();
 
       assertThat(process.awaitFinal(submission).receipt().outcome()).isEqualTo(secondOutcome);
-      if (secondOutcome == Outcome.APPLIED) {
-        assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("cancel the Submission");
-      }
+      assertThat(process.awaitFinal(client.cancel(0)).receipt().outcome()).isEqualTo(secondOutcome);
     }
-    assertThat(cluster.chain.listExecutions()).hasSize(2);
+    assertThat(cluster.chain.listOperations())
+        .filteredOn(Operation.Transfer.class::isInstance)
+        .hasSize(2);
   }
 
   @Test
@@ -424,7 +418,7 @@ class JournalCheckTest {
 
     submitPayment(standby, 1);
 
-    assertPaidOnce(1, 2);
+    assertPaidOnce(1, 2, 3);
   }
 
   @Test
@@ -477,21 +471,18 @@ class JournalCheckTest {
 
     submitPayment(standby, 1, 2);
 
-    assertThat(cluster.chain.executeEntry(entries.getFirst()).outcome())
-        .isEqualTo(Outcome.CANCELLED);
+    assertThat(cluster.chain.executeEntry(entries.getFirst()).content()).matches(Abort::isGap);
     assertPaidOnce(1, 2);
   }
 
   @Test
   void refusesUntilConfirmedIfTheMissingEntriesIncludeACancel() {
-    leavePending(active, 1);
+    // A client without a journal sends no abort, like version 0.2.0.
     try (var process = new SimulatedProcess(cluster)) {
-      process.awaitFinal(
-          process
-              .openClient(builder -> builder.setJournalDirectory(active).setResumePending(false))
-              .cancel(0));
+      var client = process.openClient(builder -> builder);
+      process.awaitFinal(client.cancel(0));
+      process.awaitFinal(client.submit(createTransfer(2)));
     }
-    submitPayment(active, 2);
 
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThatThrownBy(() -> cluster.openClient(builder -> builder.setJournalDirectory(standby)))
@@ -533,10 +524,10 @@ class JournalCheckTest {
       assertThatThrownBy(() -> client.submit("order-1", changed))
           .hasMessageContaining("different operation");
 
-      assertThat(client.submit("first attempt", createTransfer(excessive)).getSequence())
+      assertThat(client.submit("order-" + excessive, createTransfer(excessive)).getSequence())
           .isEqualTo(1);
-      assertThat(client.submit("repayment", createTransfer(excessive)).getSequence()).isEqualTo(2);
-      assertThat(findByReference(process, client, excessive).getSequence()).isEqualTo(2);
+      assertThat(client.submit("repayment", createTransfer(excessive)).getSequence()).isEqualTo(3);
+      assertThat(findByReference(process, client, excessive).getSequence()).isEqualTo(3);
       assertThat(findByReference(process, client, 1).getSequence()).isZero();
       assertThat(findByReference(process, client, 9)).isNull();
     }

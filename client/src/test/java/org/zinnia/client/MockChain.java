@@ -7,6 +7,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
@@ -23,6 +24,7 @@ import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -85,6 +87,33 @@ final class MockChain {
         Ids.createAccountId(0, 1), Ids.createAccountId(1, 1), amount, new UUID(0, amount));
   }
 
+  static JournalEntry createJournalEntry(
+      String key, long sequence, Operation operation, boolean isFinal) {
+    return new JournalEntry(
+        key,
+        new EntryContent(GATEWAY_ID, sequence, operation),
+        false,
+        null,
+        null,
+        null,
+        isFinal ? 0 : JournalEntry.NOT_FINAL);
+  }
+
+  synchronized Entry signEntry(long sequence, Operation operation) {
+    return Entry.sign(
+        history.getChainId(),
+        history.getEpoch(),
+        new EntryContent(GATEWAY_ID, sequence, operation),
+        createKey("gateway"));
+  }
+
+  synchronized List<Operation.Transfer> listPayments() {
+    return executions.stream()
+        .filter(execution -> execution.outcome == Outcome.APPLIED)
+        .map(execution -> (Operation.Transfer) execution.entry.content().operation())
+        .toList();
+  }
+
   /** Returns a chain with the same blocks, for a replica on another branch. */
   synchronized MockChain copyBranch() {
     var copy = new MockChain(history.getGenesis());
@@ -120,7 +149,9 @@ final class MockChain {
               ? (transfer.amount() > BALANCE
                   ? Outcome.REJECTED_INSUFFICIENT_FUNDS
                   : Outcome.APPLIED)
-              : Outcome.CANCELLED;
+              : entry.content().operation() instanceof Operation.Malformed
+                  ? Outcome.REJECTED_MALFORMED
+                  : Outcome.CANCELLED;
       appendBlock(entry, outcome);
     }
     return findReceipt(entry.content().sequence());

@@ -8,6 +8,7 @@ import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,9 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.client.journal.Retention;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -104,6 +108,14 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
 
   void setBehavior(MockReplica.Behavior behavior, int... banks) {
     Arrays.stream(banks).forEach(bank -> replicas.get(bank).behavior = behavior);
+  }
+
+  void writeJournal(Path directory, JournalEntry... entries) {
+    try (var journal =
+        ClientJournal.open(
+            directory, chain.getHistory().getChainId(), MockChain.GATEWAY_ID, Retention.DEFAULT)) {
+      Arrays.stream(entries).forEach(entry -> journal.appendEntry(entry, () -> {}));
+    }
   }
 
   GatewayClient openClient() {

@@ -26,7 +26,7 @@ class NextSequenceTest {
     var queries = new QueryClient(cluster.runtime, MockChain.createCredentials());
     assertThatThrownBy(() -> queries.findNextSequence(MockChain.GATEWAY_ID))
         .isInstanceOf(UnavailableException.class);
-    assertThat(submitTransfer("first", 0)).isZero();
+    assertThat(submitTransfer("first", 0)).isEqualTo(Submission.NO_SEQUENCE);
 
     cluster.replicas.forEach(replica -> replica.isSyncing = false);
     assertThat(submitTransfer("second", queries.findNextSequence(MockChain.GATEWAY_ID)))

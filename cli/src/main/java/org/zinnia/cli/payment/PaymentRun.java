@@ -15,11 +15,15 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.client.GatewayClient;
-import org.zinnia.client.SequenceConflictException;
+import org.zinnia.client.JournalBehindException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Submits the payments of one file and collects their results. */
@@ -32,20 +36,22 @@ public final class PaymentRun {
   /**
    * Submits nothing new if the journal has one of the idempotency keys for another transfer.
    *
-   * @param timeout for the comparison of new UETRs with the log
+   * @param timeout for the comparison of the journal with the log
    */
   public PaymentRun(
       GatewayClient client, List<Payment> payments, Duration timeout, Consumer<String> progress)
       throws InterruptedException {
     this.progress = progress;
+    boolean isJournalComplete = awaitJournalCheck(client, timeout);
     List<@Nullable Submission> previousSubmissions = findPreviousSubmissions(client, payments);
     Map<UUID, PaymentResult.Cause> refusedUetrs =
-        findRefusedUetrs(client, payments, previousSubmissions, timeout);
+        findRefusedUetrs(
+            client, payments, previousSubmissions, isJournalComplete ? timeout : Duration.ZERO);
     if (refusedUetrs.containsValue(PaymentResult.Cause.DUPLICATE_UETR)) {
       // The lookups may have completed the journal.
       previousSubmissions = findPreviousSubmissions(client, payments);
     }
-    Set<Long> previousSequences = new HashSet<>();
+    Set<EntryContent> previousContents = new HashSet<>();
     for (int index = 0; index < payments.size(); index++) {
       Payment payment = payments.get(index);
       Submission previous = previousSubmissions.get(index);
@@ -56,7 +62,10 @@ public final class PaymentRun {
               : null;
       if (previous == null && refusal != null) {
         results.add(() -> new PaymentResult.Unsent(payment, refusal));
-      } else if (previous != null && !previousSequences.add(previous.getSequence())) {
+      } else if (previous == null
+          ? client.isPaidUnderOtherKey(payment.idempotencyKey(), payment.transfer())
+          : previous.getSequence() != Submission.NO_SEQUENCE
+              && !previousContents.add(previous.getContent())) {
         // A journal that was completed from the log gives one payment to every id with its values.
         results.add(() -> new PaymentResult.Unsent(payment, PaymentResult.Cause.DUPLICATE_UETR));
       } else {
@@ -80,12 +89,26 @@ public final class PaymentRun {
     return results.stream().map(Supplier::get).toList();
   }
 
+  /** A refusal says nothing about the file, which an earlier run may have paid. */
+  private static boolean awaitJournalCheck(GatewayClient client, Duration timeout)
+      throws InterruptedException {
+    try {
+      return client.awaitJournalCheck(timeout);
+    } catch (JournalBehindException | InvalidDataException exception) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE, exception.getMessage() + "; this run sent no transfer");
+    }
+  }
+
   private static List<@Nullable Submission> findPreviousSubmissions(
       GatewayClient client, List<Payment> payments) {
     List<@Nullable Submission> submissions = new ArrayList<>();
     for (Payment payment : payments) {
       try {
-        submissions.add(client.findSubmission(payment.idempotencyKey(), payment.transfer()));
+        submissions.add(
+            client.isPaidUnderOtherKey(payment.idempotencyKey(), payment.transfer())
+                ? null
+                : client.findSubmission(payment.idempotencyKey(), payment.transfer()));
       } catch (IllegalArgumentException exception) {
         throw new InvalidDataException(
             "the id \"%s\" was used for a different transfer, so no transfer was sent: %s"
@@ -126,8 +149,12 @@ public final class PaymentRun {
 
   private PaymentResult createResult(Payment payment, Submission submission, boolean isRepeated) {
     if (submission.getFinal().state() == Future.State.FAILED
-        && submission.getFinal().exceptionNow() instanceof SequenceConflictException conflict) {
-      progress.accept("transfer \"" + payment.id() + "\": " + conflict.getMessage());
+        && !(submission.getFinal().exceptionNow() instanceof UnavailableException)) {
+      progress.accept(
+          "transfer \""
+              + payment.id()
+              + "\": "
+              + submission.getFinal().exceptionNow().getMessage());
     }
     SubmissionResult result = submission.getCurrentResult();
     Receipt receipt = result.receipt();

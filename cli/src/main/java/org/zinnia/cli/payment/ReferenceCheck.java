@@ -59,8 +59,10 @@ public record ReferenceCheck(GatewayClient client, Duration timeout) {
     UUID reference = lookup.transfer.reference();
     try {
       Submission holder = lookup.holder.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-      // The second call binds the key to an equal transfer of another journal.
-      if (holder != null && client.findSubmission(key, lookup.transfer) == null) {
+      // The last call binds the key to an equal transfer of another journal.
+      if (holder != null
+          && (client.isPaidUnderOtherKey(key, lookup.transfer)
+              || client.findSubmission(key, lookup.transfer) == null)) {
         SubmissionResult result = holder.getFinal().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
         InvalidDataException.require(
             result.getOutcome() != SubmissionResult.Kind.APPLIED,

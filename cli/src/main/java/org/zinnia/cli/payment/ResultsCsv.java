@@ -49,7 +49,7 @@ public final class ResultsCsv {
         Amounts.convertToDecimal(payment.transfer().amount(), payment.currency()).toPlainString(),
         payment.currency().getCurrencyCode(),
         payment.transfer().reference().toString(),
-        submitted == null ? "" : Long.toString(submitted.sequence()),
+        submitted == null || submitted.sequence() < 0 ? "" : Long.toString(submitted.sequence()),
         receipt == null ? "" : Long.toString(receipt.blockProof().header().height()),
         Boolean.toString(row.isRepeated()));
   }

@@ -10,6 +10,7 @@ import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.cli.option.WaitOptions;
 import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
@@ -68,6 +69,11 @@ abstract class ResultCommand extends BaseCommand {
             .formatted(refusal.getMessage()));
   }
 
+  /** Returns null for {@link Submission#NO_SEQUENCE}. */
+  static @Nullable String formatSequence(long sequence) {
+    return sequence == Submission.NO_SEQUENCE ? null : Long.toString(sequence);
+  }
+
   static ObjectNode formatResult(EntryFields entry, SubmissionResult result) {
     Receipt receipt = result.receipt();
     ObjectNode json =
@@ -78,7 +84,7 @@ abstract class ResultCommand extends BaseCommand {
             .put("disposition", entry.disposition)
             .put("previous_outcome", entry.previousOutcome)
             .put("gateway", Ids.formatGatewayId(entry.gatewayId))
-            .put("sequence", Long.toString(entry.sequence))
+            .put("sequence", formatSequence(entry.sequence))
             .put("idempotency_key", entry.idempotencyKey);
     if (receipt != null) {
       json.put("epoch", receipt.blockProof().header().epoch())

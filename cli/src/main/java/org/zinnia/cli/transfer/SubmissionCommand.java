@@ -49,7 +49,7 @@ abstract class SubmissionCommand extends ResultCommand {
       SubmissionResult.Kind successKind)
       throws InterruptedException {
     wait.awaitSubmissions(List.of(submission), this::printProgress);
-    // Throws if another entry has used the number.
+    // Throws if another entry has used the number, or has paid the reference with other values.
     submission.awaitFinal(Duration.ZERO);
     SubmissionResult result = submission.getCurrentResult();
     int exitCode = reportResult(runtime, createFields(submission, result), result, successKind);
@@ -57,11 +57,12 @@ abstract class SubmissionCommand extends ResultCommand {
       String lastError = client.getStatus().lastError();
       printProgress(
           result.receipt() == null
-              ? "No receipt within %d s%s. The entry may still execute. Repeat the command with the same idempotency key, or run 'zinnia transfer cancel %d'."
+              ? "No receipt within %d s%s. The entry may still execute. Repeat the command with the same idempotency key, or run 'zinnia transfer cancel %s'."
                   .formatted(
                       wait.getTimeout().toSeconds(),
                       lastError.isEmpty() ? "" : " (" + lastError + ")",
-                      submission.getSequence())
+                      Objects.requireNonNullElse(
+                          formatSequence(submission.getSequence()), "--idempotency-key KEY"))
               : NOT_FINAL_ADVICE);
     }
     return exitCode;

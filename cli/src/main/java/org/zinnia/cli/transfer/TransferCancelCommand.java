@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
@@ -31,39 +32,60 @@ final class TransferCancelCommand extends SubmissionCommand {
       description = "The sequence numbers that 'submit' or 'pending' printed.")
   private List<Long> sequences = new ArrayList<>();
 
-  @Option(names = "--all", description = "Cancel everything that 'pending' lists.")
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "TEXT",
+      description =
+          "Cancel the transfer with this key, also if it has no sequence number. Repeatable.")
+  private List<String> idempotencyKeys = new ArrayList<>();
+
+  @Option(names = "--all", description = "Cancel every unfinished transfer of the journal.")
   private boolean cancelsAll;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (cancelsAll != sequences.isEmpty() || (receiptFile != null && sequences.size() != 1)) {
+    int count = sequences.size() + idempotencyKeys.size();
+    if (cancelsAll != (count == 0) || (receiptFile != null && count != 1)) {
       throw new CommandException(
-          ExitCodes.USAGE, "expected either SEQUENCE or --all; --receipt is for one SEQUENCE");
+          ExitCodes.USAGE,
+          "expected either SEQUENCE, --idempotency-key or --all; --receipt is for one transfer");
     }
+    idempotencyKeys.replaceAll(key -> Inputs.parseIdentifier("--idempotency-key", key));
     sequences.forEach(
         sequence ->
             InvalidDataException.require(
                 sequence >= 0, "sequence number %d is negative", sequence));
     try (ClientRuntime runtime = caller.createRuntime();
         GatewayClient client = openClient(runtime, ExitCodes.UNAVAILABLE)) {
-      if (sequences.size() == 1) {
-        return awaitResult(
-            runtime, client, client.cancel(sequences.getFirst()), SubmissionResult.Kind.CANCELLED);
-      }
-      Stream<Long> selected =
+      List<Submission> named =
           cancelsAll
-              ? client.listOpenSubmissions().stream().map(Submission::getSequence)
-              : sequences.stream();
+              ? client.listSubmissionsHeldAtOpen()
+              : idempotencyKeys.stream().map(key -> getSubmission(client, key)).toList();
       // The highest comes first, so a number that was never assigned cancels nothing.
-      return awaitResults(
-          client,
-          selected
+      List<Submission> numbered =
+          sequences.stream()
               .distinct()
               .sorted(Comparator.reverseOrder())
               .map(client::cancel)
-              .toList()
-              .reversed());
+              .toList();
+      named.forEach(client::cancel);
+      List<Submission> submissions =
+          Stream.concat(numbered.reversed().stream(), named.stream()).distinct().toList();
+      return count == 1
+          ? awaitResult(runtime, client, submissions.getFirst(), SubmissionResult.Kind.CANCELLED)
+          : awaitResults(client, submissions);
     }
+  }
+
+  private static Submission getSubmission(GatewayClient client, String idempotencyKey) {
+    Submission submission = client.findSubmission(idempotencyKey);
+    if (submission == null) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE,
+          "nothing was cancelled: the journal has no --idempotency-key \"%s\". Another journal may have paid it"
+              .formatted(idempotencyKey));
+    }
+    return submission;
   }
 
   private int awaitResults(GatewayClient client, List<Submission> submissions)

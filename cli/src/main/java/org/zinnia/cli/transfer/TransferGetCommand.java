@@ -11,6 +11,7 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.entry.Abort;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -91,6 +92,12 @@ final class TransferGetCommand extends ResultCommand {
     int exitCode = reportResult(runtime, entry, result, SubmissionResult.Kind.APPLIED);
     if (exitCode == ExitCodes.UNAVAILABLE && result.receipt() != null) {
       printProgress(NOT_FINAL_ADVICE);
+    }
+    if (result.receipt() != null
+        && Abort.fromOperation(result.receipt().content().operation()) != null) {
+      printProgress(
+          "This number has no transfer. An order that had it may be paid under another one, so do not pay again; repeat its 'submit' with the same idempotency key.");
+      return ExitCodes.UNAVAILABLE;
     }
     return exitCode;
   }

@@ -44,9 +44,9 @@ final class TransferPendingCommand extends BaseCommand {
                     Ids.formatAccountId(transfer.debitAccount()),
                     Ids.formatAccountId(transfer.creditAccount()))
             : "";
-    return "%-10d %-9s %-5s %s  %s"
+    return "%-10s %-9s %-5s %s  %s"
         .formatted(
-            submission.getSequence(),
+            Objects.requireNonNullElse(ResultCommand.formatSequence(submission.getSequence()), "-"),
             result.getOutcome(),
             Objects.toString(result.getFinality(), ""),
             operation,
@@ -65,12 +65,19 @@ final class TransferPendingCommand extends BaseCommand {
         SubmissionResult result = submission.getCurrentResult();
         transfers
             .addObject()
-            .put("sequence", Long.toString(submission.getSequence()))
+            .put("sequence", ResultCommand.formatSequence(submission.getSequence()))
             .put("idempotency_key", submission.getIdempotencyKey())
             .put("outcome", result.getOutcome().name())
             .put("finality", Objects.toString(result.getFinality(), null))
             .set("operation", RecordMapper.toJson(submission.getContent().operation()));
         lines.add(formatLine(submission, result));
+      }
+      for (Submission submission : client.listSubmissionsHeldAtOpen()) {
+        if (submission.getFinal().isDone()) {
+          printProgress(
+              "Finished since the last command: "
+                  + formatLine(submission, submission.getCurrentResult()));
+        }
       }
       printResult(json, lines.isEmpty() ? List.of("No transfer is pending.") : lines);
     }

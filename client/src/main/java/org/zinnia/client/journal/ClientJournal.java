@@ -9,13 +9,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Abort;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 
@@ -39,7 +44,12 @@ public final class ClientJournal implements AutoCloseable {
 
   private record Write(JournalEntry entry, long knownSequence, Runnable onDurable) {}
 
+  /** By id. */
   private final NavigableMap<Long, JournalEntry> openEntries = new TreeMap<>();
+
+  /** The numbers above {@link #knownSequence} that open entries have got. */
+  private final NavigableSet<Long> laterSequences = new TreeSet<>();
+
   private final Queue<Write> writes = new ArrayDeque<>();
   private final CompletableFuture<Exception> failure = new CompletableFuture<>();
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
@@ -47,6 +57,7 @@ public final class ClientJournal implements AutoCloseable {
   private final long slackBytes;
   private final FinalIndex finalEntries;
   private final JournalFile file;
+  private long nextId;
   private long nextSequence;
   private long knownSequence;
   private boolean isWriteScheduled;
@@ -107,10 +118,24 @@ public final class ClientJournal implements AutoCloseable {
   /** Counts the numbers below {@code sequence} as known. The next entry makes that durable. */
   public synchronized void skipSequences(long sequence) {
     knownSequence = Math.max(knownSequence, sequence);
-    while (openEntries.containsKey(knownSequence)) {
-      knownSequence++;
+    while (!laterSequences.isEmpty() && laterSequences.first() <= knownSequence) {
+      knownSequence = Math.max(knownSequence, laterSequences.removeFirst() + 1);
     }
     nextSequence = Math.max(nextSequence, knownSequence);
+  }
+
+  /** Returns an id above that of every open entry. */
+  public synchronized long allocateId() {
+    return nextId++;
+  }
+
+  /** Returns the abort that says that {@code idempotencyKey} has failed under that number. */
+  public static Abort createAbort(@Nullable String idempotencyKey, long failedSequence) {
+    if (idempotencyKey == null) {
+      return new Abort(0, 0, failedSequence);
+    }
+    FinalRecord.Key key = FinalRecord.Key.forIdempotencyKey(idempotencyKey, 0);
+    return new Abort(key.hashHigh(), key.hashLow(), failedSequence);
   }
 
   /** Completes if a write fails. No later entry becomes durable. */
@@ -161,8 +186,57 @@ public final class ClientJournal implements AutoCloseable {
     return !finalEntries.findRecords(FinalRecord.Key.forSupersededSequence(sequence)).isEmpty();
   }
 
+  /**
+   * Returns the final entry for {@code operation} if a final abort names its key. It has the failed
+   * number, and a cancel request, so that repeating it can never send the operation.
+   */
+  public @Nullable JournalEntry findAbortedEntry(String idempotencyKey, Operation operation) {
+    List<FinalRecord> records =
+        finalEntries.findRecords(FinalRecord.Key.forAbortedKey(createAbort(idempotencyKey, 0), 0));
+    if (records.isEmpty()) {
+      return null;
+    }
+    JournalEntry stored = records.getLast().entry();
+    Abort abort = Objects.requireNonNull(Abort.fromOperation(stored.content().operation()));
+    return new JournalEntry(
+        JournalEntry.NO_ID,
+        idempotencyKey,
+        new EntryContent(stored.content().gatewayId(), abort.failedSequence(), operation),
+        JournalEntry.ABORTED_FLAG | JournalEntry.CANCEL_REQUESTED_FLAG,
+        null,
+        null,
+        null,
+        stored.finalMillis(),
+        null);
+  }
+
+  /** Returns whether a final abort under another number names {@code failedSequence}. */
+  public boolean isAborted(long failedSequence) {
+    return !finalEntries
+        .findRecords(FinalRecord.Key.forAbortedSequence(failedSequence, 0))
+        .isEmpty();
+  }
+
+  /** Returns whether {@link #findImportedEntries} has {@code content}. */
+  public boolean isImported(EntryContent content) {
+    FinalRecord.Key key = FinalRecord.Key.forOperation(content.operation(), content.sequence());
+    return !finalEntries.findRecords(key, key).isEmpty();
+  }
+
+  /** Returns the open submissions in the order of their ids. */
   public synchronized List<JournalEntry> listOpenEntries() {
-    return List.copyOf(openEntries.values());
+    return openEntries.values().stream().filter(entry -> entry.importedOutcome() == null).toList();
+  }
+
+  /** Returns other journals' cancels. Each stays open until the client knows its order. */
+  public synchronized List<JournalEntry> listImportedCancels() {
+    return openEntries.values().stream().filter(entry -> entry.importedOutcome() != null).toList();
+  }
+
+  /** Ends the open entry with {@code id}, and retains nothing of it. */
+  public void removeEntry(long id) {
+    EntryContent content = new EntryContent(0, JournalEntry.NO_SEQUENCE, new Operation.Cancel());
+    appendEntry(new JournalEntry(id, null, content, 0, null, null, null, 0, null), () -> {});
   }
 
   /** Runs {@code onDurable} on the writer after the sync, or never after a failure or close. */
@@ -190,12 +264,15 @@ public final class ClientJournal implements AutoCloseable {
   private synchronized void indexEntry(JournalEntry entry) {
     long sequence = entry.content().sequence();
     if (!entry.isFinal()) {
-      openEntries.put(sequence, entry);
+      openEntries.put(entry.id(), entry);
+      nextId = Math.max(nextId, entry.id() + 1);
+      if (sequence > knownSequence) {
+        laterSequences.add(sequence);
+      }
     } else {
-      finalEntries.addEntry(entry);
-      // An imported entry can have taken the number of a submission that is still open.
-      if (entry.importedOutcome() == null) {
-        openEntries.remove(sequence);
+      openEntries.remove(entry.id());
+      if (sequence != JournalEntry.NO_SEQUENCE) {
+        finalEntries.addEntry(entry);
       }
     }
     nextSequence = Math.max(nextSequence, sequence + 1);
@@ -255,7 +332,7 @@ public final class ClientJournal implements AutoCloseable {
     long next;
     long known;
     synchronized (this) {
-      entries = listOpenEntries();
+      entries = List.copyOf(openEntries.values());
       records = finalEntries.listBufferedRecords();
       covered = List.copyOf(writes);
       writes.clear();

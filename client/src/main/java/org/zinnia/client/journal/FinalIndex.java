@@ -3,6 +3,7 @@ package org.zinnia.client.journal;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +40,7 @@ final class FinalIndex implements AutoCloseable {
   private final List<RecordTable> tables = new ArrayList<>();
 
   private long nextTableNumber;
+  private boolean isClosed;
 
   FinalIndex(Path directory) {
     this.directory = directory;
@@ -61,12 +63,20 @@ final class FinalIndex implements AutoCloseable {
   }
 
   /** Returns the records with the hash of {@code first}, by ascending sequence number. */
-  synchronized List<FinalRecord> findRecords(FinalRecord.Key first) {
+  List<FinalRecord> findRecords(FinalRecord.Key first) {
+    return findRecords(first, first.createUpperBound());
+  }
+
+  /** Both bounds are inclusive. Throws after {@link #close}, when a key could only seem absent. */
+  synchronized List<FinalRecord> findRecords(FinalRecord.Key first, FinalRecord.Key last) {
+    if (isClosed) {
+      throw new UncheckedIOException(new IOException("the journal is closed"));
+    }
     NavigableMap<FinalRecord.Key, FinalRecord> found = new TreeMap<>();
     for (RecordTable table : tables) {
-      table.findRecords(first).forEach(record -> found.put(record.key(), record));
+      table.findRecords(first, last).forEach(record -> found.put(record.key(), record));
     }
-    found.putAll(buffered.subMap(first, true, first.createUpperBound(), true));
+    found.putAll(buffered.subMap(first, true, last, true));
     return List.copyOf(found.values());
   }
 
@@ -137,6 +147,7 @@ final class FinalIndex implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    isClosed = true;
     tables.forEach(RecordTable::close);
     tables.clear();
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 
@@ -48,6 +49,19 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       return computeKey(new ByteWriter().writeByte(3).writeLong(sequence), sequence);
     }
 
+    static Key forAbortedKey(Abort abort, long sequence) {
+      return computeKey(
+          new ByteWriter()
+              .writeByte(4)
+              .writeLong(abort.keyHashHigh())
+              .writeLong(abort.keyHashLow()),
+          sequence);
+    }
+
+    static Key forAbortedSequence(long failedSequence, long sequence) {
+      return computeKey(new ByteWriter().writeByte(5).writeLong(failedSequence), sequence);
+    }
+
     /** Returns the highest key with this hash. */
     Key createUpperBound() {
       return new Key(hashHigh, hashLow, Long.MAX_VALUE);
@@ -73,6 +87,22 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
     if (idempotencyKey != null) {
       records.add(new FinalRecord(Key.forIdempotencyKey(idempotencyKey, sequence), stored, true));
     }
+    if (entry.isSuperseded()) {
+      records.add(new FinalRecord(Key.forSupersededSequence(sequence), stored, true));
+      return records;
+    }
+    Abort abort = Abort.fromOperation(entry.content().operation());
+    if (abort != null) {
+      if (abort.hasKey()) {
+        records.add(new FinalRecord(Key.forAbortedKey(abort, sequence), stored, true));
+      }
+      if (abort.failedSequence() != sequence) {
+        records.add(
+            new FinalRecord(
+                Key.forAbortedSequence(abort.failedSequence(), sequence), stored, true));
+      }
+      return records;
+    }
     if (entry.content().operation() instanceof Operation.Transfer transfer) {
       records.add(new FinalRecord(Key.forReference(transfer.reference(), sequence), stored, true));
     }
@@ -83,9 +113,6 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
               Key.forOperation(entry.content().operation(), sequence),
               stored,
               idempotencyKey != null));
-    }
-    if (entry.isSuperseded()) {
-      records.add(new FinalRecord(Key.forSupersededSequence(sequence), stored, true));
     }
     return records;
   }

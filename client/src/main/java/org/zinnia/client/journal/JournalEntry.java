@@ -12,32 +12,50 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
- * The whole state of one submission. A later entry with the same sequence number replaces it.
+ * The whole state of one submission. A later entry with the same {@code id} replaces an open one.
  *
+ * @param id ascends in the order of submission; {@link #NO_ID} if a final entry replaces none
+ * @param content has the sequence number {@link #NO_SEQUENCE} until one is assigned
+ * @param flags the constants whose names end in {@code _FLAG}
  * @param receipt the saved receipt; null before it and once the submission is final
  * @param finalMillis the wall-clock time at which it became final, or {@link #NOT_FINAL}
- * @param importedOutcome set if the entry is final and was read from the log, since another journal
- *     sent it
- * @param isSuperseded whether it is final, and the log's entry with its sequence number does not
- *     have the outcome of its order
+ * @param importedOutcome set if the entry was read from the log, since another journal sent it
  */
 public record JournalEntry(
+    long id,
     @Nullable String idempotencyKey,
     EntryContent content,
-    boolean isCancelRequested,
+    int flags,
     @Nullable Receipt receipt,
     @Nullable Disposition disposition,
     @Nullable Outcome previousOutcome,
     long finalMillis,
-    @Nullable Outcome importedOutcome,
-    boolean isSuperseded)
+    @Nullable Outcome importedOutcome)
     implements Encodable {
+  public static final long NO_ID = -1;
+  public static final long NO_SEQUENCE = -1;
   public static final long NOT_FINAL = -1;
-  private static final int MAXIMUM_KEY_LENGTH = 256;
-  private static final int CANCEL_REQUESTED_FLAG = 1;
-  private static final int SUPERSEDED_FLAG = 2;
+  public static final int CANCEL_REQUESTED_FLAG = 1;
 
-  /** For an entry that this journal's client submitted. */
+  /** It is final, and the log's entry with its number does not have the outcome of its order. */
+  public static final int SUPERSEDED_FLAG = 2;
+
+  /** Its operation must not be sent under its sequence number any more. */
+  public static final int RELEASED_FLAG = 4;
+
+  /** It is final, and an abort names its sequence number. */
+  public static final int ABORTED_FLAG = 8;
+
+  /** Another journal may have cancelled it, so it is sent only if the application repeats it. */
+  public static final int NEEDS_REPEAT_FLAG = 16;
+
+  /** Its receipt arrived while the journal was incomplete. */
+  public static final int RECEIPT_UNCHECKED_FLAG = 32;
+
+  private static final int ALL_FLAGS = 63;
+  private static final int MAXIMUM_KEY_LENGTH = 256;
+
+  /** For an entry that this journal's client submitted, with its sequence number as the id. */
   public JournalEntry(
       @Nullable String idempotencyKey,
       EntryContent content,
@@ -47,15 +65,15 @@ public record JournalEntry(
       @Nullable Outcome previousOutcome,
       long finalMillis) {
     this(
+        content.sequence(),
         idempotencyKey,
         content,
-        isCancelRequested,
+        isCancelRequested ? CANCEL_REQUESTED_FLAG : 0,
         receipt,
         disposition,
         previousOutcome,
         finalMillis,
-        null,
-        false);
+        null);
   }
 
   /** Throws unless {@code key} survives the journal's encoding. */
@@ -75,28 +93,34 @@ public record JournalEntry(
 
   public static JournalEntry importReceipt(Receipt receipt, long finalMillis) {
     return new JournalEntry(
-        null, receipt.content(), false, null, null, null, finalMillis, receipt.outcome(), false);
+        NO_ID, null, receipt.content(), 0, null, null, null, finalMillis, receipt.outcome());
   }
 
+  /** Records that the order with {@code content} has lost its sequence number. */
+  public static JournalEntry supersedeContent(EntryContent content, long finalMillis) {
+    return new JournalEntry(
+        NO_ID, null, content, SUPERSEDED_FLAG, null, null, null, finalMillis, null);
+  }
+
+  /** The encoding has no id. The result has the one that formats 1 and 2 imply. */
   static JournalEntry read(ByteReader reader, int formatVersion) {
     String key =
         reader.readOptional(field -> field.readString("idempotencyKey", MAXIMUM_KEY_LENGTH));
     EntryContent content = EntryContent.read(reader);
     int flags = reader.readByte();
-    InvalidDataException.require(
-        (flags & ~(CANCEL_REQUESTED_FLAG | SUPERSEDED_FLAG)) == 0,
-        "unknown bits in flags=%d",
-        flags);
-    return new JournalEntry(
-        key,
-        content,
-        (flags & CANCEL_REQUESTED_FLAG) != 0,
-        reader.readOptional(Receipt::read),
-        reader.readOptional(field -> field.readEnum(Disposition.values())),
-        reader.readOptional(Outcome::read),
-        reader.readLong(),
-        formatVersion == 1 ? null : reader.readOptional(Outcome::read),
-        (flags & SUPERSEDED_FLAG) != 0);
+    InvalidDataException.require((flags & ~ALL_FLAGS) == 0, "unknown bits in flags=%d", flags);
+    JournalEntry entry =
+        new JournalEntry(
+            content.sequence(),
+            key,
+            content,
+            flags,
+            reader.readOptional(Receipt::read),
+            reader.readOptional(field -> field.readEnum(Disposition.values())),
+            reader.readOptional(Outcome::read),
+            reader.readLong(),
+            formatVersion == 1 ? null : reader.readOptional(Outcome::read));
+    return entry.importedOutcome == null ? entry : entry.withId(NO_ID);
   }
 
   @Override
@@ -106,8 +130,7 @@ public record JournalEntry(
     writer
         .writeOptional(key == null ? null : field -> field.writeString(key))
         .write(content)
-        .writeByte(
-            (isCancelRequested ? CANCEL_REQUESTED_FLAG : 0) | (isSuperseded ? SUPERSEDED_FLAG : 0))
+        .writeByte(flags)
         .writeOptional(receipt)
         .writeOptional(value == null ? null : field -> field.writeByte(value.ordinal()))
         .writeOptional(previousOutcome)
@@ -119,16 +142,41 @@ public record JournalEntry(
     return finalMillis != NOT_FINAL;
   }
 
+  public boolean hasFlag(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  public boolean isCancelRequested() {
+    return hasFlag(CANCEL_REQUESTED_FLAG);
+  }
+
+  public boolean isSuperseded() {
+    return hasFlag(SUPERSEDED_FLAG);
+  }
+
   public JournalEntry withIdempotencyKey(@Nullable String key) {
     return new JournalEntry(
+        id,
         key,
         content,
-        isCancelRequested,
+        flags,
         receipt,
         disposition,
         previousOutcome,
         finalMillis,
-        importedOutcome,
-        isSuperseded);
+        importedOutcome);
+  }
+
+  public JournalEntry withId(long newId) {
+    return new JournalEntry(
+        newId,
+        idempotencyKey,
+        content,
+        flags,
+        receipt,
+        disposition,
+        previousOutcome,
+        finalMillis,
+        importedOutcome);
   }
 }

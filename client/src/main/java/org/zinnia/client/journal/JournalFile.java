@@ -16,6 +16,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.file.DurableFiles;
@@ -28,8 +29,11 @@ import org.zinnia.protocol.hash.Digest;
 final class JournalFile implements Closeable {
   static final int MAXIMUM_FRAME_ENTRY_COUNT = 4096;
 
-  /** Version 1 has no tables, no known sequence number and no imported entries. */
-  static final int FORMAT_VERSION = 2;
+  /**
+   * Version 1 has no tables, no known sequence number and no imported entries. Up to version 2, an
+   * entry has no id and always a sequence number. The tables of versions 2 and 3 have one layout.
+   */
+  static final int FORMAT_VERSION = 3;
 
   private static final int MAXIMUM_TABLE_COUNT = 1 << 20;
 
@@ -174,16 +178,18 @@ final class JournalFile implements Closeable {
       return;
     }
     List<JournalEntry> entries =
-        reader.readList(
-            "entries",
-            MAXIMUM_FRAME_ENTRY_COUNT,
-            element -> JournalEntry.read(element, storedVersion));
+        reader.readList("entries", MAXIMUM_FRAME_ENTRY_COUNT, this::readEntry);
     // Version 1 skipped numbers on purpose, and its user checked what they had paid.
     long knownSequence =
         storedVersion == 1
             ? entries.stream().mapToLong(entry -> entry.content().sequence() + 1).max().orElse(0)
             : reader.readCounter("knownSequence");
     visitor.visitFrame(entries, knownSequence);
+  }
+
+  private JournalEntry readEntry(ByteReader reader) {
+    JournalEntry entry = JournalEntry.read(reader, storedVersion);
+    return storedVersion < 3 ? entry : entry.withId(reader.readLong());
   }
 
   private Header readHeader(ByteReader reader) {
@@ -211,7 +217,9 @@ final class JournalFile implements Closeable {
 
   private static void writeEntries(
       FileChannel target, List<JournalEntry> entries, long knownSequence) throws IOException {
+    List<Encodable> elements =
+        Lists.transform(entries, entry -> writer -> writer.write(entry).writeLong(entry.id()));
     FrameFile.writeFrame(
-        target, new ByteWriter().writeList(entries).writeLong(knownSequence).toBuffer());
+        target, new ByteWriter().writeList(elements).writeLong(knownSequence).toBuffer());
   }
 }

@@ -100,8 +100,8 @@ final class RecordTable implements AutoCloseable {
     return descriptor;
   }
 
-  /** Returns the records from {@code first} on that have its hash. */
-  List<FinalRecord> findRecords(FinalRecord.Key first) {
+  /** Returns the records from {@code first} to {@code last}, inclusive. */
+  List<FinalRecord> findRecords(FinalRecord.Key first, FinalRecord.Key last) {
     int low = 0;
     int high = descriptor.recordCount;
     while (low < high) {
@@ -112,7 +112,6 @@ final class RecordTable implements AutoCloseable {
         high = middle;
       }
     }
-    FinalRecord.Key last = first.createUpperBound();
     List<FinalRecord> records = new ArrayList<>();
     for (;
         low < descriptor.recordCount && FinalRecord.decodeKey(readBytes(low)).compareTo(last) <= 0;

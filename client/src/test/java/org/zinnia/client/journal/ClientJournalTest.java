@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -219,6 +220,51 @@ class ClientJournalTest {
                         + " "
                         + entry.isCancelRequested())
             .containsExactly("saved true false", "pending false false", "cancelled false true");
+      }
+    }
+  }
+
+  /**
+   * Version 0.2.0 wrote the resources. The table has numbers 0 and 1. Later frames finish number 2,
+   * import another entry under the open number 3, and cancel number 6.
+   */
+  @Test
+  void convertsAJournalOfTheSecondFormatWhole() throws IOException {
+    for (String name : List.of("journal", "keys-2")) {
+      try (var input = getClass().getResourceAsStream("/journal-format-2/" + name)) {
+        Files.copy(input, directory.resolve(name));
+      }
+    }
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(Files.readAllBytes(getFile())[12])
+          .as("format version")
+          .isEqualTo((byte) (2 + round));
+      try (var journal = openJournal()) {
+        assertThat(List.of(journal.getNextSequence(), journal.getKnownSequence()))
+            .containsExactly(7L, 4L);
+        assertThat(
+                Stream.of("own", "claimed", "superseded", "finished").map(journal::findFinalEntry))
+            .map(entry -> entry.content().sequence() + " " + entry.isSuperseded())
+            .containsExactly("0 false", "1 false", "1 true", "2 false");
+        assertThat(journal.isSuperseded(1)).isTrue();
+        assertThat(Stream.of(11L, 23L))
+            .flatMap(
+                amount ->
+                    journal.findImportedEntries(
+                        new Operation.Transfer(1, 2, amount, new UUID(0, amount))))
+            .map(match -> match.entry().importedOutcome() + " " + match.isClaimed())
+            .containsExactly("APPLIED true", "REJECTED_INSUFFICIENT_FUNDS false");
+        assertThat(journal.listOpenEntries())
+            .map(
+                entry ->
+                    entry.idempotencyKey()
+                        + " "
+                        + entry.content().sequence()
+                        + " "
+                        + entry.isCancelRequested())
+            .containsExactly("conflicting 3 false", "cancelled 6 true");
+        assertThat(journal.allocateId()).isEqualTo(7);
       }
     }
   }

@@ -2,6 +2,7 @@ package org.zinnia.history.incident;
 
 import org.zinnia.history.branch.DisplacedEntry;
 import org.zinnia.history.receipt.ResultReader;
+import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -16,10 +17,13 @@ import org.zinnia.protocol.entry.Outcome;
  */
 public record Reversal(DisplacedEntry entry, int direction, int currency) {
 
-  /** Returns the displaced entry, or the transfer that applied in place of a displaced cancel. */
+  /**
+   * Returns the displaced entry, or the transfer that applied in place of a displaced cancel or
+   * abort.
+   */
   public static EntryContent selectContent(
       EntryContent displaced, EntryContent current, Outcome currentOutcome) {
-    return displaced.operation() instanceof Operation.Cancel
+    return (displaced.operation() instanceof Operation.Cancel || Abort.isGap(displaced))
             && currentOutcome == Outcome.APPLIED
             && current.operation() instanceof Operation.Transfer
         ? current

@@ -1,6 +1,7 @@
 package org.zinnia.history.receipt;
 
 import java.util.function.IntPredicate;
+import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -21,6 +22,7 @@ public final class Disclosure {
     boolean isVisible =
         current == null
             || current.content().operation() instanceof Operation.Cancel
+            || Abort.isGap(current.content())
             || current.content().equals(proof.displacedReceipt().content())
             || isCallerBank.test(Ids.getGatewayBank(current.content().gatewayId()))
             || (current.outcome() == Outcome.APPLIED

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.history.incident.Reversal;
+import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -37,7 +38,7 @@ public record ChangedPayment(
     REVERSED(-1),
     /** Was applied, and has no receipt that the bank may see. It may still execute. */
     NOT_EXECUTED(-1),
-    /** Is not a transfer or a cancel. */
+    /** Is not a transfer, a cancel or an abort. */
     ADMINISTRATIVE(0),
     /** Moved no money before, and moves none now. */
     NO_EFFECT(0);
@@ -94,7 +95,7 @@ public record ChangedPayment(
   private static Kind classifyChange(
       EntryContent content, Outcome previousOutcome, @Nullable Receipt current) {
     if (!(content.operation() instanceof Operation.Transfer)) {
-      return content.operation() instanceof Operation.Cancel ? Kind.NO_EFFECT : Kind.ADMINISTRATIVE;
+      return isCancelOrAbort(content) ? Kind.NO_EFFECT : Kind.ADMINISTRATIVE;
     }
     if (previousOutcome == Outcome.APPLIED) {
       return current == null ? Kind.NOT_EXECUTED : Kind.REVERSED;
@@ -104,6 +105,11 @@ public record ChangedPayment(
             && current.outcome() == Outcome.APPLIED
         ? Kind.NOW_APPLIED
         : Kind.NO_EFFECT;
+  }
+
+  private static boolean isCancelOrAbort(EntryContent content) {
+    return content.operation() instanceof Operation.Cancel
+        || Abort.fromOperation(content.operation()) != null;
   }
 
   private static String describeOutcome(EntryContent content, @Nullable Receipt current) {

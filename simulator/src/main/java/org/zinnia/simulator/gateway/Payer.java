@@ -252,6 +252,11 @@ public final class Payer implements AutoCloseable {
   }
 
   private void followRevokedOrder(PaymentOrder order) {
+    order.sequence = Objects.requireNonNull(order.submission).getContent().sequence();
+    if (order.sequence == Submission.NO_SEQUENCE) {
+      payAgain(order);
+      return;
+    }
     Receipt receipt = readReceipt(process, order.gatewayId, order.sequence);
     if (receipt != null && receipt.blockProof().isFinal()) {
       acceptFinalReceipt(order, receipt);

@@ -1,0 +1,111 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.client.MockChain.createTransfer;
+
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.SubmissionResult.Kind;
+import org.zinnia.protocol.receipt.Receipt;
+
+/** No held submission, backlog or failed callback leaves a future incomplete. */
+class SubmissionProgressTest {
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+  @TempDir Path directory;
+
+  @Test
+  void completesAHeldSubmissionWhoseEntryExecutesAfterTheJournalCheck() {
+    writePendingOrder();
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission =
+          process
+              .openClient(builder -> builder.setJournalDirectory(directory).setResumePending(false))
+              .findSubmission("pending");
+      cluster.chain.executeEntry(cluster.chain.signEntry(0, createTransfer(1)));
+
+      assertThat(process.awaitFinal(submission).getOutcome()).isEqualTo(Kind.APPLIED);
+    }
+  }
+
+  @Test
+  void consumesTheNumberOfAHeldSubmissionBeforeTheGapBoundAndKeepsItsOrder() {
+    writePendingOrder();
+    cluster.replicas.forEach(
+        replica ->
+            replica.onEntry =
+                _ ->
+                    replica.omittedSequence =
+                        cluster.chain.findReceipt(0) == null ? Outbox.GAP_BOUND : -1);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client =
+          process.openClient(
+              builder ->
+                  builder
+                      .setJournalDirectory(directory)
+                      .setResumePending(false)
+                      .setFirstSequence(Outbox.GAP_BOUND));
+
+      process.awaitFinal(client.submit("new", createTransfer(2)));
+      process.runFor(10_000);
+      assertThat(cluster.chain.listPayments()).containsExactly(createTransfer(2));
+
+      assertThat(process.awaitFinal(client.submit("pending", createTransfer(1))).getOutcome())
+          .isEqualTo(Kind.APPLIED);
+    }
+  }
+
+  @Test
+  void keepsNumbersFreeForTheAbortsOfASuspendedBank() {
+    writePendingOrder();
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client =
+          process.openClient(
+              builder -> builder.setJournalDirectory(directory).setFirstSequence(32_668));
+      var backlog =
+          LongStream.rangeClosed(2, 102)
+              .mapToObj(amount -> client.submit("order-" + amount, createTransfer(amount)))
+              .toList();
+      process.runFor(10_000);
+      assertThat(backlog.subList(99, 101))
+          .map(Submission::getSequence)
+          .containsExactly(32_767L, -1L);
+
+      assertThat(process.awaitFinal(client.cancel(backlog.get(99))).getOutcome())
+          .isEqualTo(Kind.CANCELLED);
+
+      cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
+      assertThat(process.awaitFinal(backlog.getLast()).getOutcome()).isEqualTo(Kind.APPLIED);
+    }
+  }
+
+  @Test
+  void completesEveryFutureAlthoughTheListenerThrowsAnError() {
+    var listener =
+        new GatewayListener() {
+          @Override
+          public void onFinal(Submission submission, Receipt receipt) {
+            throw new AssertionError("onFinal failed");
+          }
+        };
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(builder -> builder.setListener(listener));
+      var submissions =
+          LongStream.of(1, 2).mapToObj(amount -> client.submit(createTransfer(amount))).toList();
+      submissions.forEach(process::awaitSaved);
+
+      assertThat(submissions)
+          .map(process::awaitFinal)
+          .map(SubmissionResult::getOutcome)
+          .containsOnly(Kind.APPLIED);
+    }
+  }
+
+  private void writePendingOrder() {
+    cluster.writeJournal(
+        directory, MockChain.createJournalEntry("pending", 0, createTransfer(1), false));
+  }
+}
