@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -16,7 +18,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.cli.base.FileTrees;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.storage.FileChainStore;
 
 /** What a backup command prints is what a restore or an export then delivers. */
@@ -115,6 +123,35 @@ class BackupCommandTest {
     commands.forEach(command -> banks.assertError(1, command, "MANIFEST"));
     Files.write(segment, content);
     commands.forEach(command -> banks.runJson(0, command));
+  }
+
+  @Test
+  void refusesASnapshotThatNoCommitteeHasCertified() throws IOException {
+    Certificate checkpoint = banks.getHost("bank0").getHead().checkpoint().checkpoint();
+    banks.stopNode("bank0");
+    EpochHistory history = Documents.readAnchor(directory.resolve("genesis.json"));
+    Ledger ledger = Ledger.fromGenesis(history.getGenesis(), history.getVerifier());
+    ledger.skipBalancedBlocks(checkpoint.getRank().height(), Map.of());
+    LedgerSnapshot unpaidState = ledger.takeSnapshot();
+    String forgedHex =
+        HexFormat.of()
+            .formatHex(checkpoint.encode())
+            .replace(
+                checkpoint.statement().dataDigest().toHex(), unpaidState.getStateRoot().toHex());
+    try (var store = FileChainStore.open(directory.resolve("bank0/data"), history.getChainId())) {
+      store.saveSnapshot(
+          ByteReader.decode(HexFormat.of().parseHex(forgedHex), Certificate::read), unpaidState);
+    }
+    banks.runJson(0, CREATE);
+    FileTrees.deleteTree(directory.resolve("bank0/data"));
+
+    for (String command :
+        List.of(
+            "backup export-accounts @backup --output @balances.csv" + TestConsortium.GENESIS,
+            "log verify" + BACKUP,
+            CREATE.replace("create", "restore"))) {
+      banks.assertError(1, command, "signature");
+    }
   }
 
   /** Returns the transfer's height once {@code machine} has a checkpoint at or above it. */

@@ -162,7 +162,10 @@ public final class BackupCommand extends BaseCommand {
         requireEmptyDirectory("archive_directory", archive);
       }
       Backup.Summary summary = verifyBackup();
-      StoredChain.open(directory, null, Documents.readAnchor(config.genesisFile())).close();
+      try (StoredChain chain =
+          StoredChain.open(directory, null, Documents.readAnchor(config.genesisFile()))) {
+        chain.loadCommittedSnapshot();
+      }
       Backup.restore(
           directory, config.dataDirectory(), config.archive(), config.retainedSegmentCount());
       printSummary(

@@ -1,7 +1,9 @@
 package org.zinnia.history.audit;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.ledger.Ledger;
@@ -46,6 +48,19 @@ public final class LogVerifier {
     Certificate checkpoint = chain.findCheckpointCertificate();
     long checkpointHeight = checkpoint == null ? 0 : checkpoint.getRank().height();
     long tipHeight = chain.findCertifiedHeight();
+    // The keys of a closed epoch can certify any state, so the saved one is recomputed too.
+    List<Certificate> checkpoints =
+        Stream.concat(
+                Stream.ofNullable(checkpoint),
+                Stream.ofNullable(chain.loadCommittedSnapshot()).map(CertifiedSnapshot::checkpoint))
+            .distinct()
+            .toList();
+    InvalidDataException.require(
+        checkpoints.stream()
+            .mapToLong(stored -> stored.getRank().height())
+            .allMatch(height -> height > 0 && height <= tipHeight),
+        "the saved snapshot is not of a height from 1 to %d",
+        tipHeight);
     Ledger ledger = Ledger.fromGenesis(history.getGenesis(), history.getVerifier());
     ChainChecker checker = new ChainChecker(history, MerkleFrontier.EMPTY);
     FullBlock block = FullBlock.createGenesis(history.getChainId());
@@ -61,8 +76,10 @@ public final class LogVerifier {
       chain.beginEpochs(ledger);
       executeBlock(ledger, block);
       contentOnlyCount += block.isContentOnly() ? 1 : 0;
-      if (checkpoint != null && height == checkpointHeight) {
-        ChainChecker.verifyState(new CertifiedSnapshot(checkpoint, ledger.takeSnapshot()), history);
+      for (Certificate stored : checkpoints) {
+        if (stored.getRank().height() == height) {
+          ChainChecker.verifyState(new CertifiedSnapshot(stored, ledger.takeSnapshot()), history);
+        }
       }
       progress.accept(height);
     }

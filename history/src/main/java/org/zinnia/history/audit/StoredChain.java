@@ -164,9 +164,7 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
    */
   public LedgerSnapshot computeNewestState() {
     CertifiedSnapshot saved = loadCommittedSnapshot();
-    InvalidDataException.require(
-        saved == null || saved.hasCertifiedRoot(),
-        "the saved snapshot does not match its certificate");
+
     Ledger ledger = executeBlocks(saved, findCertifiedHeight());
     beginEpochs(ledger);
     InvalidDataException.require(
@@ -177,11 +175,17 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
     return ledger.takeSnapshot();
   }
 
-  private @Nullable CertifiedSnapshot loadCommittedSnapshot() {
+  /** Returns the snapshot from which a node or an export starts. Throws unless it is certified. */
+  public @Nullable CertifiedSnapshot loadCommittedSnapshot() {
     CertifiedSnapshot saved = store.loadSnapshot();
-    return saved != null && Branch.isCommitted(store, saved.checkpoint().getBlockId())
-        ? saved
-        : null;
+    if (saved == null || !Branch.isCommitted(store, saved.checkpoint().getBlockId())) {
+      return null;
+    }
+    ChainChecker.verifyState(saved, history);
+    InvalidDataException.require(
+        saved.snapshot().getHeight() == saved.checkpoint().getRank().height(),
+        "the saved snapshot does not have the height of its certificate");
+    return saved;
   }
 
   /** Executes the blocks above {@code saved}, or above the genesis, up to {@code height}. */
