@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,6 +108,25 @@ class DiskProceduresTest {
     moveAway("bank3/data");
     banks.runJson(0, "backup restore @backup" + CONFIG);
     assertThat(banks.runJson(0, "log verify" + CONFIG).get("entry_count").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void scrubsTheOpenSegmentUntilABackupIsValid() throws IOException {
+    try (var file =
+        new RandomAccessFile(directory.resolve("bank3/data/log/0000000000.log").toFile(), "rw")) {
+      // The header of the first block record. The node rewrites only its last page.
+      TestConsortium.waitUntil(() -> getStore(NODE).getMetrics().getLogBytes() > 8192);
+      getStore(NODE).sync();
+      file.seek(52);
+      file.writeInt(-1);
+    }
+    banks.assertError(1, "backup create @unrepaired" + CONFIG, "0000000000.log");
+
+    TestConsortium.waitUntil(
+        () -> CommandRun.execute(directory, "node scrub" + CONFIG).exitCode() == 0);
+
+    payFinally(5);
+    banks.runJson(0, "backup create @backup" + CONFIG);
   }
 
   @Test

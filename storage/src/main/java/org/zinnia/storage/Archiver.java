@@ -1,9 +1,14 @@
 package org.zinnia.storage;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveUnavailableException;
@@ -16,6 +21,27 @@ import org.zinnia.storage.log.SegmentFiles;
 
 /** Selects the files of a data directory that may move to its archive. */
 record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles sequences) {
+  /** Names the archive directory that has been given a marker file. */
+  private static final String ARCHIVE_PATH_FILE_NAME = "ARCHIVE";
+
+  private static final String RESERVE_FILE_NAME = "reference-reserve";
+  private static final int RESERVE_BYTES = 256 << 10;
+
+  /** Reserves space for one object reference, which is written before its segment is deleted. */
+  void prepareReferenceReserve() throws IOException {
+    Path path = directory.root().resolve(RESERVE_FILE_NAME);
+    if (!Files.exists(path)
+        && segments.disk().getFreeBytes(directory.root()) / 2 >= RESERVE_BYTES) {
+      byte[] incompressible = new byte[RESERVE_BYTES];
+      ThreadLocalRandom.current().nextBytes(incompressible);
+      segments.disk().replaceFile(path, output -> output.write(incompressible));
+    }
+  }
+
+  void releaseReferenceReserve() throws IOException {
+    Files.deleteIfExists(directory.root().resolve(RESERVE_FILE_NAME));
+  }
+
   /** Returns the next file to move, or null. */
   @Nullable Path findNextFile(int retainedSegmentCount, int segmentBytes) throws IOException {
     if (segments.archive().getLocation() == null || retainedSegmentCount < 1) {
@@ -32,6 +58,7 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
               + segments.archive().getDirectory()
               + " lacks the segments that were moved there; mount its volume");
     }
+    requireMarker();
     NavigableSet<Integer> local = segments.listLocalSegments();
     if (local.isEmpty()) {
       return null;
@@ -54,10 +81,12 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
   void requireArchivedSegments() throws IOException {
     if (segments.isInObjectStore(0)) {
       try {
-        readFirstByte(0);
-      } catch (ArchiveUnavailableException _) {
+        segments.archive().probeObject(segments.getLocalPath(0));
+      } catch (ArchiveUnavailableException | NoSuchFileException _) {
         try {
-          readFirstByte(segments.listLocalSegments().first() - 1);
+          segments
+              .archive()
+              .probeObject(segments.getLocalPath(segments.listLocalSegments().first() - 1));
         } catch (ArchiveUnavailableException exception) {
           throw new IOException(
               "archive_url does not supply the segments that were moved: " + exception.getMessage(),
@@ -67,8 +96,44 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
     }
   }
 
-  private void readFirstByte(int segment) throws IOException {
-    segments.archive().tryReadRange(segments.getLocalPath(segment), 0, new byte[1], 1);
+  /**
+   * Marks the archive directory at its first use. Until a segment has moved, nothing else tells it
+   * from an empty mount point.
+   */
+  void markArchiveDirectory() throws IOException {
+    Path archive = segments.archive().getDirectory();
+    if (archive != null && !isMarked(archive)) {
+      segments.disk().createDirectory(archive);
+      Files.write(archive.resolve(Archive.MARKER_FILE_NAME), new byte[0]);
+      segments.disk().syncPath(archive);
+      segments
+          .disk()
+          .replaceFile(
+              directory.root().resolve(ARCHIVE_PATH_FILE_NAME),
+              output -> output.write(encodePath(archive)));
+    }
+  }
+
+  private void requireMarker() throws IOException {
+    Path archive = segments.archive().getDirectory();
+    if (archive != null
+        && isMarked(archive)
+        && !Files.exists(archive.resolve(Archive.MARKER_FILE_NAME))
+        && !Files.exists(archive.resolve(SegmentFiles.createName(0)))) {
+      throw new IOException(
+          "archiveDirectory=%s lacks the file %s; mount its volume, or create that file on a new one"
+              .formatted(archive, Archive.MARKER_FILE_NAME));
+    }
+  }
+
+  private boolean isMarked(Path archive) throws IOException {
+    Path file = directory.root().resolve(ARCHIVE_PATH_FILE_NAME);
+    return Files.exists(file) && Arrays.equals(Files.readAllBytes(file), encodePath(archive));
+  }
+
+  private static byte[] encodePath(Path archive) {
+    return ("zinnia-archive 1 " + archive.toAbsolutePath().normalize() + "\n")
+        .getBytes(StandardCharsets.UTF_8);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -72,7 +73,7 @@ public final class Backup {
 
     SequenceFiles sequences =
         new SequenceFiles(backup.getIndexDirectory(), createSegmentFiles(backup, null));
-    for (Path path : TableFiles.listTables(backup.getIndexDirectory())) {
+    for (Path path : listTables(backup)) {
       try (IndexTable table = new IndexTable(DISK, path)) {
         sequences.verifyPages(table);
       }
@@ -179,8 +180,8 @@ public final class Backup {
       Path targetPath = target.root().resolve(source.root().relativize(path));
       if (archivedPaths.contains(path)) {
         targetFiles.archive().importFile(path, targetPath);
-      } else if (!sourceFiles.archive().exportFile(path, targetPath)) {
-        throw new IOException(path + " is missing, with archive=" + sourceArchive);
+      } else {
+        exportFile(source, sourceFiles, path, targetPath);
       }
     }
     SegmentScanner scanner = new SegmentScanner(sourceFiles, openSegment, false);
@@ -195,6 +196,27 @@ public final class Backup {
     }
     // Last, because a store refuses a log without this file.
     target.writeFormatFile(DISK, chainId);
+  }
+
+  /** A lost segment whose blocks are stored again becomes an empty file. */
+  private static void exportFile(DataDirectory source, SegmentFiles files, Path path, Path target)
+      throws IOException {
+    try {
+      if (!files.archive().exportFile(path, target)) {
+        throw new IOException(
+            path + " is missing, with archive=" + files.archive().getLocation(),
+            new NoSuchFileException(path.toString()));
+      }
+    } catch (IOException exception) {
+      if (!SegmentFiles.isFileLost(exception)
+          || !path.startsWith(files.logDirectory())
+          || SegmentVerifier.findUnrepairedSegment(
+                  source, files, Map.of(SegmentFiles.parseName(path), false))
+              != null) {
+        throw exception;
+      }
+      DISK.replaceFile(target, _ -> {});
+    }
   }
 
   /** Starts again if the running replica replaces a file between the listing and the link. */
@@ -270,7 +292,14 @@ public final class Backup {
   private static List<Path> listDerivedFiles(DataDirectory directory) throws IOException {
     List<Path> paths =
         new ArrayList<>(SnapshotFiles.listSnapshots(directory.getSnapshotDirectory()));
-    paths.addAll(TableFiles.listTables(directory.getIndexDirectory()));
+    paths.addAll(listTables(directory));
+    return paths;
+  }
+
+  /** Includes the summaries. */
+  private static List<Path> listTables(DataDirectory directory) throws IOException {
+    List<Path> paths = new ArrayList<>(TableFiles.listTables(directory.getIndexDirectory()));
+    paths.addAll(TableFiles.listTables(directory.getLogDirectory()));
     return paths;
   }
 
@@ -285,7 +314,8 @@ public final class Backup {
 
   /** A new ext4 volume has the directory lost+found. */
   private static void requireEmptyDirectory(Path directory) throws IOException {
-    if (!Disk.listFiles(directory, "(?s)(?!lost\\+found$).*").isEmpty()) {
+    if (!Disk.listFiles(directory, "(?s)(?!(lost\\+found|" + Archive.MARKER_FILE_NAME + ")$).*")
+        .isEmpty()) {
       throw new IOException("target directory " + directory + " is not empty");
     }
   }

@@ -40,6 +40,7 @@ import org.zinnia.storage.index.IndexKeys;
 import org.zinnia.storage.index.IndexTable;
 import org.zinnia.storage.index.MergeTree;
 import org.zinnia.storage.index.SequenceFiles;
+import org.zinnia.storage.index.SummaryTables;
 import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.LogRecord;
 import org.zinnia.storage.log.SegmentFiles;
@@ -160,8 +161,12 @@ public final class FileChainStore implements ChainStore, Closeable {
       directory.prepareLayout(disk, chainId);
       archiveForSpace(options);
       directory.prepareReserve(disk, options.reserveBytes(), segmentBytes);
+      if (options.reserveBytes() > 0 || segments.archive().isObjectStore()) {
+        archiver.prepareReferenceReserve();
+      }
       directory.upgradeFormatFile(disk);
       segments.prepareLog();
+      markArchiveDirectory();
     }
     TableFiles tableFiles = new TableFiles(directory.getIndexDirectory(), disk);
     List<IndexTable> tables = tableFiles.openTables(segments);
@@ -179,13 +184,16 @@ public final class FileChainStore implements ChainStore, Closeable {
     blocks = new BlockIndex(tree, chain, segments, this::findQueuedRecord);
     resources.add(blocks);
     LogRecovery recovery = new LogRecovery(segments, disk, tree, chain, blocks);
+    SummaryTables summaries = new SummaryTables(directory, segments);
     SegmentScanner scanner =
-        recovery.replayLog(TableFiles.countIndexedSegments(tables), chainId, isWritable);
+        recovery.replayLog(TableFiles.countIndexedSegments(tables), chainId, isWritable, summaries);
     blocks.checkUnindexedBlocks();
     recoveryReport = recovery.createReport(scanner);
     recoveredPosition = scanner.getEndPosition();
     if (isWritable) {
+      directory.deleteRebuildDirectory();
       snapshots.deleteSnapshotsAfter(recoveredPosition);
+      summaries.deleteSummariesFrom(LogRecord.getSegment(recoveredPosition));
       recovery.repairLog(scanner, recoveryReport);
       IndexMaintenance newMaintenance =
           new IndexMaintenance(directory, chainId, segments, tree, failures);
@@ -513,6 +521,31 @@ public final class FileChainStore implements ChainStore, Closeable {
     return segments.isArchiveMissing();
   }
 
+  public FileScrubber createScrubber() {
+    return new FileScrubber(this, directory, segments, tree, blocks);
+  }
+
+  /** Runs {@code change} while the store holds the directory's lock, or throws. */
+  synchronized void changeFiles(FailureLatch.FileTask change) throws IOException {
+    if (isClosed) {
+      throw new IOException("store in " + directory.root() + " is closed");
+    }
+    change.run();
+  }
+
+  void requestSeal(int segment) throws IOException {
+    changeFiles(() -> getWriter().requestSeal(segment));
+  }
+
+  void replaceCorruptSnapshots() throws IOException {
+    changeFiles(
+        () -> {
+          if (snapshots.deleteCorruptSnapshots()) {
+            getWriter().requestSnapshot();
+          }
+        });
+  }
+
   boolean hasIndexedEveryBlock() {
     return chain.listUnindexedBlocks().isEmpty();
   }
@@ -560,6 +593,10 @@ public final class FileChainStore implements ChainStore, Closeable {
         if (isClosed) {
           return false;
         }
+        // Only while the store opens, because later the log could take the released space.
+        if (maintenance == null) {
+          archiver.releaseReferenceReserve();
+        }
         move.run();
       }
       return true;
@@ -569,6 +606,14 @@ public final class FileChainStore implements ChainStore, Closeable {
       }
       getMetrics().archiveFailureCount.increment();
       throw exception;
+    }
+  }
+
+  private void markArchiveDirectory() {
+    try {
+      archiver.markArchiveDirectory();
+    } catch (IOException exception) {
+      LOGGER.warn("cannot mark the archive directory: {}", exception.toString());
     }
   }
 

@@ -2,7 +2,9 @@ package org.zinnia.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -21,6 +23,7 @@ import org.zinnia.storage.index.BlockIndex;
 import org.zinnia.storage.index.ChainIndex;
 import org.zinnia.storage.index.IndexTable;
 import org.zinnia.storage.index.MergeTree;
+import org.zinnia.storage.index.SummaryTables;
 import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.SegmentFiles;
 import org.zinnia.storage.log.SegmentScanner;
@@ -130,21 +133,30 @@ final class IndexMaintenance implements Closeable {
   private boolean replaySegments(IndexTable.SegmentRange range, MergeTree scratchTree)
       throws IOException {
     ChainIndex chain = new ChainIndex(scratchTree);
-    List<BlockId> unindexedBlocks = chain.listUnindexedBlocks();
+    Set<BlockId> unindexedBlocks = new HashSet<>(chain.listUnindexedBlocks());
+    SummaryTables summaries = new SummaryTables(directory, segments);
     try (BlockIndex blocks = new BlockIndex(scratchTree, chain, segments, _ -> null)) {
       LogRecovery recovery = new LogRecovery(segments, segments.disk(), scratchTree, chain, blocks);
       for (int segment = range.first(); segment <= range.last(); segment++) {
         if (isClosing) {
           return false;
         }
+        int nextSegment = summaries.restoreTable(scratchTree, chain, segment, range.last() + 1);
+        if (nextSegment > segment) {
+          unindexedBlocks.addAll(chain.listUnindexedBlocks());
+          segment = nextSegment - 1;
+          continue;
+        }
         SegmentScanner scanner = recovery.replaySegment(segment, true, chainId);
         List<BlockId> unreadIds =
             chain.listUnindexedBlocks().stream()
                 .filter(id -> !unindexedBlocks.contains(id))
                 .toList();
-        if (unreadIds.stream().anyMatch(blocks::isInMissingArchive)) {
-          throw new ArchiveUnavailableException(
-              "segment " + segment + " commits a block that the archive does not supply");
+        for (BlockId id : unreadIds) {
+          if (blocks.isAwaitingArchive(id)) {
+            throw new ArchiveUnavailableException(
+                "segment " + segment + " commits a block that the archive does not supply");
+          }
         }
         // The later tables were written without knowledge of this damage.
         if (!scanner.isAtEndMarker() || !unreadIds.isEmpty()) {

@@ -19,6 +19,7 @@ import org.zinnia.storage.index.BlockIndex;
 import org.zinnia.storage.index.ChainIndex;
 import org.zinnia.storage.index.IndexKeys;
 import org.zinnia.storage.index.MergeTree;
+import org.zinnia.storage.index.SummaryTables;
 import org.zinnia.storage.log.LogRecord;
 import org.zinnia.storage.log.SegmentFiles;
 import org.zinnia.storage.log.SegmentScanner;
@@ -51,7 +52,8 @@ final class LogRecovery {
   }
 
   /** Returns the scanner that stopped at the end of the valid prefix. */
-  SegmentScanner replayLog(int firstSegment, Digest chainId, boolean isWritable)
+  SegmentScanner replayLog(
+      int firstSegment, Digest chainId, boolean isWritable, SummaryTables summaries)
       throws IOException {
 
     if (!isWritable && lastSegment - firstSegment >= MAXIMUM_READ_ONLY_SEGMENT_COUNT) {
@@ -65,6 +67,13 @@ final class LogRecovery {
               + " have no index; start the replica once to rebuild it");
     }
     for (int segment = firstSegment; ; segment++) {
+      int nextSegment =
+          isWritable ? summaries.restoreTable(tree, chain, segment, lastSegment) : segment;
+      if (nextSegment > segment) {
+        tree.mergeTables();
+        segment = nextSegment - 1;
+        continue;
+      }
       SegmentScanner scanner = replaySegment(segment, segment < lastSegment, chainId);
       if (segment == lastSegment || !scanner.isAtEndMarker()) {
         return scanner;

@@ -13,6 +13,7 @@ import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.index.BlockIndex;
 import org.zinnia.storage.index.IndexTable;
+import org.zinnia.storage.index.SummaryTables;
 import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.LogRecord;
 import org.zinnia.storage.log.SegmentFiles;
@@ -44,21 +45,33 @@ final class SegmentVerifier {
         hasOnlyDamagedBlocks.put(segment, scanner.isAtEndMarker());
       }
     }
-    if (!hasOnlyDamagedBlocks.isEmpty()) {
-      List<IndexTable> tables = new TableFiles(backup.getIndexDirectory(), disk).openTables(files);
-      try (FileChainStore store = FileChainStore.openReadOnly(backup.root())) {
-        for (Map.Entry<Integer, Boolean> damage : hasOnlyDamagedBlocks.entrySet()) {
-          if (!isRepaired(store, tables, damage.getKey(), damage.getValue())) {
-            throw new IOException(
-                "backup "
-                    + backup.root()
-                    + " is corrupt in segment "
-                    + SegmentFiles.createName(damage.getKey()));
-          }
+    Integer segment =
+        hasOnlyDamagedBlocks.isEmpty()
+            ? null
+            : findUnrepairedSegment(backup, files, hasOnlyDamagedBlocks);
+    if (segment != null) {
+      throw new IOException(
+          "backup " + backup.root() + " is corrupt in segment " + SegmentFiles.createName(segment));
+    }
+  }
+
+  /** {@code hasOnlyDamagedBlocks} has an entry for each damaged segment. */
+  static @Nullable Integer findUnrepairedSegment(
+      DataDirectory directory, SegmentFiles files, Map<Integer, Boolean> hasOnlyDamagedBlocks)
+      throws IOException {
+    SummaryTables summaries = new SummaryTables(directory, files);
+    List<IndexTable> tables =
+        new TableFiles(directory.getIndexDirectory(), files.disk()).openTables(files);
+    try (FileChainStore store =
+        FileChainStore.openReadOnly(directory.root(), files.archive().getLocation())) {
+      for (Map.Entry<Integer, Boolean> damage : hasOnlyDamagedBlocks.entrySet()) {
+        if (!isRepaired(store, tables, summaries, damage.getKey(), damage.getValue())) {
+          return damage.getKey();
         }
-      } finally {
-        TableFiles.closeTables(tables);
       }
+      return null;
+    } finally {
+      TableFiles.closeTables(tables);
     }
   }
 
@@ -67,9 +80,14 @@ final class SegmentVerifier {
    * locates there.
    */
   private static boolean isRepaired(
-      FileChainStore store, List<IndexTable> tables, int segment, boolean hasOnlyDamagedBlocks)
+      FileChainStore store,
+      List<IndexTable> tables,
+      SummaryTables summaries,
+      int segment,
+      boolean hasOnlyDamagedBlocks)
       throws IOException {
-    boolean wasRepaired = RepairedSegments.loadSegments(store).get(segment);
+    boolean wasRepaired =
+        RepairedSegments.loadSegments(store).get(segment) || summaries.coversSegment(segment);
     IndexTable table =
         tables.stream()
             .filter(candidate -> candidate.getSegmentRange().last() >= segment)

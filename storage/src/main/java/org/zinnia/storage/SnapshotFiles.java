@@ -108,6 +108,22 @@ record SnapshotFiles(Path directory, Disk disk) {
     return null;
   }
 
+  /** Returns whether it has deleted any. */
+  boolean deleteCorruptSnapshots() throws IOException {
+    boolean hasDeleted = false;
+    for (Path path : listSnapshots(directory)) {
+      try {
+        readSnapshot(path);
+      } catch (NoSuchFileException _) {
+        // A newer snapshot has replaced it.
+      } catch (InvalidDataException exception) {
+        reportCorruption(path, exception);
+        hasDeleted |= Files.deleteIfExists(path);
+      }
+    }
+    return hasDeleted;
+  }
+
   /** Throws {@link InvalidDataException} if the file is corrupt or has an unreadable page. */
   CertifiedSnapshot readSnapshot(Path path) throws IOException {
     return readFile(path, Certificate::read, CertifiedSnapshot::new);

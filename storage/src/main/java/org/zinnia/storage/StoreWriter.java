@@ -62,6 +62,7 @@ final class StoreWriter implements Closeable {
   private final double snapshotIntervalFactor = ThreadLocalRandom.current().nextDouble(0.75, 1.25);
 
   private volatile SnapshotMark certifiedMark;
+  private volatile int damagedSegment = -1;
 
   /** Of the last snapshot of either kind. */
   private SnapshotMark newestMark;
@@ -98,7 +99,8 @@ final class StoreWriter implements Closeable {
 
   /** Seals the open segment first if it is full. The caller applies the record to the indexes. */
   LogRecord appendRecord(LogRecord.Type type, Encodable payload) {
-    if (LogRecord.getOffset(log.getEndPosition()) >= options.segmentBytes()
+    if (LogRecord.getSegment(log.getEndPosition()) == damagedSegment
+        || LogRecord.getOffset(log.getEndPosition()) >= options.segmentBytes()
         || tree.getOpenSequences().getEntryCount() >= MAXIMUM_SEGMENT_ENTRY_COUNT) {
       sealSegment();
     }
@@ -120,6 +122,16 @@ final class StoreWriter implements Closeable {
           unsavedTablePermits.release();
           onTableSaved.run();
         });
+  }
+
+  /** Any thread. If {@code segment} is open, the next append seals it. */
+  void requestSeal(int segment) {
+    damagedSegment = segment;
+  }
+
+  /** Any thread. The next offered snapshot is saved. */
+  void requestSnapshot() {
+    certifiedMark = new SnapshotMark(-1, System.nanoTime());
   }
 
   boolean isSnapshotDue() {

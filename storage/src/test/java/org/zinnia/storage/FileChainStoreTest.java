@@ -41,6 +41,7 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.storage.TestData.EntryId;
 import org.zinnia.storage.archive.ArchiveLocation;
+import org.zinnia.storage.disk.Disk;
 
 class FileChainStoreTest {
   private static final StoreOptions SMALL_SEGMENTS = StoreOptions.DEFAULTS.withSegmentBytes(2000);
@@ -274,7 +275,9 @@ class FileChainStoreTest {
     try (var store = FileChainStore.open(directory, CHAIN_ID, options)) {
       commitBlocks(store, 30);
       store.sync();
-      assertThat(store.archiveSegments(2)).isPositive().isEqualTo(listFiles(archive).size());
+      assertThat(store.archiveSegments(2))
+          .isPositive()
+          .isEqualTo(Disk.listFiles(archive, ".*log").size());
     }
     assertThat(listFiles(directory.resolve("log"))).hasSize(2);
     try (var store =

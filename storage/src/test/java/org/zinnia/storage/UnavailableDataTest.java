@@ -34,6 +34,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.storage.archive.ArchiveLocation;
+import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FaultInjector;
 
 /**
@@ -203,7 +204,7 @@ class UnavailableDataTest {
         .hasMessageContaining("No space left");
 
     try (var store = openStore(options)) {
-      assertThat(listFiles(archive)).hasSize(4);
+      assertThat(Disk.listFiles(archive, ".*log")).hasSize(4);
       assertChain(store, BLOCK_COUNT - 1);
     }
   }

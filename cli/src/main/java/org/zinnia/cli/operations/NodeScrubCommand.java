@@ -2,6 +2,8 @@ package org.zinnia.cli.operations;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.OperatorOptions;
@@ -14,8 +16,8 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "scrub",
     description = {
-      "Have a running node read every stored block, and fetch the damaged ones again from its peers.",
-      "Exit code 0: every block was readable. 3: some were not; run it again to see that they are repaired."
+      "Have a running node read every file and block, and repair the damaged ones with its peers.",
+      "Exit code 0: everything is intact or repaired. 3: not yet; run it again."
     },
     footer = "  zinnia node scrub --config bank0/node.toml")
 final class NodeScrubCommand extends BaseCommand {
@@ -23,27 +25,51 @@ final class NodeScrubCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    List<String> failures = checkFiles();
     long unavailableCount = 0;
     ScrubRoute.Progress progress = null;
     while (progress == null || progress.nextHeight() <= progress.tipHeight()) {
-      String request =
-          Documents.formatJson(
-              RecordMapper.toJson(
-                  new ScrubRoute.Request(progress == null ? 0 : progress.nextHeight())));
-      byte[] response =
-          operator.postResource(ScrubRoute.PATH, request.getBytes(StandardCharsets.UTF_8));
-      progress = RecordMapper.fromJson(Documents.parseJson(response), ScrubRoute.Progress.class);
+      progress =
+          postRequest(
+              new ScrubRoute.Request(progress == null ? 0 : progress.nextHeight()),
+              ScrubRoute.Progress.class);
       unavailableCount += progress.unavailableBlockCount();
       printProgress("Height " + (progress.nextHeight() - 1) + " of " + progress.tipHeight());
     }
+    boolean isIntact = unavailableCount == 0 && failures.isEmpty();
     printResult(
         createObject()
             .put("height", progress.tipHeight())
-            .put("unavailable_block_count", unavailableCount),
-        unavailableCount == 0
-            ? "Every stored block up to height " + progress.tipHeight() + " is readable."
-            : unavailableCount
-                + " blocks are unreadable, and the node is fetching them again. If it has an archive, check that it is available.");
-    return unavailableCount == 0 ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
+            .put("unavailable_block_count", unavailableCount)
+            .put("unavailable_file_count", failures.size()),
+        isIntact
+            ? "Every file is intact or repaired, and every stored block up to height "
+                + progress.tipHeight()
+                + " is readable."
+            : "%d blocks and %d files are unreadable, and the node is repairing them. If it has an archive, check that it is available."
+                .formatted(unavailableCount, failures.size()));
+    return isIntact ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
+  }
+
+  private List<String> checkFiles() throws IOException, InterruptedException {
+    List<String> failures = new ArrayList<>();
+    String lastFile = "";
+    do {
+      printProgress(lastFile.isEmpty() ? "Checking the files" : "Checked " + lastFile);
+      ScrubRoute.FileProgress progress =
+          postRequest(new ScrubRoute.FileRequest(lastFile), ScrubRoute.FileProgress.class);
+      progress.failures().forEach(this::printProgress);
+      failures.addAll(progress.failures());
+      lastFile = progress.lastFile();
+    } while (!lastFile.isEmpty());
+    return failures;
+  }
+
+  private <T extends Record> T postRequest(Record request, Class<T> responseType)
+      throws IOException, InterruptedException {
+    byte[] body =
+        Documents.formatJson(RecordMapper.toJson(request)).getBytes(StandardCharsets.UTF_8);
+    return RecordMapper.fromJson(
+        Documents.parseJson(operator.postResource(ScrubRoute.PATH, body)), responseType);
   }
 }

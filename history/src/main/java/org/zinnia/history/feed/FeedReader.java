@@ -24,6 +24,7 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.storage.archive.ArchiveWaits;
 
 /**
  * Reads one bank's events from a cursor on. The transfers that it delivers, less those that it
@@ -37,6 +38,9 @@ public final class FeedReader {
 
   /** Bounds the time of a batch for a bank with few events among many entries. */
   private static final int MAXIMUM_BATCH_ENTRY_COUNT = 65_536;
+
+  /** Bounds the time of a batch whose blocks come from a slow object store. */
+  private static final long MAXIMUM_BATCH_WAIT_NANOS = 500_000_000;
 
   private final ChainSource chain;
   private final BranchRegistry branches;
@@ -218,7 +222,9 @@ public final class FeedReader {
     boolean isScan = finalHeight - next.height() > 4 * MAXIMUM_BATCH_BLOCK_COUNT;
     ResultReader results = chain.getResults();
     int entryCount = 0;
+    long endWaitNanos = ArchiveWaits.getWaitNanos() + MAXIMUM_BATCH_WAIT_NANOS;
     while (next.height() < endHeight
+        && ArchiveWaits.getWaitNanos() < endWaitNanos
         && transfers.size() < MAXIMUM_BATCH_EVENT_COUNT
         && entryCount < MAXIMUM_BATCH_ENTRY_COUNT) {
       long height = next.height() + 1;

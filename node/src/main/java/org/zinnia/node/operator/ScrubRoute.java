@@ -1,5 +1,9 @@
 package org.zinnia.node.operator;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.ledger.api.StoreRead;
@@ -10,10 +14,12 @@ import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.storage.FileChainStore;
+import tools.jackson.databind.JsonNode;
 
 /**
- * Reads a range of the stored blocks. The replica fetches each one again that this finds damaged.
- * One request takes a few seconds, and the caller continues at the height that it returns.
+ * Reads a range of the store's files or blocks, and has the replica repair what is damaged. One
+ * request takes a few seconds, and the caller continues where it ends.
  */
 public final class ScrubRoute {
   public static final String PATH = "/v1/scrub";
@@ -25,6 +31,14 @@ public final class ScrubRoute {
   /** {@code nextHeight} is above {@code tipHeight} after the last step. */
   public record Progress(long nextHeight, long tipHeight, long unavailableBlockCount) {}
 
+  /**
+   * Checks the files after {@code afterFile}, which is empty at first. They come before the blocks.
+   */
+  public record FileRequest(String afterFile) {}
+
+  /** {@code lastFile} is empty after the last step. */
+  public record FileProgress(String lastFile, List<String> failures) {}
+
   private ScrubRoute() {}
 
   static Route createRoute(ReplicaHost host) {
@@ -32,9 +46,35 @@ public final class ScrubRoute {
         "POST",
         PATH,
         (_, body) -> {
-          Request request = RecordMapper.fromJson(Documents.parseJson(body), Request.class);
+          JsonNode json = Documents.parseJson(body);
+          if (json.has("after_file")) {
+            String afterFile = RecordMapper.fromJson(json, FileRequest.class).afterFile;
+            return Response.ofJson(
+                200, RecordMapper.toJson(checkFiles((FileChainStore) host.getStore(), afterFile)));
+          }
+          Request request = RecordMapper.fromJson(json, Request.class);
           return Response.ofJson(200, RecordMapper.toJson(readBlocks(host, request.fromHeight)));
         });
+  }
+
+  private static FileProgress checkFiles(FileChainStore store, String afterFile) {
+    long endMillis = MonotonicClock.getMillis() + STEP_MILLIS;
+    List<String> failures = new ArrayList<>();
+    try {
+      for (var check : store.createScrubber().listChecks().tailMap(afterFile, false).entrySet()) {
+        try {
+          check.getValue().run();
+        } catch (IOException | UncheckedIOException exception) {
+          failures.add(check.getKey() + ": " + exception.getMessage());
+        }
+        if (MonotonicClock.getMillis() >= endMillis) {
+          return new FileProgress(check.getKey(), failures);
+        }
+      }
+    } catch (IOException exception) {
+      failures.add("cannot list the files: " + exception.getMessage());
+    }
+    return new FileProgress("", failures);
   }
 
   private static Progress readBlocks(ReplicaHost host, long fromHeight) {

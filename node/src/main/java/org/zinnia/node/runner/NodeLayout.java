@@ -24,6 +24,7 @@ import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.file.DurableFiles;
+import org.zinnia.storage.archive.Archive;
 
 /** Creates a node's files. Nothing else creates state, so a missing volume is never a new node. */
 public final class NodeLayout {
@@ -130,7 +131,10 @@ public final class NodeLayout {
       return List.of();
     }
     try (Stream<Path> entries = Files.list(directory)) {
-      return entries.filter(entry -> !entry.endsWith("lost+found")).toList();
+      return entries
+          .filter(
+              entry -> !entry.endsWith("lost+found") && !entry.endsWith(Archive.MARKER_FILE_NAME))
+          .toList();
     }
   }
 

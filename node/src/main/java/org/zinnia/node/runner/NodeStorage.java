@@ -60,6 +60,7 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
     NodeStorage storage = openDirectories(config, chainId);
     try {
       storage.checkSignerState(config.signerDirectory());
+      storage.chainStore.createScrubber().reportMissingSegments();
       return storage;
     } catch (IOException exception) {
       storage.close();

@@ -2,15 +2,20 @@ package org.zinnia.node.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.node.gateway.common.FairQueue;
+import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.archive.ObjectStore;
@@ -21,10 +26,13 @@ import org.zinnia.storage.disk.FaultInjector;
 class PeerReadExecutorTest {
   @TempDir Path directory;
 
-  @Test
-  void runsOtherTasksWhileTheObjectStoreIsSilent() throws Exception {
+  private final CompletableFuture<Boolean> answer = new CompletableFuture<>();
+  private Archive archive;
+  private Path file;
+
+  @BeforeEach
+  void archiveFile() throws IOException {
     var isSilent = new AtomicBoolean();
-    var answer = new CompletableFuture<Boolean>();
     var store =
         new ObjectStore() {
           @Override
@@ -38,10 +46,38 @@ class PeerReadExecutorTest {
             return NEWEST_VERSION;
           }
         };
-    var archive = new Archive(new Disk(FaultInjector.NONE), new ArchiveLocation.Bucket(store));
-    Path file = Files.write(directory.resolve("file"), new byte[1]);
+    archive = new Archive(new Disk(FaultInjector.NONE), new ArchiveLocation.Bucket(store));
+    file = Files.write(directory.resolve("file"), new byte[1]);
     archive.prepareMove(file).run();
     isSilent.set(true);
+  }
+
+  @Test
+  void runsTheGatewayTasksOfOtherBanksWhileTheObjectStoreIsSilent() throws Exception {
+    var threads = GatewayThreads.createScheduler("test", 2);
+    var queue = new FairQueue(threads, 2);
+    var reads =
+        Stream.generate(() -> new FutureTask<>(() -> archive.readFile(file))).limit(100).toList();
+    var otherTask = new FutureTask<>(() -> true);
+    try {
+      reads.forEach(read -> queue.addTask("bank 0", read));
+      queue.addTask(
+          "bank 1", () -> queue.addTask("bank 1", () -> queue.addTask("bank 1", otherTask)));
+
+      assertThat(otherTask.get(50, TimeUnit.SECONDS)).isTrue();
+      assertThat(threads.getLargestPoolSize()).isLessThanOrEqualTo(8);
+      answer.complete(true);
+      for (var read : reads) {
+        assertThat(read.get().bytes()).hasSize(1);
+      }
+    } finally {
+      answer.complete(true);
+      GatewayThreads.stopScheduler(threads);
+    }
+  }
+
+  @Test
+  void runsOtherTasksWhileTheObjectStoreIsSilent() throws Exception {
 
     try (var executor = new PeerReadExecutor()) {
       for (int index = 0; index < 100; index++) {

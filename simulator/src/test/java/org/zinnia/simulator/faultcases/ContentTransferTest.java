@@ -4,21 +4,27 @@ import static java.io.OutputStream.nullOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.context.Timeouts;
@@ -30,6 +36,12 @@ import org.zinnia.history.audit.BundleExporter;
 import org.zinnia.history.audit.BundleVerifier;
 import org.zinnia.history.audit.LogVerifier;
 import org.zinnia.history.audit.StoredChain;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.history.branch.ChainSource;
+import org.zinnia.history.feed.FeedCursor;
+import org.zinnia.history.feed.FeedFilter;
+import org.zinnia.history.feed.FeedReader;
+import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;
@@ -407,6 +419,66 @@ class ContentTransferTest {
   }
 
   /** Copies the blocks of a replica of the losing side to files. */
+  @Test
+  void endsAFeedBatchAfterASlowObjectRead(@TempDir Path data) throws IOException {
+    fork.recoverCluster();
+    script.runUntilAll(HONEST, ContentTransferTest::hasAllSignatures);
+    MemoryDisk disk = getDisk(TwinFork.WINNER);
+    ChainHead head = script.getHead(TwinFork.WINNER);
+    try (var store = FileChainStore.open(data, head.history().getChainId())) {
+      for (long height = 0; height <= disk.getCommittedTip().height(); height++) {
+        store.commitBlock(disk.getCommittedId(height), disk.getCommittedBlock(height));
+        if (height == 1) {
+          store.sealSegment();
+        }
+      }
+      StoredBlocks.listDisplacedBlocks(script.cluster)
+          .forEach(id -> store.putBlock(id, disk.getBlock(id)));
+    }
+    var slowContents =
+        new HashMap<String, byte[]>() {
+          @Override
+          public byte[] get(Object name) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(600));
+            return super.get(name);
+          }
+        };
+    var bucket = new ArchiveLocation.Bucket(new MapObjectStore(slowContents));
+    new Archive(new Disk(FaultInjector.NONE), bucket)
+        .prepareMove(data.resolve("log/0000000000.log"))
+        .run();
+
+    try (var store = FileChainStore.openReadOnly(data, bucket)) {
+      var chain =
+          new ChainSource() {
+            @Override
+            public FileChainStore getStore() {
+              return store;
+            }
+
+            @Override
+            public ResultReader getResults() {
+              return new ResultReader(store, store::findEntryHeight);
+            }
+
+            @Override
+            public CompletableFuture<Boolean> runOnCore(Consumer<Replica> task) {
+              return CompletableFuture.completedFuture(true);
+            }
+          };
+      var feed =
+          new FeedReader(
+              chain,
+              new BranchRegistry(chain),
+              new FeedFilter(1, true, true),
+              FeedCursor.createStart(0));
+      for (int count = 0; count < 10 && feed.getCursor().position().height() == 0; count++) {
+        feed.readBatch(head);
+      }
+      assertThat(feed.getCursor().position().height()).isOne();
+    }
+  }
+
   private StoredChain copyChain(Path directory) throws IOException {
     MemoryDisk disk = getDisk(TwinFork.DISPLACED);
     EpochHistory history = script.getHead(TwinFork.DISPLACED).history();

@@ -25,6 +25,9 @@ public final class Archive implements Closeable {
   /** Beside a moved file's local path: the directory with its {@link ObjectReference}. */
   public static final String REFERENCE_DIRECTORY_NAME = "archived";
 
+  /** An empty file that shows that an archive directory is mounted. */
+  public static final String MARKER_FILE_NAME = "MOUNTED";
+
   private static final int MAXIMUM_FILE_BYTES = 512 << 20;
 
   @FunctionalInterface
@@ -116,8 +119,29 @@ public final class Archive implements Closeable {
             }
             return isWithinFile;
           });
-    } catch (NoSuchFileException _) {
+    } catch (NoSuchFileException | Disk.DefectiveFileException _) {
       return false;
+    }
+  }
+
+  /** Throws unless the object store supplies the start of a moved file now, whatever is cached. */
+  public void probeObject(Path localPath) throws IOException {
+    readAnywhere(
+        localPath,
+        Files::size,
+        reference -> {
+          getObjects(localPath).probeObject(reference);
+          return (long) reference.length();
+        });
+  }
+
+  /** Returns whether the object store answers, but not with the moved file. */
+  public boolean isObjectLost(Path localPath) throws IOException {
+    try {
+      probeObject(localPath);
+      return false;
+    } catch (ArchiveUnavailableException exception) {
+      return exception.isObjectLost();
     }
   }
 
@@ -235,11 +259,19 @@ public final class Archive implements Closeable {
     }
     Path target = directory.resolve(source.getFileName());
     if (!Files.exists(target)) {
-      disk.copyFile(source, target);
-    }
-    if (!disk.hasEqualContent(source, target)) {
+      // A transient read error leaves zeros in the copy, which must not get the final name.
+      Path copy = Path.of(target + ".unverified");
+      disk.copyFile(source, copy);
+      if (!disk.hasEqualContent(source, copy)) {
+        throw new IOException("two reads of " + source + " have returned different content");
+      }
+      disk.renameFile(copy, target);
+    } else if (!disk.hasEqualContent(source, target)) {
       throw new IOException(
-          target + " differs from " + source + "; each replica needs its own archiveDirectory");
+          target
+              + " differs from "
+              + source
+              + "; each replica needs its own archiveDirectory. If it has, move that copy away");
     }
     disk.syncPath(directory);
   }

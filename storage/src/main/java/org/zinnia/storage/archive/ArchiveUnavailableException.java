@@ -18,4 +18,13 @@ public class ArchiveUnavailableException extends IOException {
   public ArchiveUnavailableException(String message) {
     super(message);
   }
+
+  ArchiveUnavailableException(IOException cause) {
+    super(cause.getMessage(), cause);
+  }
+
+  /** Returns whether the store has answered, but not with the object's content. */
+  public boolean isObjectLost() {
+    return getCause() instanceof ObjectStore.MissingObjectException;
+  }
 }

@@ -10,7 +10,18 @@ public final class ArchiveWaits {
   private static final ThreadLocal<BooleanSupplier> CONDITIONS =
       ThreadLocal.withInitial(() -> () -> true);
 
+  private static final ThreadLocal<Long> WAIT_NANOS = ThreadLocal.withInitial(() -> 0L);
+
   private ArchiveWaits() {}
+
+  /** Returns how long the calling thread has waited for object reads, in total. */
+  public static long getWaitNanos() {
+    return WAIT_NANOS.get();
+  }
+
+  static void recordWait(long startNanos) {
+    WAIT_NANOS.set(getWaitNanos() + System.nanoTime() - startNanos);
+  }
 
   /** {@code mayWait} is evaluated on the calling thread, before each of its object reads. */
   public static void setCondition(BooleanSupplier mayWait) {

@@ -73,6 +73,12 @@ final class VerifiedObjects {
     }
   }
 
+  void probeObject(ObjectReference reference) throws ArchiveUnavailableException {
+    if (reference.length() > 0) {
+      fetchChunks(reference, 0, ObjectReference.CHUNK_BYTES);
+    }
+  }
+
   private ObjectReference verifyObject(ObjectReference reference) throws IOException {
     String version = ObjectStore.NEWEST_VERSION;
     for (int offset = 0; offset < reference.length(); offset += MAXIMUM_REQUEST_BYTES) {
@@ -100,10 +106,13 @@ final class VerifiedObjects {
     }
     byte[] range = allocateRange(reference, start, end);
     metrics.archiveReadCount.increment();
+    long startNanos = System.nanoTime();
     try {
       readAnyVersion(reference, start, range);
     } catch (IOException exception) {
       throw recordFailure(exception);
+    } finally {
+      ArchiveWaits.recordWait(startNanos);
     }
     cacheChunk(reference, start, range, 0);
     cacheChunk(reference, start, range, (range.length - 1) / ObjectReference.CHUNK_BYTES);
@@ -151,7 +160,7 @@ final class VerifiedObjects {
       nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
       LOGGER.warn("cannot read from the archive: {}", cause.getMessage());
     }
-    return new ArchiveUnavailableException(String.valueOf(cause.getMessage()));
+    return new ArchiveUnavailableException(cause);
   }
 
   private void cacheChunk(ObjectReference reference, int start, byte[] range, int chunkIndex) {

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -40,6 +41,15 @@ public final class Disk {
   /** {@code isComplete} is false if zeros stand for pages that the device could not read. */
   @SuppressWarnings("ArrayRecordComponent")
   public record FileContent(byte[] bytes, boolean isComplete) {}
+
+  /** The device cannot open a file, or cannot read a long range of it. */
+  public static final class DefectiveFileException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DefectiveFileException(String message) {
+      super(message);
+    }
+  }
 
   private final FaultInjector faultInjector;
   private final StorageMetrics metrics = new StorageMetrics();
@@ -192,7 +202,21 @@ public final class Disk {
       if (Files.notExists(path)) {
         throw new NoSuchFileException(path.toString());
       }
-      throw exception;
+      throw isDefective(path)
+          ? new DefectiveFileException(String.valueOf(exception.getMessage()))
+          : exception;
+    }
+  }
+
+  /** Returns whether an open fails for a cause that is neither a permission nor a process limit. */
+  private static boolean isDefective(Path path) throws IOException {
+    try (FileChannel _ = FileChannel.open(path)) {
+      return false;
+    } catch (AccessDeniedException _) {
+      return false;
+    } catch (FileSystemException _) {
+      FileChannel.open(getParent(path)).close();
+      return true;
     }
   }
 
@@ -248,7 +272,7 @@ public final class Disk {
       }
     }
     if (lostBytes == STREAM_BUFFER_BYTES) {
-      throw new IOException(
+      throw new DefectiveFileException(
           "cannot read " + length + " bytes of " + path + " at offset " + fileOffset);
     }
     return lostBytes == 0;

@@ -91,9 +91,7 @@ public final class BlockIndex implements Closeable {
         new Location(
                 record.position(), record.getLength(), block.getHeader(), block.isContentOnly())
             .encode());
-    writtenBlocks.removeValue(id);
-    readBlocks.removeValue(id);
-    contentBlocks.removeValue(id);
+    evictBlock(id);
     (block.isContentOnly() ? contentBlocks : writtenBlocks).putValue(id, block);
     damagedBlocks.removeBlock(id);
   }
@@ -168,6 +166,29 @@ public final class BlockIndex implements Closeable {
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot list the segments", exception);
     }
+  }
+
+  /** Like {@link #isInMissingArchive}, but false if the object store has lost the segment. */
+  public boolean isAwaitingArchive(BlockId id) throws IOException {
+    Location location = findLocation(id);
+    return location != null
+        && isInMissingArchive(id)
+        && !files
+            .archive()
+            .isObjectLost(files.getLocalPath(LogRecord.getSegment(location.position())));
+  }
+
+  /** Makes the next read of the block use the disk. */
+  public void evictBlock(BlockId id) {
+    writtenBlocks.removeValue(id);
+    readBlocks.removeValue(id);
+    contentBlocks.removeValue(id);
+  }
+
+  /** Returns whether the newest record of the block is in {@code segment}. */
+  public boolean isLocatedIn(BlockId id, int segment) {
+    Location location = findLocation(id);
+    return location != null && LogRecord.getSegment(location.position()) == segment;
   }
 
   /** Returns null if the block is not stored or is unreadable. */

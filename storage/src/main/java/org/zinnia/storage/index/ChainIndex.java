@@ -100,20 +100,30 @@ public final class ChainIndex {
 
   public ChainIndex(MergeTree tree) {
     this.tree = tree;
+    state = loadState();
+  }
+
+  /** Call this after a table was appended to the tree. */
+  void reloadState() {
+    state = loadState();
+  }
+
+  private ChainState loadState() {
     byte[] value = tree.findValue(IndexKeys.createChainStateKey());
     byte[] resetBytes = tree.findValue(IndexKeys.createResetHistoryKey());
     ResetHistory resets =
         resetBytes == null ? ResetHistory.EMPTY : ByteReader.decode(resetBytes, ResetHistory::read);
-    state =
-        value == null
-            ? new ChainState(null, 0, 0, 0, resets)
-            : ByteReader.decode(value, reader -> ChainState.read(reader, resets));
+
     byte[] ids = tree.findValue(IndexKeys.createUnindexedBlocksKey());
+    unindexedBlocks.clear();
     if (ids != null) {
       unindexedBlocks.addAll(
           ByteReader.decode(
               ids, reader -> reader.readList("unindexedBlocks", ids.length, BlockId::read)));
     }
+    return value == null
+        ? new ChainState(null, 0, 0, 0, resets)
+        : ByteReader.decode(value, reader -> ChainState.read(reader, resets));
   }
 
   /** Returns the values that an index needs to append to a chain that was never rolled back. */
@@ -207,8 +217,18 @@ public final class ChainIndex {
       return false;
     }
     // The current chain has overwritten no commit below its lowest height.
-    byte[] value = tree.findValue(IndexKeys.createCommitKey(parentId.height()));
-    return value != null && ByteReader.decode(value, Commit::read).hash().equals(parentId.hash());
+    return hasCommit(parentId);
+  }
+
+  /** Returns whether the last commit of that height is of {@code id}, also on a replaced chain. */
+  boolean hasCommit(BlockId id) {
+    Commit commit = readCommit(id.height());
+    return commit != null && commit.hash().equals(id.hash());
+  }
+
+  /** Requires {@link #hasCommit}. {@code block} is null if its record is corrupt. */
+  void indexCommittedBlock(BlockId id, @Nullable FullBlock block) {
+    indexEntries(id, block, Objects.requireNonNull(readCommit(id.height())).generation());
   }
 
   /** The old commits keep their generations, so their entries are current again. */
@@ -277,8 +297,12 @@ public final class ChainIndex {
     tree.putValue(
         IndexKeys.createCommitKey(id.height()), new Commit(id.hash(), next.generation()).encode());
     putHistoryNode(next, 0, id.height(), id.hashHistoryLeaf());
+    indexEntries(id, block, next.generation());
+  }
+
+  private void indexEntries(BlockId id, @Nullable FullBlock block, int generation) {
     if (block != null) {
-      tree.getOpenSequences().addBlock(block, id.height(), next.generation());
+      tree.getOpenSequences().addBlock(block, id.height(), generation);
     } else if (unindexedBlocks.add(id)) {
       saveUnindexedBlocks();
     }
@@ -306,12 +330,16 @@ public final class ChainIndex {
     if (cached != null && cached.height == height && cached.generation == chain.generation()) {
       return cached.commit;
     }
-    byte[] value = tree.findValue(IndexKeys.createCommitKey(height));
-    Commit commit = value == null ? null : ByteReader.decode(value, Commit::read);
+    Commit commit = readCommit(height);
     if (commit != null) {
       cachedCommits.set(slot, new CachedCommit(height, chain.generation(), commit));
     }
     return commit;
+  }
+
+  private @Nullable Commit readCommit(long height) {
+    byte[] value = tree.findValue(IndexKeys.createCommitKey(height));
+    return value == null ? null : ByteReader.decode(value, Commit::read);
   }
 
   private @Nullable Digest findHistoryNode(ChainState chain, int level, long index) {

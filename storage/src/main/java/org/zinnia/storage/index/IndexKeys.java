@@ -62,6 +62,14 @@ public final class IndexKeys {
     return ByteBuffer.allocate(9).put(COMMIT).putLong(height).array();
   }
 
+  static boolean isCommitKey(byte[] key) {
+    return key[0] == COMMIT;
+  }
+
+  static long parseCommitKey(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+
   /** The node's last height precedes its level, so that tables have disjoint key ranges. */
   static byte[] createHistoryNodeKey(long resetPosition, int level, long index) {
     return ByteBuffer.allocate(18)

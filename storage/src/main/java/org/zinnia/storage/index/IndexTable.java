@@ -42,6 +42,10 @@ public final class IndexTable implements Closeable {
       return String.format(Locale.ROOT, "%010d-%010d.index", first, last);
     }
 
+    public boolean containsSegment(int segment) {
+      return first <= segment && segment <= last;
+    }
+
     int countSegments() {
       return last - first + 1;
     }

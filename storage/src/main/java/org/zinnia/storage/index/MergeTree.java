@@ -120,9 +120,8 @@ public final class MergeTree implements Closeable {
     try {
       return sequences.findHeight(candidate.pointer, sequence, filter);
     } catch (IOException exception) {
-      if (exception instanceof IndexTable.CorruptTableException && !candidate.table.isCorrupt()) {
-        candidate.table.markCorrupt();
-        reportCorruptTable();
+      if (exception instanceof IndexTable.CorruptTableException) {
+        requestRebuild(candidate.table);
       }
       throw new UncheckedIOException(exception.getMessage(), exception);
     }
@@ -233,6 +232,39 @@ public final class MergeTree implements Closeable {
     IndexTable rebuilt = files.mergeTables(scratchTree.listOwnTables());
     swapTables(List.of(table), rebuilt);
     sequences.deleteFiles(table.getSegmentRange().first(), table.getSegmentRange().last());
+  }
+
+  /** Returns this tree with {@code summary} after its tables, and {@code scratchFiles} for more. */
+  MergeTree createTreeWith(IndexTable summary, TableFiles scratchFiles) {
+    List<IndexTable> tables = appendElement(listTables(), summary);
+    return new MergeTree(scratchFiles, sequences, tables, tables.size(), () -> {});
+  }
+
+  /**
+   * Appends one table with the content of {@code summary} and the own tables of {@code
+   * scratchTree}. This tree must have nothing in memory.
+   */
+  void appendTable(IndexTable summary, MergeTree scratchTree) throws IOException {
+    IndexTable.SegmentRange range = summary.getSegmentRange();
+    IndexTable table =
+        files.mergeTables(
+            Stream.concat(Stream.of(summary), scratchTree.listOwnTables().stream()).toList(),
+            range);
+    version.set(
+        new Version(
+            appendElement(listTables(), table), List.of(new MemoryTable(range.last() + 1))));
+  }
+
+  /** Returns the tables, oldest first. A merge can close each at any time. */
+  public List<IndexTable> listTables() {
+    return getVersion().tables();
+  }
+
+  public void requestRebuild(IndexTable table) {
+    if (!table.isCorrupt()) {
+      table.markCorrupt();
+      reportCorruptTable();
+    }
   }
 
   /** Deletes the tables in which corruption was detected, so that the next open rebuilds them. */

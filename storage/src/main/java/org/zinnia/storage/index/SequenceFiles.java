@@ -75,6 +75,11 @@ public final class SequenceFiles {
     }
   }
 
+  @FunctionalInterface
+  private interface PointerVisitor {
+    void visitPointer(Pointer pointer) throws IOException;
+  }
+
   private final Path directory;
   private final SegmentFiles segments;
   private final Archive archive;
@@ -132,12 +137,32 @@ public final class SequenceFiles {
 
   /** Reads each page of {@code table}, and each that it points to. */
   public void verifyPages(IndexTable table) throws IOException {
+    visitPointers(table, this::readPage);
+  }
+
+  /** Reads the file at {@code path} once, and checks the pages that {@code table} has there. */
+  public void verifyFile(IndexTable table, Path path) throws IOException {
+    byte[] content = archive.readFile(path).bytes();
+    visitPointers(
+        table,
+        pointer -> {
+          if (getPath(pointer.range, pointer.part).equals(path)
+              && (pointer.length > content.length - pointer.offset
+                  || Checksums.computeChecksum(
+                          pointer.offset, content, pointer.offset, pointer.length)
+                      != pointer.checksum)) {
+            throw new IndexTable.CorruptTableException(path, pointer.offset);
+          }
+        });
+  }
+
+  private static void visitPointers(IndexTable table, PointerVisitor visitor) throws IOException {
     IndexTable.Cursor cursor = table.new Cursor();
     for (byte[] key = cursor.getKey(); key != null; key = cursor.getKey()) {
       byte[] value = cursor.removeValue();
       for (Pointer pointer :
           IndexKeys.isPointerKey(key) ? Pointer.decodeAll(value) : List.<Pointer>of()) {
-        readPage(pointer);
+        visitor.visitPointer(pointer);
       }
     }
   }
@@ -209,7 +234,7 @@ public final class SequenceFiles {
     return page;
   }
 
-  private boolean hasAllFiles(IndexTable table) throws IOException {
+  public boolean hasAllFiles(IndexTable table) throws IOException {
     try {
       byte[] fileList = table.findValue(IndexKeys.createFileListKey());
       return fileList == null

@@ -122,9 +122,15 @@ public record TableFiles(Path directory, Disk disk) {
 
   /** Merges adjacent tables, oldest first, into a new one and keeps the inputs. */
   IndexTable mergeTables(List<IndexTable> tables) throws IOException {
-    IndexTable.SegmentRange range =
+    return mergeTables(
+        tables,
         new IndexTable.SegmentRange(
-            tables.getFirst().getSegmentRange().first(), tables.getLast().getSegmentRange().last());
+            tables.getFirst().getSegmentRange().first(),
+            tables.getLast().getSegmentRange().last()));
+  }
+
+  IndexTable mergeTables(List<IndexTable> tables, IndexTable.SegmentRange range)
+      throws IOException {
     List<IndexTable.Cursor> cursors = new ArrayList<>();
     for (IndexTable table : tables) {
       cursors.add(table.new Cursor());

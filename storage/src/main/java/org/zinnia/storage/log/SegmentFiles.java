@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.storage.archive.Archive;
+import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.Disk;
 
 /** Locates and reads segments. Every segment except the highest is sealed. */
@@ -27,6 +30,10 @@ public record SegmentFiles(Archive archive, Path logDirectory) {
 
   public static String createName(int segment) {
     return String.format(Locale.ROOT, "%010d.log", segment);
+  }
+
+  public static int parseName(Path path) {
+    return Integer.parseInt(path.getFileName().toString().substring(0, 10));
   }
 
   public Path getLocalPath(int segment) {
@@ -73,7 +80,18 @@ public record SegmentFiles(Archive archive, Path logDirectory) {
               + logDirectory
               + " nor archive="
               + archive.getLocation());
+    } else if (!listLocalSegments().contains(segments.last())) {
+      // An archived segment is sealed, and a continuation would differ from its archived copy.
+      Files.createFile(getLocalPath(segments.last() + 1));
     }
+  }
+
+  /** Returns whether the read of a whole segment has failed for another cause than an outage. */
+  public static boolean isFileLost(IOException failure) {
+    return failure instanceof Disk.DefectiveFileException
+        || failure.getCause() instanceof NoSuchFileException
+        || (failure instanceof ArchiveUnavailableException unavailable
+            && unavailable.isObjectLost());
   }
 
   Disk.FileContent readSegment(int segment) throws IOException {
@@ -101,6 +119,15 @@ public record SegmentFiles(Archive archive, Path logDirectory) {
     return record != null && record.getLength() == length && record.hasValidPayload()
         ? record
         : null;
+  }
+
+  /** Returns the sealed segments that have neither a file nor a reference to an object. */
+  public List<Integer> listMissingSegments() throws IOException {
+    NavigableSet<Integer> segments = listSegments();
+    return IntStream.range(0, segments.last())
+        .filter(segment -> !segments.contains(segment) && !isInObjectStore(segment))
+        .boxed()
+        .toList();
   }
 
   public boolean isInObjectStore(int segment) {
@@ -151,7 +178,7 @@ public record SegmentFiles(Archive archive, Path logDirectory) {
   private static NavigableSet<Integer> listSegments(Path directory) throws IOException {
     NavigableSet<Integer> segments = new TreeSet<>();
     for (Path path : Disk.listFiles(directory, NAME_PATTERN)) {
-      segments.add(Integer.parseInt(path.getFileName().toString().substring(0, 10)));
+      segments.add(parseName(path));
     }
     return segments;
   }

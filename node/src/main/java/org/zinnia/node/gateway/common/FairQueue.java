@@ -1,15 +1,27 @@
 package org.zinnia.node.gateway.common;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.storage.archive.ArchiveWaits;
 
 /**
- * Runs the tasks of different parties in turn. The callers limit the number of tasks. Thread-safe.
+ * Runs the tasks of different parties in turn. A task that reads the object store gives up its
+ * turn, and a thread pool grows until that task ends, so a slow store delays no other party. The
+ * callers limit the number of tasks. Thread-safe.
  */
 public final class FairQueue {
+  /** A party gets no turn while this many of its tasks read the object store. */
+  private static final int MAXIMUM_ARCHIVE_TASK_COUNT = 4;
+
+  private final Multiset<String> archiveReaders = HashMultiset.create();
   private final Executor executor;
   private final int threadCount;
   private final LinkedHashMap<String, ArrayDeque<Runnable>> tasksByParty = new LinkedHashMap<>();
@@ -22,6 +34,10 @@ public final class FairQueue {
 
   public synchronized void addTask(String party, Runnable task) {
     tasksByParty.computeIfAbsent(party, _ -> new ArrayDeque<>()).add(task);
+    startWorker();
+  }
+
+  private synchronized void startWorker() {
     if (workerCount < threadCount) {
       workerCount++;
       executor.execute(this::runNextTask);
@@ -34,26 +50,57 @@ public final class FairQueue {
   }
 
   private void runNextTask() {
-    Runnable task = takeTask();
-    if (task != null) {
-      try {
-        task.run();
-      } finally {
+    Map.Entry<String, Runnable> task = takeTask();
+    if (task == null) {
+      return;
+    }
+    AtomicBoolean readsArchive = new AtomicBoolean();
+    ArchiveWaits.setCondition(
+        () -> {
+          if (!readsArchive.getAndSet(true)) {
+            countArchiveTask(task.getKey(), 1);
+            executor.execute(this::runNextTask);
+          }
+          return true;
+        });
+    try {
+      task.getValue().run();
+    } finally {
+      ArchiveWaits.allowWaits();
+      if (readsArchive.get()) {
+        countArchiveTask(task.getKey(), -1);
+        startWorker();
+      } else {
         executor.execute(this::runNextTask);
       }
     }
   }
 
-  private synchronized @Nullable Runnable takeTask() {
-    Map.Entry<String, ArrayDeque<Runnable>> first = tasksByParty.pollFirstEntry();
-    if (first == null) {
+  private synchronized void countArchiveTask(String party, int change) {
+    archiveReaders.setCount(party, archiveReaders.count(party) + change);
+    if (executor instanceof ScheduledThreadPoolExecutor pool) {
+      // Several queues can share the pool.
+      synchronized (pool) {
+        pool.setCorePoolSize(pool.getCorePoolSize() + change);
+      }
+    }
+  }
+
+  private synchronized Map.@Nullable Entry<String, Runnable> takeTask() {
+    String party =
+        tasksByParty.keySet().stream()
+            .filter(candidate -> archiveReaders.count(candidate) < MAXIMUM_ARCHIVE_TASK_COUNT)
+            .findFirst()
+            .orElse(null);
+    if (party == null) {
       workerCount--;
       return null;
     }
-    Runnable task = first.getValue().remove();
-    if (!first.getValue().isEmpty()) {
-      tasksByParty.put(first.getKey(), first.getValue());
+    ArrayDeque<Runnable> tasks = Objects.requireNonNull(tasksByParty.remove(party));
+    Runnable task = tasks.remove();
+    if (!tasks.isEmpty()) {
+      tasksByParty.put(party, tasks);
     }
-    return task;
+    return Map.entry(party, task);
   }
 }

@@ -1,0 +1,210 @@
+package org.zinnia.storage;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.storage.archive.ArchiveUnavailableException;
+import org.zinnia.storage.disk.DataDirectory;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FailureLatch;
+import org.zinnia.storage.index.BlockIndex;
+import org.zinnia.storage.index.IndexTable;
+import org.zinnia.storage.index.MergeTree;
+import org.zinnia.storage.index.SequenceFiles;
+import org.zinnia.storage.index.SummaryTables;
+import org.zinnia.storage.log.SegmentFiles;
+import org.zinnia.storage.log.SegmentScanner;
+
+/**
+ * Checks the files of an open store as a backup's verification does, and starts their repair. A
+ * damaged block is left to its next reader, for whom it is no longer cached. Any thread may call
+ * it.
+ */
+public final class FileScrubber {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileScrubber.class);
+
+  private final FileChainStore store;
+  private final DataDirectory directory;
+  private final SegmentFiles segments;
+  private final MergeTree tree;
+  private final BlockIndex blocks;
+  private final SequenceFiles sequences;
+  private final SummaryTables summaries;
+
+  FileScrubber(
+      FileChainStore store,
+      DataDirectory directory,
+      SegmentFiles segments,
+      MergeTree tree,
+      BlockIndex blocks) {
+    this.store = store;
+    this.directory = directory;
+    this.segments = segments;
+    this.tree = tree;
+    this.blocks = blocks;
+    sequences = new SequenceFiles(directory.getIndexDirectory(), segments);
+    summaries = new SummaryTables(directory, segments);
+  }
+
+  /**
+   * Returns the check of each file, by its path in the data directory. Run them in that order. A
+   * check throws while its file is unavailable, or its repair is unfinished.
+   */
+  public NavigableMap<String, FailureLatch.FileTask> listChecks() throws IOException {
+    Map<Path, FailureLatch.FileTask> checks = new HashMap<>();
+    for (IndexTable table : tree.listTables()) {
+      checks.put(table.getPath(), () -> checkIndex(table.getSegmentRange().first(), null));
+    }
+    for (Path path : sequences.listFiles()) {
+      checks.put(path, () -> checkIndex(IndexTable.SegmentRange.parseName(path).first(), path));
+    }
+    for (Path path : summaries.listSummaries()) {
+      checks.put(path, () -> store.changeFiles(() -> summaries.verifySummary(path)));
+    }
+    IntStream.rangeClosed(0, segments.listSegments().last())
+        .forEach(
+            segment -> checks.put(segments.getLocalPath(segment), () -> checkSegment(segment)));
+    checks.put(directory.getSnapshotDirectory(), store::replaceCorruptSnapshots);
+    NavigableMap<String, FailureLatch.FileTask> checksByName = new TreeMap<>();
+    checks.forEach(
+        (path, check) -> checksByName.put(directory.root().relativize(path).toString(), check));
+    return checksByName;
+  }
+
+  /** Logs and counts the missing segments, which nothing else notices until they are read. */
+  public void reportMissingSegments() throws IOException {
+    List<Integer> missing = segments.listMissingSegments();
+    if (!missing.isEmpty()) {
+      store.getMetrics().corruptionCount.add(missing.size());
+      LOGGER.error(
+          "{} segments are missing, starting with {}; run 'zinnia node scrub'",
+          missing.size(),
+          segments.findPath(missing.getFirst()));
+    }
+  }
+
+  /** Checks the table of {@code segment}, and {@code sequenceFile} of that table if it is given. */
+  private void checkIndex(int segment, @Nullable Path sequenceFile) throws IOException {
+    requireMountedArchive();
+    IndexTable table = findTable(segment);
+    try (IndexTable file = new IndexTable(segments.disk(), table.getPath())) {
+      if (sequenceFile != null) {
+        sequences.verifyFile(file, sequenceFile);
+      } else if (sequences.hasAllFiles(file)) {
+        file.verifyPages();
+      } else {
+        throw new NoSuchFileException("a sequence file of " + table.getPath());
+      }
+    } catch (IndexTable.CorruptTableException
+        | Disk.DefectiveFileException
+        | NoSuchFileException exception) {
+      tree.requestRebuild(table);
+      throw exception;
+    } catch (FileNotFoundException exception) {
+      // A merge can have replaced the table since it was found.
+      if (tree.listTables().contains(table)) {
+        if (Files.notExists(table.getPath())) {
+          tree.requestRebuild(table);
+        }
+        throw exception;
+      }
+    }
+  }
+
+  private void checkSegment(int segment) throws IOException {
+    requireMountedArchive();
+    boolean isSealed = segment < segments.listLocalSegments().last();
+    SegmentScanner scanner = scanSegment(segment, isSealed);
+    if (scanner != null && !scanner.isAtCorruption() && scanner.getSkippedBlockCount() == 0) {
+      return;
+    }
+    if (!isSealed) {
+      // Its index is only in memory, and a restart would cut the log at the damage.
+      store.requestSeal(segment);
+    }
+    try (IndexTable table = new IndexTable(segments.disk(), findTable(segment).getPath())) {
+      if (!summaries.coversSegment(segment)) {
+        // A damaged block is counted when it is read.
+        store.getMetrics().corruptionCount.add(scanner == null || scanner.isAtCorruption() ? 1 : 0);
+        LOGGER.error("{} is damaged; saving a summary of its index", segments.findPath(segment));
+        store.changeFiles(() -> summaries.saveSummary(table));
+      }
+      List<BlockId> ids = BlockIndex.listBlocks(table, segment);
+      ids.forEach(blocks::evictBlock);
+      if (scanner == null) {
+        replaceLostSegment(segment, ids);
+      }
+    }
+  }
+
+  /** Returns null if the file is lost. */
+  private @Nullable SegmentScanner scanSegment(int segment, boolean isSealed) throws IOException {
+    try {
+      SegmentScanner scanner = new SegmentScanner(segments, segment, isSealed);
+      scanner.skipRecords();
+      return scanner;
+    } catch (IOException exception) {
+      if (SegmentFiles.isFileLost(exception)) {
+        return null;
+      }
+      throw exception;
+    }
+  }
+
+  /** A start and the archive need a readable file for each segment, so it becomes an empty one. */
+  private void replaceLostSegment(int segment, List<BlockId> ids) throws IOException {
+    Path path = segments.findPath(segment);
+    if (ids.stream()
+        .anyMatch(
+            id ->
+                blocks.isLocatedIn(id, segment) && id.equals(store.getCommittedId(id.height())))) {
+      throw new IOException(path + " is lost, and its blocks are not fetched yet");
+    }
+    boolean isLocal =
+        segment >= segments.listLocalSegments().first()
+            || segments.archive().getDirectory() == null;
+    Path target = isLocal ? segments.getLocalPath(segment) : path;
+    if (!segments.isInObjectStore(segment)) {
+      store.changeFiles(
+          () -> {
+            if (target.toFile().length() > 0) {
+              segments
+                  .disk()
+                  .renameFile(
+                      target,
+                      Path.of(target + SegmentFiles.DISCARDED_SUFFIX + System.currentTimeMillis()));
+            }
+            segments.disk().replaceFile(target, _ -> {});
+          });
+    }
+  }
+
+  private IndexTable findTable(int segment) throws IOException {
+    return tree.listTables().stream()
+        .filter(table -> table.getSegmentRange().containsSegment(segment))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    segments.findPath(segment) + " is damaged, and has no index table yet"));
+  }
+
+  private void requireMountedArchive() throws IOException {
+    if (segments.isArchiveMissing()) {
+      throw new ArchiveUnavailableException(
+          "archiveDirectory=" + segments.archive().getDirectory() + " is not mounted");
+    }
+  }
+}
