@@ -153,6 +153,51 @@ class GatewayLimitTest {
     assertThat(ledger.takeSnapshot().getStateRoot()).isEqualTo(snapshot.getStateRoot());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"VERSION_2", "CURRENT"})
+  void keepsTheSumWhenBlockTimeFalls(RuleVersion rules) {
+    chain.rules = rules;
+    chain.timeMillis = 600_000;
+    chain.executeEntries(limitPeriod(1, 30), createPayment(0, 20));
+
+    chain.timeMillis = 60_000;
+    assertThat(chain.executeEntries(createPayment(1, 10), createPayment(2, 1)))
+        .containsExactly(APPLIED, rules == RuleVersion.CURRENT ? REJECTED_LIMIT_EXCEEDED : APPLIED);
+  }
+
+  @Test
+  void renewsALimitThatWasUsedUpAtAFutureTimeInTheNextPeriod() {
+    chain.timeMillis = 600_000;
+    chain.executeEntries(limitPeriod(1, 30), createPayment(0, 30));
+    var root = chain.getStateRoot();
+
+    chain.timeMillis = 60_000;
+    assertThat(chain.executeEntries(createPayment(1, 1))).containsExactly(REJECTED_LIMIT_EXCEEDED);
+    chain.timeMillis = 120_000;
+    assertThat(chain.executeEntries(createPayment(2, 30))).containsExactly(APPLIED);
+    chain.rollBackTo(1);
+    assertThat(chain.getStateRoot()).isEqualTo(root);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"VERSION_2", "CURRENT"})
+  void keepsTheSumWhenALongerPeriodBeganAfterTheShorterOne(RuleVersion rules) {
+    chain.rules = rules;
+    chain.timeMillis = 100_000;
+    chain.executeEntries(limitPeriod(1, 30), createPayment(0, 30));
+    var root = chain.getStateRoot();
+
+    assertThat(
+            chain.executeEntries(
+                createLimit(new GatewayLimits(2, Role.PAYING, 0, -1, NONE, 30, 90)),
+                createPayment(1, 30)))
+        .containsExactly(APPLIED, rules == RuleVersion.CURRENT ? REJECTED_LIMIT_EXCEEDED : APPLIED);
+    chain.timeMillis = 180_000;
+    assertThat(chain.executeEntries(createPayment(2, 30))).containsExactly(APPLIED);
+    chain.rollBackTo(1);
+    assertThat(chain.getStateRoot()).isEqualTo(root);
+  }
+
   @Test
   void takesLimitsOnlyFromTheOwnAdminAndOnlyWithAHigherVersion() {
     Operation raise = limitPeriod(9, 99).content().operation();

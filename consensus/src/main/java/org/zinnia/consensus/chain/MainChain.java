@@ -14,6 +14,7 @@ import org.zinnia.consensus.batch.Dissemination;
 import org.zinnia.consensus.batch.SignatureRefresher;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.BlockSlot;
+import org.zinnia.consensus.engine.BlockTimeRule;
 import org.zinnia.consensus.engine.InstanceChain;
 import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.consensus.sync.BlockFetcher;
@@ -209,13 +210,14 @@ public final class MainChain implements InstanceChain {
   }
 
   @Override
-  public @Nullable Block buildBlock(BlockSlot slot, boolean isDue) {
-
+  public @Nullable Block buildBlock(BlockSlot proposedSlot, boolean isDue) {
     if (!isReady()
-        || moveHead(slot.parentId(), slot.justify()) != Validity.VALID
+        || moveHead(proposedSlot.parentId(), proposedSlot.justify()) != Validity.VALID
         || !executor.prepareNextBlock()) {
       return null;
     }
+    BlockSlot slot =
+        BlockTimeRule.raiseTime(proposedSlot, executor.getHeadHeader(), context.getClock());
     boolean isOverLimit = isOverUncommittedLimit();
     if (isOverLimit && !startsView(slot)) {
       return null;
@@ -316,6 +318,9 @@ public final class MainChain implements InstanceChain {
         context.getEpoch());
     BlockSlot slot = BlockSlot.of(block);
     slot.verifyPosition(executor.getHeadHeader(), this);
+    if (!BlockTimeRule.permitsTime(slot, executor.getHeadHeader(), context)) {
+      return Validity.PENDING;
+    }
     boolean isReplay = executor.isReplayingAtHead();
     if (!isReplay) {
       pool.verifyPayload(block.getEntryPayload(), id.height());

@@ -38,9 +38,16 @@ public final class CommitteeClock {
 
   /** Returns whether no correct clock need have come near {@code timestampMillis} yet. */
   public boolean isAhead(long timestampMillis) {
+    return timestampMillis > getLatestTimeMillis() + Timeouts.CLOCK_TOLERANCE_MILLIS;
+  }
+
+  /**
+   * Returns the {@code f + 1}-th latest clock, which is not before any correct replica's {@link
+   * #getTimeMillis}.
+   */
+  public long getLatestTimeMillis() {
     long[] clocks = listClocks(-1);
-    return timestampMillis
-        > clocks[clocks.length - 1 - countOutliers(clocks)] + Timeouts.CLOCK_TOLERANCE_MILLIS;
+    return clocks[clocks.length - 1 - countOutliers(clocks)];
   }
 
   /**

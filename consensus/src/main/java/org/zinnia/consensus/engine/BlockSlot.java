@@ -42,7 +42,7 @@ public record BlockSlot(
   public void verifyPosition(BlockHeader parent, InstanceChain chain) {
     BlockId justifyId = getJustifyId(chain);
     InvalidDataException.require(
-        timestampMillis >= getEarliestTimeMillis(parent, epoch),
+        timestampMillis >= getEarliestTimeMillis(parent),
         "timestampMillis=%d is before the parent's %d",
         timestampMillis,
         parent.timestampMillis());
@@ -72,7 +72,7 @@ public record BlockSlot(
 
   /** Returns the time of this slot's block, which follows {@code parent}. */
   public long getHeaderTimeMillis(BlockHeader parent) {
-    return Math.max(timestampMillis, getEarliestTimeMillis(parent, epoch));
+    return Math.max(timestampMillis, getEarliestTimeMillis(parent));
   }
 
   /** {@code history} is the history tree up to and including {@code parent}. */
@@ -104,12 +104,14 @@ public record BlockSlot(
 
   /**
    * Under the first rules one leader could choose any time, and so could the faulty seats of a
-   * closed epoch. Such a parent sets no bound for a block of {@code epoch}.
+   * closed epoch. After such a parent, only {@link BlockTimeRule} bounds the time.
    */
-  static long getEarliestTimeMillis(BlockHeader parent, int epoch) {
-    return parent.hasFlag(BlockHeader.RULES_V2) && parent.epoch() == epoch
-        ? parent.timestampMillis()
-        : 0;
+  boolean isBoundedBy(BlockHeader parent) {
+    return parent.hasFlag(BlockHeader.RULES_V2) && parent.epoch() == epoch;
+  }
+
+  private long getEarliestTimeMillis(BlockHeader parent) {
+    return isBoundedBy(parent) ? parent.timestampMillis() : 0;
   }
 
   private BlockId getJustifyId(InstanceChain chain) {

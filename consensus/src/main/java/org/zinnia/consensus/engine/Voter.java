@@ -146,9 +146,7 @@ final class Voter {
   /** Returns false if the proposal must wait. */
   private boolean tryVote(BlockId id, Block block) {
     BlockHeader header = block.header();
-    if (isPremature(header)) {
-      return false;
-    }
+
     long startMillis = id.equals(verifyingId) ? verifyingSinceMillis : context.getTimeMillis();
     InstanceChain.Validity validity = chain.acceptProposal(id, block);
     if (validity == InstanceChain.Validity.VERIFYING) {
@@ -176,16 +174,6 @@ final class Voter {
       }
     }
     return true;
-  }
-
-  /** A block may keep its parent's time, however far ahead that is, because time cannot fall. */
-  private boolean isPremature(BlockHeader header) {
-    if (!isTimeChecked(header) || !context.getClock().isAhead(header.timestampMillis())) {
-      return false;
-    }
-    BlockHeader parent = context.getStore().getHeader(header.getParentId());
-    return parent == null
-        || header.timestampMillis() > BlockSlot.getEarliestTimeMillis(parent, header.epoch());
   }
 
   /** An epoch change must end although more clocks than the fault bound lie. It dates no entry. */

@@ -166,6 +166,9 @@ public final class AdminExecutor {
     if (limits.version() <= gateway.getAllowance().getLimits().version()) {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
+    if (block.rules() == RuleVersion.CURRENT) {
+      gateway.getAllowance().carryIntoLongerPeriod(limits, block.timeMillis(), state.getUndoLog());
+    }
     gateway.getAllowance().setLimits(limits, block.height(), state.getUndoLog());
     return Outcome.APPLIED;
   }

@@ -161,7 +161,7 @@ public final class BlockExecutor {
 
   /** Returns the outcome of a transfer that exceeds its gateway's period limit, or null. */
   public @Nullable Outcome checkPeriodLimit(Gateway gateway, Batch batch, int index) {
-    return gateway.getAllowance().exceedsPeriodLimit(batch.getAmount(index), block.timeMillis())
+    return prepareAllowance(gateway).exceedsPeriodLimit(batch.getAmount(index), block.timeMillis())
         ? Outcome.REJECTED_LIMIT_EXCEEDED
         : null;
   }
@@ -191,7 +191,7 @@ public final class BlockExecutor {
     }
     Outcome outcome = accounts.transferFunds(debitAccount, batch.getCreditAccount(index), amount);
     if (outcome == Outcome.APPLIED) {
-      gateway.getAllowance().addAmount(amount, block.timeMillis(), undoLog);
+      prepareAllowance(gateway).addAmount(amount, block.timeMillis(), undoLog);
     }
     return outcome;
   }
@@ -226,6 +226,14 @@ public final class BlockExecutor {
       adminExecutor.revokeGateway(gateway);
       undoLog.addAction(() -> adminExecutor.restoreGateway(gateway));
     }
+  }
+
+  private Allowance prepareAllowance(Gateway gateway) {
+    Allowance allowance = gateway.getAllowance();
+    if (block.rules() == RuleVersion.CURRENT) {
+      allowance.carryIntoEarlierPeriod(block.timeMillis(), undoLog);
+    }
+    return allowance;
   }
 
   private boolean isTransfer(Batch batch, int index) {

@@ -38,6 +38,30 @@ public final class Allowance {
     height = blockHeight;
   }
 
+  /**
+   * Call this before {@link #setLimits}. Moves the sum into a longer period that began during its
+   * own.
+   */
+  public void carryIntoLongerPeriod(GatewayLimits newLimits, long timeMillis, UndoLog undoLog) {
+    if (newLimits.periodSeconds() > limits.periodSeconds()) {
+      long startMillis = newLimits.computePeriodStartMillis(timeMillis);
+      if (periodStartMillis < startMillis
+          && startMillis - periodStartMillis < limits.periodSeconds() * 1000L) {
+        setPeriod(startMillis, periodAmount, undoLog);
+      }
+    }
+  }
+
+  /**
+   * Moves the sum of a later period into that of {@code timeMillis}. So a time that falls at the
+   * start of an epoch neither renews the limit nor blocks the gateway until the later period ends.
+   */
+  public void carryIntoEarlierPeriod(long timeMillis, UndoLog undoLog) {
+    if (timeMillis < periodStartMillis && limits.hasPeriodLimit()) {
+      setPeriod(limits.computePeriodStartMillis(timeMillis), periodAmount, undoLog);
+    }
+  }
+
   /** Returns why the limits forbid the transfer, or null. It does not check the period limit. */
   public @Nullable Outcome checkTransfer(long debitAccount, long amount, AccountTable accounts) {
     boolean hasRole =
@@ -67,15 +91,7 @@ public final class Allowance {
       return;
     }
     if (!isCurrentPeriod(timeMillis)) {
-      long oldStartMillis = periodStartMillis;
-      long oldAmount = periodAmount;
-      undoLog.addAction(
-          () -> {
-            periodStartMillis = oldStartMillis;
-            periodAmount = oldAmount;
-          });
-      periodStartMillis = limits.computePeriodStartMillis(timeMillis);
-      periodAmount = 0;
+      setPeriod(limits.computePeriodStartMillis(timeMillis), 0, undoLog);
     }
     periodAmount += amount;
   }
@@ -95,6 +111,18 @@ public final class Allowance {
     height = record.height();
     periodStartMillis = record.periodStartMillis();
     periodAmount = record.periodAmount();
+  }
+
+  private void setPeriod(long startMillis, long amount, UndoLog undoLog) {
+    long oldStartMillis = periodStartMillis;
+    long oldAmount = periodAmount;
+    undoLog.addAction(
+        () -> {
+          periodStartMillis = oldStartMillis;
+          periodAmount = oldAmount;
+        });
+    periodStartMillis = startMillis;
+    periodAmount = amount;
   }
 
   /** An earlier time is another period too: a closed epoch can have ended far in the future. */

@@ -110,22 +110,7 @@ class BlockTimeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void commitsAlthoughEveryClockIsWrongAndFaultySeatsEquivocate(boolean isLeaderNotifiedLate) {
-    for (int index = 0; index < LEADERS.length; index++) {
-      script.getHost(LEADERS[index]).setWallClockOffsetMillis((index + 1) * DAY_MILLIS);
-    }
-    script.dropMessages(
-        (sender, receiver, message) -> {
-          if (!sender.isMalicious() || !(message instanceof Heartbeat heartbeat)) {
-            return false;
-          }
-          boolean isLeader = script.getStatus(receiver.getBank()).leader() == receiver.getBank();
-          long timeMillis = isLeader == isLeaderNotifiedLate ? 100 * DAY_MILLIS : 0;
-          script.injectMessage(
-              sender.getBank(),
-              BankSet.of(receiver.getBank()),
-              new Heartbeat(heartbeat.state(), timeMillis, heartbeat.acknowledgements()));
-          return true;
-        });
+    scatterClocks(isLeaderNotifiedLate);
     script.cluster.setTransferRate(2);
 
     script.simulation.runFor(20_000);
@@ -184,6 +169,72 @@ class BlockTimeTest {
         .isBetween(getTrueTimeMillis() - 10_000, getTrueTimeMillis());
   }
 
+  /**
+   * The first leader of epoch 1 backdates its first block, and another seat's clock supports it.
+   */
+  @Test
+  void votesForNoBackdatedFirstBlockOfAnEpoch() {
+    int[] leaders = ScriptedCluster.listLeaders(7, 1);
+    var attack = new ScriptedCluster(7, BankSet.of(leaders[0], leaders[6]));
+    attack
+        .cluster
+        .getHosts()
+        .forEach(
+            host -> host.setWallClockOffsetMillis(host.isMalicious() ? 0 : TRUE_OFFSET_MILLIS));
+    attack.hideDistances();
+    attack.runUnderLoad(3);
+    List<Block> withheld = new ArrayList<>();
+    attack.dropMessages(
+        (sender, _, message) ->
+            sender.getBank() == leaders[0]
+                && message instanceof OrderingMessage.Proposal proposal
+                && proposal.block().header().epoch() == 1
+                && withheld.add(proposal.block()));
+    attack.freezeEpoch();
+    attack.runUntil(() -> !withheld.isEmpty());
+    Block real = withheld.getFirst();
+    BlockHeader header = Records.replaceComponent(real.header(), "timestampMillis", DAY_MILLIS);
+
+    attack.injectMessage(
+        leaders[0],
+        attack.getBanks(),
+        attack.simulation.signProposal(
+            leaders[0], new Block(header, real.payload(), real.justify())));
+    attack.runUntilWritable(attack.getBanks(), 1);
+    attack.simulation.runUntilCommitted(2);
+
+    assertThat(attack.listHonestVotes(Statement.forBlock(StatementKind.PREPARE, header)::equals))
+        .isEmpty();
+  }
+
+  @Test
+  void keepsTheTimeAtAnEpochStartWhileMoreClocksThanTheFaultBoundAreBehind() {
+    script.runUnderLoad(5);
+    script
+        .cluster
+        .getHosts(ScriptedCluster.createRange(0, 4))
+        .forEach(host -> host.setWallClockOffsetMillis(DAY_MILLIS));
+
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks(), 1);
+    script.simulation.runUntilCommitted(2);
+
+    assertThat(listBlockTimes()).isSorted();
+  }
+
+  @Test
+  void startsAnEpochAfterAFutureTimeAlthoughEveryClockIsWrongAndFaultySeatsEquivocate() {
+    script.runUnderLoad(5);
+    scatterClocks(/* isLeaderNotifiedLate= */ true);
+
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks(), 1);
+    long height = script.getHeight(LEADERS[0]);
+    script.simulation.runFor(30_000);
+
+    assertThat(script.getHeight(LEADERS[0])).isGreaterThan(height + 10);
+  }
+
   private long getTrueTimeMillis() {
     return TRUE_OFFSET_MILLIS + script.simulation.getTimeMillis();
   }
@@ -193,5 +244,24 @@ class BlockTimeTest {
     return LongStream.rangeClosed(1, script.getHeight(LEADERS[0]))
         .mapToObj(height -> disk.getCommittedBlock(height).getHeader().timestampMillis())
         .toList();
+  }
+
+  private void scatterClocks(boolean isLeaderNotifiedLate) {
+    for (int index = 0; index < LEADERS.length; index++) {
+      script.getHost(LEADERS[index]).setWallClockOffsetMillis((index + 1) * DAY_MILLIS);
+    }
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (!sender.isMalicious() || !(message instanceof Heartbeat heartbeat)) {
+            return false;
+          }
+          boolean isLeader = script.getStatus(receiver.getBank()).leader() == receiver.getBank();
+          long timeMillis = isLeader == isLeaderNotifiedLate ? 100 * DAY_MILLIS : 0;
+          script.injectMessage(
+              sender.getBank(),
+              BankSet.of(receiver.getBank()),
+              new Heartbeat(heartbeat.state(), timeMillis, heartbeat.acknowledgements()));
+          return true;
+        });
   }
 }
