@@ -34,7 +34,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BankChanges;
-import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.hash.Digest;
 
@@ -183,16 +183,14 @@ public final class Ledger {
    * blocks}. This method and {@link #getReplayBatches} throw {@link MissingBlockException} if one
    * is not there.
    */
-  public void beginEpoch(EpochRecord record, BlockSource blocks) {
-    beginEpoch(ReplayPlan.of(record), blocks);
+  public void beginEpoch(EpochRecord record, EpochHistory history, BlockSource blocks) {
+    beginEpoch(ReplayPlan.of(record, history), blocks);
   }
 
-  /** {@code rules} are those of the epoch change's block at height 1. */
-  void beginEpoch(Decision decision, RuleVersion rules, BlockSource blocks) {
-    beginEpoch(ReplayPlan.of(decision, rules), blocks);
-  }
-
-  /** Like {@link #beginEpoch(EpochRecord, BlockSource)}, for a plan that may not be decided yet. */
+  /**
+   * Like {@link #beginEpoch(EpochRecord, EpochHistory, BlockSource)}, for a plan that may not be
+   * decided yet.
+   */
   public void beginEpoch(ReplayPlan plan, BlockSource blocks) {
     beginEpoch(plan, () -> replayQueue.beginEpoch(plan, blocks));
   }

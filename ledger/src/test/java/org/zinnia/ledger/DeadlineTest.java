@@ -22,10 +22,12 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 
 class DeadlineTest {
   private final TestChain chain = new TestChain();
@@ -74,6 +76,23 @@ class DeadlineTest {
 
     assertThat(chain.replaySegments(isCommitted ? displaced : withholdCommit(displaced)))
         .containsExactly(isCommitted ? APPLIED : SKIPPED_DEADLINE_PASSED, APPLIED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CURRENT, 2, APPLIED",
+    "CURRENT, 1, SKIPPED_DEADLINE_PASSED",
+    "VERSION_2, 2, SKIPPED_DEADLINE_PASSED"
+  })
+  void replaysATimelyTransferWhoseCertificateTheCulpritsCanHaveWithheld(
+      RuleVersion rules, int culpritCount, Outcome expected) {
+    chain.rules = rules;
+    chain.culpritCount = culpritCount;
+    var displaced = chain.displaceEntries(payUntil(0, 1_000));
+    chain.timeMillis = 2_000;
+    chain.executeEntries();
+
+    assertThat(chain.replaySegments(withholdCommit(displaced))).containsExactly(expected);
   }
 
   @Test

@@ -22,7 +22,6 @@ import static org.zinnia.ledger.Fixtures.withholdCommit;
 import static org.zinnia.protocol.entry.Outcome.APPLIED;
 import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
-import static org.zinnia.protocol.entry.Outcome.REJECTED_GATEWAY_REVOKED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_LIMIT_EXCEEDED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_NOT_AUTHORIZED;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.LedgerLimits;
@@ -43,6 +43,7 @@ import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.GatewayLimits.Role;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 
 class GatewayLimitTest {
   private static final long FUNDING = Ids.createAccountId(0, 20);
@@ -313,8 +314,15 @@ class GatewayLimitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void revokesAGatewayThatAReplacedAdminKeyLimited(boolean isAttested) {
+  @CsvSource({
+    "VERSION_2, false, APPLIED",
+    "VERSION_2, true, REJECTED_GATEWAY_REVOKED",
+    "CURRENT, false, APPLIED",
+    "CURRENT, true, REJECTED_LIMIT_EXCEEDED"
+  })
+  void revokesAGatewayThatAReplacedAdminKeyLimited(
+      RuleVersion rules, boolean isAttested, Outcome expected) {
+    chain.rules = rules;
     chain.executeEntries(limitPeriod(1, 10));
     var displaced =
         chain.displaceEntries(createPayment(0, 10), limitPeriod(2, 99), createPayment(1, 80));
@@ -322,21 +330,52 @@ class GatewayLimitTest {
     long winnerHeight = chain.ledger.getHeight();
     var outcomes = chain.replaySegments(displaced);
 
-    assertThat(outcomes)
-        .containsExactly(APPLIED, APPLIED, isAttested ? REJECTED_GATEWAY_REVOKED : APPLIED);
+    assertThat(outcomes).containsExactly(APPLIED, APPLIED, expected);
     assertThat(chain.ledger.getGateway(GATEWAY).isRevoked()).isTrue();
     chain.rollBackTo(winnerHeight);
     assertThat(chain.ledger.getGatewayKeys().getKey(GATEWAY)).isNotNull();
     assertThat(chain.finishReplay()).isEqualTo(outcomes);
   }
 
-  @Test
-  void stopsPaymentsUnderAStolenKeysLimitWhoseNumberTheWinnerUsed() {
+  @ParameterizedTest
+  @CsvSource({"VERSION_2, REJECTED_GATEWAY_REVOKED", "CURRENT, REJECTED_LIMIT_EXCEEDED"})
+  void stopsPaymentsUnderAStolenKeysLimitWhoseNumberTheWinnerUsed(
+      RuleVersion rules, Outcome expected) {
+    chain.rules = rules;
     chain.executeEntries(limitPeriod(1, 10));
     var displaced = chain.displaceEntries(limitPeriod(2, 99), createPayment(0, 80));
     chain.executeOnWinner(/* isAttested= */ true, createEntry(ADMIN, 2, CANCEL), ROTATION);
 
-    assertThat(chain.replaySegments(displaced)).containsExactly(REJECTED_GATEWAY_REVOKED);
+    assertThat(chain.replaySegments(displaced)).containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsPaymentsUnderALimitThatBothBranchesSetBeforeARotation(boolean isLoweredLater) {
+    var displaced = chain.displaceEntries(limitPeriod(1, 30), ROTATION, createPayment(0, 20));
+    chain.executeOnWinner(/* isAttested= */ true, limitPeriod(1, 30), ROTATION);
+    if (isLoweredLater) {
+      assertThat(
+              chain.executeEntries(
+                  Fixtures.signEntry(
+                      0, FakeVerifier.createKey("new admin"), limitPeriod(2, 1).content())))
+          .containsExactly(APPLIED);
+    }
+
+    assertThat(chain.replaySegments(displaced)).containsExactly(APPLIED);
+    assertThat(chain.ledger.getGateway(GATEWAY).isRevoked()).isFalse();
+  }
+
+  @Test
+  void countsABranchsEarlierPaymentsAgainstTheLimitThatAStolenKeyRaised() {
+    chain.executeEntries(limitPeriod(1, 30));
+    var displaced =
+        chain.displaceEntries(
+            createPayment(0, 20), limitPeriod(2, 99), createPayment(1, 10), createPayment(2, 1));
+    chain.executeOnWinner(/* isAttested= */ true, ROTATION);
+
+    assertThat(chain.replaySegments(displaced))
+        .containsExactly(APPLIED, APPLIED, APPLIED, REJECTED_LIMIT_EXCEEDED);
   }
 
   private static Entry limitPeriod(int version, long periodLimit) {

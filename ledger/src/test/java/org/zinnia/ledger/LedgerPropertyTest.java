@@ -13,7 +13,6 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.zinnia.ledger.api.GatewayState;
-import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.protocol.block.FullBlock;
@@ -129,7 +128,8 @@ class LedgerPropertyTest {
         chain.bankChanges =
             new BankChanges(List.of(Fixtures.createMember(BANK_COUNT + epoch)), List.of(reset));
       }
-      var plan = ReplayPlan.of(chain.beginEpoch(segments), chain.rules);
+      chain.culpritCount = Math.floorMod(seed + epoch, 4);
+      var plan = chain.beginEpoch(segments);
       if (random.nextBoolean()) {
         follower.beginEpoch(plan, chain);
       } else {

@@ -359,10 +359,7 @@ class ReplayTest {
     var restarted = longChain.restoreLedger(snapshot);
     for (FullBlock block : longChain.chain.subList(1, longChain.chain.size())) {
       if (restarted.getEpoch() < block.getHeader().epoch()) {
-        restarted.beginEpoch(
-            restarted.getEpoch() == 0 ? firstDecision : secondDecision,
-            RuleVersion.CURRENT,
-            longChain);
+        restarted.beginEpoch(restarted.getEpoch() == 0 ? firstDecision : secondDecision, longChain);
       }
       assertThat(restarted.executeCertified(block)).isEqualTo(block.getOutcomes());
     }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
@@ -19,7 +20,9 @@ import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
@@ -29,6 +32,7 @@ import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.Report;
+import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 
 /** A ledger with its chain and a block store, driven as a replica would drive them. */
@@ -47,6 +51,7 @@ final class TestChain implements BlockSource {
   boolean drawsControls = true;
   long timeMillis;
   BankChanges bankChanges;
+  int culpritCount;
   private List<Report> reports = List.of();
 
   TestChain(Genesis genesis) {
@@ -148,18 +153,29 @@ final class TestChain implements BlockSource {
     reports = List.of(new Report(body, 0, Signature.of(new byte[Signature.LENGTH])));
   }
 
-  Decision beginEpoch(DisplacedSegment... segments) {
+  ReplayPlan beginEpoch(DisplacedSegment... segments) {
+    Map<Integer, ReplicaIdentity> seats = new HashMap<>();
+    var culprits = new ArrayList<Proof.Culprit>();
+    var signature = Signature.of(new byte[Signature.LENGTH]);
+    for (int bank = 0; bank < Fixtures.BANK_COUNT; bank++) {
+      seats.put(bank, Fixtures.createMember(bank).replica());
+      if (bank < culpritCount) {
+        culprits.add(new Proof.Culprit(seats.get(bank).replicaKey(), signature, signature));
+      }
+    }
+    var statement = Statement.forAttestation(0, getTipId(), Digest.ZERO);
     var decision =
         new Decision(
             reports,
-            List.of(),
+            List.of(new Proof(statement, statement, null, culprits)),
             new CommitteeChange(ledger.getEpoch(), 0, List.of(), bankChanges, List.of()),
             chain.getLast().getHeader(),
             List.of(segments),
             List.of());
     bankChanges = null;
-    ledger.beginEpoch(decision, rules, this);
-    return decision;
+    var plan = ReplayPlan.of(decision, rules, new Committee(ledger.getEpoch(), seats, List.of()));
+    ledger.beginEpoch(plan, this);
+    return plan;
   }
 
   List<Outcome> replayBlock() {

@@ -95,7 +95,7 @@ final class RecoveryPreview {
 
   void onRecord(EpochRecord record) {
     if (winnerCopy != null && record.getClosedEpoch() == closingEpoch) {
-      plan = ReplayPlan.of(record);
+      plan = ReplayPlan.of(record, context.getHistory());
       isDecided = true;
     } else {
       cancel();

@@ -83,13 +83,15 @@ final class DecisionRules {
       expectedDecision =
           new Decision(
               linked,
-              List.of(),
+              proofs.selectCurrentProofs(),
               null,
               selection.getWinner(),
               selection.findDisplacedSegments(),
               List.of());
     }
-    return expectedDecision == null ? null : ReplayPlan.of(expectedDecision, RuleVersion.CURRENT);
+    return expectedDecision == null
+        ? null
+        : ReplayPlan.of(expectedDecision, RuleVersion.CURRENT, context.getCommittee());
   }
 
   boolean hasHadSufficientReports() {

@@ -214,7 +214,7 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
           .equals(store.getCommittedId(ledger.getHeight()))) {
         return;
       }
-      ledger.beginEpoch(record, store);
+      ledger.beginEpoch(record, history, store);
     }
   }
 

@@ -3,6 +3,7 @@ package org.zinnia.ledger.replay;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.state.Allowance;
@@ -18,7 +19,9 @@ import org.zinnia.protocol.receipt.BankControls;
 
 /**
  * The suspensions and gateway limits that the winner set between a fork and its attested block.
- * They may be final, so they apply even to the transfers of a commit-certified segment.
+ * They may be final, so they apply even to the transfers of a commit-certified segment. The
+ * winner's limits also replace those that a branch got from an admin key which the winner has
+ * replaced for good.
  */
 final class AttestedControls {
   private record Change(long height, GatewayLimits limits) {}
@@ -31,6 +34,9 @@ final class AttestedControls {
 
   /** The gateways whose limits changed again later, so that only a block has the attested ones. */
   private final Set<Integer> unresolvedIds = new HashSet<>();
+
+  /** By gateway. After {@link #applyIndex} it has only those with backdated limits. */
+  private final Map<Integer, GatewayLimits> winnerLimits = new HashMap<>();
 
   /** By segment index and gateway id. Each segment can use a period limit in full. */
   private final Map<Long, Allowance> allowances = new HashMap<>();
@@ -48,6 +54,7 @@ final class AttestedControls {
     for (Bank bank : state.getBanks()) {
       for (Gateway gateway : bank.listGateways()) {
         Allowance allowance = gateway.getAllowance();
+        winnerLimits.put(gateway.getId(), allowance.getLimits());
         if (allowance.getHeight() > unreadHeight) {
           unresolvedIds.add(gateway.getId());
         } else if (allowance.getHeight() > forkHeight) {
@@ -58,7 +65,10 @@ final class AttestedControls {
   }
 
   /** Call this once, when {@code index} has all displaced blocks. */
-  void applyIndex(ReplayIndex index) {
+  void applyIndex(ReplayIndex index, Set<Integer> backdatedGatewayIds) {
+    winnerLimits.keySet().retainAll(backdatedGatewayIds);
+    backdatedGatewayIds.forEach(
+        gatewayId -> winnerLimits.putIfAbsent(gatewayId, GatewayLimits.INITIAL));
     unresolvedIds.removeIf(gatewayId -> index.findLowestForkHeight(gatewayId) >= unreadHeight);
     for (int gatewayId : unresolvedIds) {
       lowestHeight = Math.min(lowestHeight, index.findLowestForkHeight(gatewayId));
@@ -98,7 +108,8 @@ final class AttestedControls {
    * Returns the outcome of a transfer that they stop, or null. In that case the transfer counts
    * toward its segment's period limit, in the period of its own block.
    */
-  @Nullable Outcome admitTransfer(Gateway gateway, Batch batch, int index, int blockIndex) {
+  @Nullable Outcome admitTransfer(
+      Gateway gateway, Batch batch, int index, int blockIndex, boolean hasBackdatedLimits) {
     DisplacedBlocks.Segment segment = blocks.getSegment(blockIndex);
     if (segment.forkHeight() >= blocks.getAttestedHeight()) {
       return null;
@@ -111,21 +122,27 @@ final class AttestedControls {
       return Outcome.SKIPPED_BANK_SUSPENDED;
     }
     Change change = changes.isEmpty() ? null : changes.get(gateway.getId());
-    if (change == null || change.height <= segment.forkHeight()) {
+    boolean isChanged = change != null && change.height > segment.forkHeight();
+    if (!isChanged && (winnerLimits.isEmpty() || !winnerLimits.containsKey(gateway.getId()))) {
       return null;
     }
+    GatewayLimits limits =
+        change != null ? change.limits : Objects.requireNonNull(winnerLimits.get(gateway.getId()));
+    // A transfer that precedes the backdated limits only counts toward the period limit.
+    boolean isChecked = isChanged || hasBackdatedLimits;
     Allowance allowance =
         allowances.computeIfAbsent(
-            (long) segment.index() << Integer.SIZE | gateway.getId(),
-            _ -> new Allowance(change.limits));
+            (long) segment.index() << Integer.SIZE | gateway.getId(), _ -> new Allowance(limits));
     long amount = batch.getAmount(index);
     long timeMillis = blocks.getTimeMillis(blockIndex);
     Outcome refusal =
-        allowance.checkTransfer(batch.getDebitAccount(index), amount, state.getAccounts());
-    if (refusal != null || !change.limits.hasPeriodLimit()) {
+        isChecked
+            ? allowance.checkTransfer(batch.getDebitAccount(index), amount, state.getAccounts())
+            : null;
+    if (refusal != null || !limits.hasPeriodLimit()) {
       return refusal;
     }
-    if (allowance.exceedsPeriodLimit(amount, timeMillis)) {
+    if (isChecked && allowance.exceedsPeriodLimit(amount, timeMillis)) {
       return Outcome.REJECTED_LIMIT_EXCEEDED;
     }
     allowance.addAmount(amount, timeMillis, state.getUndoLog());

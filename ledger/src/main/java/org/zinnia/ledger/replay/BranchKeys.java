@@ -2,7 +2,9 @@ package org.zinnia.ledger.replay;
 
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.state.Bank;
 import org.zinnia.ledger.state.Gateway;
@@ -93,6 +95,11 @@ final class BranchKeys {
   boolean hasBackdatedLimits(Gateway gateway, long address) {
     return !backdatedLimits.isEmpty()
         && findChange(backdatedLimits, gateway.getId(), address) != null;
+  }
+
+  /** Returns the gateways for which {@link #hasBackdatedLimits} holds at some address. */
+  Set<Integer> collectBackdatedGatewayIds() {
+    return backdatedLimits.keySet().stream().map(Scope::gatewayId).collect(Collectors.toSet());
   }
 
   private PublicKey getWinnerAdminKey(Gateway admin, long height) {

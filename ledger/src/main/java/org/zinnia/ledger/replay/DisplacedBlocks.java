@@ -35,6 +35,7 @@ final class DisplacedBlocks {
   private final long winnerHeight;
   private final long hashSeed;
   private final long attestedHeight;
+  private final boolean presumesCommits;
   private @Nullable BlockId lastTip;
   private boolean isSingleChain = true;
 
@@ -42,6 +43,7 @@ final class DisplacedBlocks {
   DisplacedBlocks(
       ReplayPlan plan, Function<BlockId, @Nullable BlockHeader> headers, BlockSource source) {
     rules = plan.rules();
+    presumesCommits = plan.presumesCommits();
     this.source = source;
     winnerHeight = plan.winner().height();
     hashSeed = plan.winner().computeId().hash().word0();
@@ -166,7 +168,11 @@ final class DisplacedBlocks {
     lastTip = displaced.tip();
     int nearestIndex = nearestBlockIndexes.getOrDefault(id, NO_BLOCK);
     Segment segment =
-        new Segment(index, displaced.forkHeight(), displaced.isCommitted(), nearestIndex);
+        new Segment(
+            index,
+            displaced.forkHeight(),
+            displaced.isCommitted() || presumesCommits,
+            nearestIndex);
     for (BlockId next : descendingIds.reversed()) {
       Long timeMillis = timesWithResults.get(next);
       if (timeMillis != null) {

@@ -3,6 +3,7 @@ package org.zinnia.ledger.replay;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
@@ -61,7 +62,11 @@ final class ReplayAuthority {
         .forEach(
             change ->
                 branchKeys.addOperation(change.address(), change.adminId(), change.operation()));
-    attestedControls.applyIndex(index);
+    attestedControls.applyIndex(
+        index,
+        blocks.getRules() == RuleVersion.VERSION_2
+            ? Set.of()
+            : branchKeys.collectBackdatedGatewayIds());
     for (int gatewayId : attestedRevocations) {
       lowestHeight =
           Math.min(
@@ -113,7 +118,8 @@ final class ReplayAuthority {
   boolean isRevoked(Gateway gateway, long address) {
     return (gateway.isRevoked()
             && (!isCommitted(address) || attestedRevocations.contains(gateway.getId())))
-        || branchKeys.hasBackdatedLimits(gateway, address);
+        || (blocks.getRules() == RuleVersion.VERSION_2
+            && branchKeys.hasBackdatedLimits(gateway, address));
   }
 
   /**
@@ -129,7 +135,12 @@ final class ReplayAuthority {
           : executor.checkPeriodLimit(gateway, batch, index);
     }
     return isFirstPass && batch.isTransfer(index)
-        ? attestedControls.admitTransfer(gateway, batch, index, ReplayBlock.getBlockIndex(address))
+        ? attestedControls.admitTransfer(
+            gateway,
+            batch,
+            index,
+            ReplayBlock.getBlockIndex(address),
+            branchKeys.hasBackdatedLimits(gateway, address))
         : null;
   }
 

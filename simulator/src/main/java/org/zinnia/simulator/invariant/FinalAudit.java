@@ -33,6 +33,7 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -338,8 +339,9 @@ public final class FinalAudit {
   }
 
   /**
-   * The replay of a block whose commit certificate no report cites skips what a replaced admin key
-   * signed or registered.
+   * A decision that neither cites a commit certificate nor proves more culprits than the fault
+   * bound cannot tell a saved block from an abandoned one. Its replay skips what a replaced admin
+   * key signed or registered.
    */
   private static boolean isSkippedAfterRotation(Host host, Receipt receipt) {
     EpochHistory history = host.getReplica().getHead().history();
@@ -366,11 +368,17 @@ public final class FinalAudit {
   private static boolean isInUncommittedSegment(Host host, Receipt receipt) {
     EpochHistory history = host.getReplica().getHead().history();
     BlockId id = receipt.blockProof().header().computeId();
-    return receipt.getEpoch() < history.getEpoch()
-        && history.getRecords().get(receipt.getEpoch()).decision().displaced().stream()
-            .filter(segment -> !segment.isCommitted() && segment.parentHeight() < id.height())
-            .map(segment -> Branch.find(host.getDisk(), segment.tip()))
-            .anyMatch(branch -> branch != null && branch.contains(id));
+    if (receipt.getEpoch() >= history.getEpoch()) {
+      return false;
+    }
+    EpochRecord record = history.getRecords().get(receipt.getEpoch());
+    return record.decision().displaced().stream()
+        .filter(
+            segment ->
+                !ReplayAudit.isPresumedSaved(history, record, segment)
+                    && segment.parentHeight() < id.height())
+        .map(segment -> Branch.find(host.getDisk(), segment.tip()))
+        .anyMatch(branch -> branch != null && branch.contains(id));
   }
 
   private void checkLedger(Host reference) {

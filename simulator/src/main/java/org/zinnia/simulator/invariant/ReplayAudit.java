@@ -16,6 +16,7 @@ import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
@@ -25,6 +26,7 @@ import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
@@ -60,8 +62,10 @@ final class ReplayAudit implements BlockSource {
   void checkReplays(Collection<BlockId> checkpoints) {
     Map<EntryContent, Long> savedTimes = new HashMap<>();
     records.stream()
-        .flatMap(record -> record.decision().displaced().stream())
-        .filter(DisplacedSegment::isCommitted)
+        .flatMap(
+            record ->
+                record.decision().displaced().stream()
+                    .filter(segment -> isPresumedSaved(history, record, segment)))
         .flatMap(segment -> listResults(segment).stream())
         .filter(result -> result.outcome == Outcome.APPLIED)
         .forEach(
@@ -71,8 +75,8 @@ final class ReplayAudit implements BlockSource {
       return;
     }
     executeHistory();
-    records.forEach(record -> checkSavedEntries(record.decision()));
-    records.forEach(record -> checkAttestedLimits(record.decision()));
+    records.forEach(record -> checkSavedEntries(record));
+    records.forEach(record -> checkAttestedLimits(record));
     checkFinalRevocations(checkpoints);
   }
 
@@ -108,13 +112,22 @@ final class ReplayAudit implements BlockSource {
     return disk.findEntryHeight(gatewayId, sequence);
   }
 
+  /** More culprits than the fault bound can have withheld any segment's commit certificate. */
+  static boolean isPresumedSaved(
+      EpochHistory history, EpochRecord record, DisplacedSegment segment) {
+    Committee closing = history.getCommittee(record.getClosedEpoch());
+    return segment.isCommitted()
+        || 3 * closing.findBanks(Proof.collectKeys(record.decision().proofs())).size()
+            >= closing.getSize();
+  }
+
   private void executeHistory() {
     long readLimit = 0;
     for (FullBlock block; (block = disk.getCommittedBlock(ledger.getHeight() + 1)) != null; ) {
       while (ledger.getEpoch() < block.getHeader().epoch()) {
         EpochRecord record = records.get(ledger.getEpoch());
-        readLimit += computeReadLimit(record.decision());
-        ledger.beginEpoch(record, this);
+        readLimit += computeReadLimit(record);
+        ledger.beginEpoch(record, history, this);
       }
       ledger.executeCertified(block);
       listResults(block).forEach(result -> results.put(getId(result), result));
@@ -129,14 +142,15 @@ final class ReplayAudit implements BlockSource {
   }
 
   /** A replay that waits for an earlier one cannot use the index of entries. */
-  private long computeReadLimit(Decision decision) {
+  private long computeReadLimit(EpochRecord record) {
+    Decision decision = record.decision();
     long limit = 0;
     for (DisplacedSegment segment : decision.displaced()) {
       long winnerHeight = decision.winner().height();
       limit +=
           listResults(segment).stream().filter(result -> result.outcome != Outcome.APPLIED).count();
       limit +=
-          segment.isCommitted()
+          isPresumedSaved(history, record, segment)
               ? winnerHeight - Math.max(segment.forkHeight(), decision.findAttestedHeight())
               : 0;
       limit += ledger.isReplaying() ? winnerHeight - segment.forkHeight() : 0;
@@ -147,16 +161,18 @@ final class ReplayAudit implements BlockSource {
               winnerHeight,
               content -> content.operation() instanceof Operation.LimitGateway);
       limit +=
-          segment.isCommitted() && hasLaterLimit
+          isPresumedSaved(history, record, segment) && hasLaterLimit
               ? Math.max(0, decision.findAttestedHeight() - segment.forkHeight())
               : 0;
     }
     return limit;
   }
 
-  private void checkSavedEntries(Decision decision) {
+  private void checkSavedEntries(EpochRecord record) {
+    Decision decision = record.decision();
     for (DisplacedSegment segment : decision.displaced()) {
-      for (Result saved : segment.isCommitted() ? listResults(segment) : List.<Result>of()) {
+      for (Result saved :
+          isPresumedSaved(history, record, segment) ? listResults(segment) : List.<Result>of()) {
         Result current = results.get(getId(saved));
         boolean isKept =
             switch (saved.content.operation()) {
@@ -249,7 +265,8 @@ final class ReplayAudit implements BlockSource {
   /**
    * The limits that the winner set up to its attested block apply to a commit-certified segment.
    */
-  private void checkAttestedLimits(Decision decision) {
+  private void checkAttestedLimits(EpochRecord record) {
+    Decision decision = record.decision();
     for (DisplacedSegment segment : decision.displaced()) {
       Map<Integer, GatewayLimits> limits = new HashMap<>();
       streamApplied(segment.forkHeight(), decision.findAttestedHeight())
@@ -259,7 +276,8 @@ final class ReplayAudit implements BlockSource {
                   limits.put(limit.gatewayId(), limit.limits());
                 }
               });
-      for (Result saved : segment.isCommitted() ? listResults(segment) : List.<Result>of()) {
+      for (Result saved :
+          isPresumedSaved(history, record, segment) ? listResults(segment) : List.<Result>of()) {
         Result current = results.get(getId(saved));
         GatewayLimits attested = limits.get(saved.content.gatewayId());
         Invariant.CONTROLS_HOLD.check(
