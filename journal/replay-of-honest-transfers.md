@@ -1,6 +1,6 @@
 # Honest transfers that a replay reverted
 
-**Found by** independent tests of the ledger and of recorded requests, on real processes. Both fixes belong to rule version 3.
+**Found by** independent tests of the ledger and of recorded requests, on real processes. The fixes belong to rule version 3.
 
 ## A revocation that never happened
 
@@ -31,4 +31,19 @@ A displaced commit certificate that is known before the decision proves more tha
 That run must not pay after the deadline, so this one cannot either, and a later epoch must not, because the payer may have cancelled the number for good. The receipt still gets its reversal proof.
 The simulator's `SAVED_TRANSFER_IS_FOUND` now exempts only those decisions.
 
-`DeadlineTest.replaysATimelyTransferWhoseCertificateTheCulpritsCanHaveWithheld` shows it.
+`DeadlineTest.replaysATimelyTransferWhoseCertificateTheCulpritsCanHaveWithheld` shows the fix, and the expected failure `replaysATimelyTransferWhoseCertificateUnprovenSeatsWithheld` what remains.
+
+## A copy that the winner rejected: not fixed
+
+One side saves a transfer and then a lower limit. Attackers give the winner both in the other order, and it rejects the transfer before the limit is final.
+
+The winning side sees exactly a run without a fork in which the other side has crashed, and the bank really lowered the limit first. There the transfer must get a receipt although nothing becomes final, and must not exceed the limit. So it is rejected.
+Then two saved receipts give one number opposite outcomes, and any recovery reverts one of them.
+
+| Option, each only argued | Why not |
+|---|---|
+| Apply the transfer in the replay | The rejection is below the winner, so its receipt verifies as final and proves non-payment. |
+| Prefer the branch that applied it | Attackers can do the same to both sides. |
+| Defer the transfer until the limit is final | With 7 of 31 replicas down it gets no answer, and is paid when its period renews or the limit rises. A copy without its funds, or without a raised limit, is still rejected. |
+
+`GatewayLimitTest.keepsASavedPaymentWhoseCopyALimitThatIsNotFinalRejected` is its expected failure.

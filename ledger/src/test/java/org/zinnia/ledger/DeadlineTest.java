@@ -28,6 +28,7 @@ import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.testing.ExpectedFailure;
 
 class DeadlineTest {
   private final TestChain chain = new TestChain();
@@ -102,6 +103,16 @@ class DeadlineTest {
 
     assertThat(chain.replaySegments(displaced))
         .containsExactly(SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
+  }
+
+  @Test
+  @ExpectedFailure("SKIPPED_DEADLINE_PASSED")
+  void replaysATimelyTransferWhoseCertificateUnprovenSeatsWithheld() {
+    var saved = chain.displaceEntries(payUntil(0, 1_000));
+    chain.timeMillis = 2_000;
+    chain.executeEntries();
+
+    assertThat(chain.replaySegments(withholdCommit(saved))).containsExactly(APPLIED);
   }
 
   private static Entry payUntil(long sequence, long notAfterMillis) {

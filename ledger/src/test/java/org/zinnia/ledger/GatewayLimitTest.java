@@ -44,6 +44,7 @@ import org.zinnia.protocol.entry.GatewayLimits.Role;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.testing.ExpectedFailure;
 
 class GatewayLimitTest {
   private static final long FUNDING = Ids.createAccountId(0, 20);
@@ -376,6 +377,19 @@ class GatewayLimitTest {
 
     assertThat(chain.replaySegments(displaced))
         .containsExactly(APPLIED, APPLIED, APPLIED, REJECTED_LIMIT_EXCEEDED);
+  }
+
+  @Test
+  @ExpectedFailure("the payee's balance after the saved payment")
+  void keepsASavedPaymentWhoseCopyALimitThatIsNotFinalRejected() {
+    var displaced = chain.displaceEntries(createPayment(0, 20), limitPeriod(1, 10));
+    chain.executeOnWinner(/* isAttested= */ false, limitPeriod(1, 10), createPayment(0, 20));
+
+    chain.replaySegments(displaced);
+
+    assertThat(chain.getBalance(PAYEE))
+        .as("the payee's balance after the saved payment")
+        .isEqualTo(120);
   }
 
   private static Entry limitPeriod(int version, long periodLimit) {

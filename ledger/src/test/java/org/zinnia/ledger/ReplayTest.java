@@ -32,6 +32,7 @@ import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_EPOCH;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,8 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 
 class ReplayTest {
   private static final PublicKey FIRST_KEY = FakeVerifier.createKey("first");
@@ -364,6 +367,24 @@ class ReplayTest {
       assertThat(restarted.executeCertified(block)).isEqualTo(block.getOutcomes());
     }
     assertThat(restarted.takeSnapshot().getStateRoot()).isEqualTo(longChain.getStateRoot());
+  }
+
+  @Test
+  void skipsNumbersOutsideTheRangeInABlockThatAFaultyQuorumInvented() {
+    var invented = new TestChain();
+    invented.appendBlock(
+        Fixtures.createBatches(List.of(createPayment(-2, 1), createPayment(Long.MAX_VALUE, 1)), 2),
+        new byte[2]);
+    var tip = invented.chain.removeLast().getHeader().computeId();
+
+    assertThat(invented.replaySegments(new DisplacedSegment(tip, 0, 0, true)))
+        .containsExactly(Outcome.SKIPPED_SEQUENCE_GAP, Outcome.SKIPPED_SEQUENCE_GAP);
+    assertThat(
+            invented
+                .restoreLedger(invented.ledger.takeSnapshot())
+                .getGateway(GATEWAY)
+                .usedIntervals())
+        .isEmpty();
   }
 
   private static Entry createUnitPayment(long sequence) {

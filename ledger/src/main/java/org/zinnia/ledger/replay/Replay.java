@@ -168,6 +168,10 @@ final class Replay {
       return Outcome.SKIPPED_UNKNOWN_KEY;
     }
     long sequence = batch.getSequence(index);
+    // Only a faulty quorum certifies such a number, and no snapshot can hold it.
+    if ((sequence < 0 || sequence == Long.MAX_VALUE) && blocks.getRules() == RuleVersion.CURRENT) {
+      return Outcome.SKIPPED_SEQUENCE_GAP;
+    }
     Outcome original = block.getOriginalOutcome(position);
     if (gateway.isUsed(sequence)) {
       if (original != Outcome.APPLIED) {
