@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -24,6 +25,7 @@ public final class AccountListing {
   record Ends(List<Long> pageIds) {}
 
   private final int bank;
+  private final Predicate<Statement> closedCheckpointCheck;
 
   /** The listing must have the pages of these accounts. An account is never closed. */
   private final NavigableSet<Long> requiredIds = new TreeSet<>();
@@ -33,7 +35,9 @@ public final class AccountListing {
   private boolean isStale;
   private boolean hasMore = true;
 
-  AccountListing(int bank, Genesis genesis, List<Ends> knownEnds) {
+  AccountListing(
+      int bank, Genesis genesis, List<Ends> knownEnds, Predicate<Statement> closedCheckpointCheck) {
+    this.closedCheckpointCheck = closedCheckpointCheck;
     this.bank = bank;
     for (Genesis.AccountRange range : genesis.accounts()) {
       if (Ids.getAccountBank(range.firstAccountId()) == bank) {
@@ -118,7 +122,7 @@ public final class AccountListing {
     }
     pages.addAll(added);
     checkpoint = certificate;
-    isStale |= response.getView().getStale();
+    isStale |= response.getView().getStale() || statement.epoch() < history.getEpoch();
     hasMore = response.getHasMore();
     return this;
   }
@@ -155,13 +159,14 @@ public final class AccountListing {
         isListed, "the listing omits the page of account %s", Ids.formatAccountId(accountId));
   }
 
-  private static Certificate verifyCheckpoint(
-      Wire.ListAccountsResponse response, EpochHistory history) {
+  private Certificate verifyCheckpoint(Wire.ListAccountsResponse response, EpochHistory history) {
     Certificate certificate = AccountReading.verifyCheckpoint(response.getCheckpoint(), history);
     int epoch = certificate.statement().epoch();
-    // The keys of a closed epoch can certify any root.
+
     InvalidDataException.require(
-        epoch == history.getEpoch(), "the checkpoint is of the closed epoch %d", epoch);
+        epoch == history.getEpoch() || closedCheckpointCheck.test(certificate.statement()),
+        "the checkpoint is of the closed epoch %d, and no quorum names it",
+        epoch);
     return certificate;
   }
 

@@ -62,6 +62,15 @@ final class ProbeRound {
     }
   }
 
+  /** Adds every replica from {@code firstRank} on. */
+  void probeFrom(int firstRank) {
+    for (int rank = firstRank; rank < banks.size(); rank++) {
+      if (!probesByRank.containsKey(rank)) {
+        startProbe(rank);
+      }
+    }
+  }
+
   /** No callback runs afterwards. */
   void stop() {
     isStopped = true;

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -234,26 +235,39 @@ public final class QueryClient {
 
   /**
    * Returns the newest limits that any replica proves at its last checkpoint for a gateway of the
-   * caller's bank, or null if none has the gateway.
+   * caller's bank, or null if none has the gateway. Before an epoch's first checkpoint it uses the
+   * one that a quorum names, and is unavailable for a gateway that this lacks.
    */
   public @Nullable GatewayLimits getProvenLimits(int gatewayId) {
-    return router
-        .createRegistryFanOut(gatewayId)
-        .collectAnswers(
-            response -> {
-              EpochHistory history = runtime.getHistory();
-              Statement checkpoint =
-                  AccountReading.verifyCheckpoint(response.getCheckpoint(), history).statement();
-              RegistryProof.Gateway gateway =
-                  WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read)
-                      .verifyGateway(checkpoint.dataDigest(), gatewayId, history);
-              return gateway == null || checkpoint.epoch() != history.getEpoch()
-                  ? null
-                  : gateway.limits();
-            })
-        .stream()
-        .max(Comparator.comparingInt(GatewayLimits::version))
-        .orElse(null);
+    ClosedCheckpointCheck check = new ClosedCheckpointCheck(runtime, credentials);
+    AtomicBoolean hasCurrentCheckpoint = new AtomicBoolean();
+    GatewayLimits limits =
+        router
+            .createRegistryFanOut(gatewayId)
+            .collectAnswers(
+                response -> {
+                  EpochHistory history = runtime.getHistory();
+                  Statement checkpoint =
+                      AccountReading.verifyCheckpoint(response.getCheckpoint(), history)
+                          .statement();
+                  RegistryProof.Gateway gateway =
+                      WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read)
+                          .verifyGateway(checkpoint.dataDigest(), gatewayId, history);
+                  boolean isCurrent = checkpoint.epoch() == history.getEpoch();
+                  hasCurrentCheckpoint.compareAndSet(false, isCurrent);
+                  return gateway == null || !(isCurrent || check.test(checkpoint))
+                      ? null
+                      : gateway.limits();
+                })
+            .stream()
+            .max(Comparator.comparingInt(GatewayLimits::version))
+            .orElse(null);
+    if (limits == null && !hasCurrentCheckpoint.get()) {
+      throw new UnavailableException(
+          "epoch %d has no checkpoint yet, and no confirmed earlier one has gateway %s"
+              .formatted(router.getEpoch(), Ids.formatGatewayId(gatewayId)));
+    }
+    return limits;
   }
 
   /** Returns one replica's claim about a gateway, or null if no replica knows it. */
@@ -550,8 +564,11 @@ public final class QueryClient {
   }
 
   private AccountListing startListing(List<AccountListing.Ends> knownEnds) {
+    ClosedCheckpointCheck check = new ClosedCheckpointCheck(runtime, credentials);
     Supplier<AccountListing> listingFactory =
-        () -> new AccountListing(caller.getBank(), runtime.getHistory().getGenesis(), knownEnds);
+        () ->
+            new AccountListing(
+                caller.getBank(), runtime.getHistory().getGenesis(), knownEnds, check);
     AccountListing listing =
         findCurrentAnswer(
             router.createListingFanOut(listingFactory.get().createRequest(router.getEpoch())),

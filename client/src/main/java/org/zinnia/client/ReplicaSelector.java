@@ -43,6 +43,12 @@ final class ReplicaSelector {
   /** If no other replica is found in this time, the one that redirected is asked again. */
   private static final long REDIRECT_SEARCH_MILLIS = 3_000;
 
+  /** A search that lasts this long probes the suspended replicas too. */
+  private static final long SUSPENDED_SEARCH_DELAY_MILLIS = 3_000;
+
+  /** Longer at a standby, because in an epoch change only faulty replicas claim to be writable. */
+  private static final long STANDBY_SUSPENDED_SEARCH_DELAY_MILLIS = 60_000;
+
   /**
    * After an outage the replicas become writable one after another, so the first choice may be far.
    */
@@ -93,6 +99,7 @@ final class ReplicaSelector {
   private long nextSpreadMillis;
   private long spreadIntervalMillis = FIRST_SPREAD_INTERVAL_MILLIS;
   private long nextSearchMillis;
+  private long searchStartMillis = Long.MAX_VALUE;
   private long nextReturnMillis;
   private long nextComparisonMillis;
   private long backoffMillis = MINIMUM_BACKOFF_MILLIS;
@@ -172,13 +179,22 @@ final class ReplicaSelector {
     if (redirectingBank >= 0 && nowMillis - redirectMillis >= REDIRECT_SEARCH_MILLIS) {
       suspendedUntilMillis[redirectingBank] = 0;
     }
-    List<Integer> banks = listOthers(currentBank, nowMillis);
-    ProbeRound search =
-        startRound(
-            consecutiveFaultCount > 1 ? rankSiteLast(banks, lastFaultyBank) : banks,
-            probes -> selectReplica(probes, isStandby));
+    List<Integer> others = listOthers(currentBank, nowMillis);
+    List<Integer> banks =
+        new ArrayList<>(consecutiveFaultCount > 1 ? rankSiteLast(others, lastFaultyBank) : others);
+    searchStartMillis = Math.min(searchStartMillis, nowMillis);
+    if (nowMillis - searchStartMillis
+        >= (isStandby ? STANDBY_SUSPENDED_SEARCH_DELAY_MILLIS : SUSPENDED_SEARCH_DELAY_MILLIS)) {
+      BankSet seats = caller.getRuntime().getHistory().getCommittee().getBanks();
+      order.stream()
+          .filter(bank -> seats.contains(bank) && bank != currentBank && !others.contains(bank))
+          .sorted(Comparator.comparingLong(bank -> suspendedUntilMillis[bank]))
+          .forEach(banks::add);
+    }
+    ProbeRound search = startRound(banks, probes -> selectReplica(probes, isStandby));
     search.probeBest(PARALLEL_PROBE_COUNT);
     search.probeOther(cursor++);
+    search.probeFrom(others.size());
   }
 
   /**
@@ -296,6 +312,7 @@ final class ReplicaSelector {
     previousRound = null;
     spreadRound = null;
     standbyDeadlineMillis = -1;
+    searchStartMillis = Long.MAX_VALUE;
     redirectingBank = -1;
     nextReturnMillis = nowMillis + addJitter(returnIntervalMillis);
   }

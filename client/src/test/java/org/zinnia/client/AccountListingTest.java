@@ -156,6 +156,21 @@ class AccountListingTest {
     }
   }
 
+  @Test
+  void listsTheCheckpointOfAClosedEpochOnlyIfAQuorumNamesIt() {
+    cluster.chain.recoverFromFork(0);
+    serveListing(2, _ -> createResponse(7, 0, 1));
+    serveListing(3, _ -> createResponse(8, 0, 1));
+    assertThatThrownBy(createQueryClient()::listProvenAccounts)
+        .isInstanceOf(UnavailableException.class);
+
+    serveListing(3, _ -> createResponse(7, 0, 1));
+    AccountListing confirmed = createQueryClient().listProvenAccounts();
+
+    assertThat(confirmed.getAccounts()).hasSize(4);
+    assertThat(confirmed.isStale()).isTrue();
+  }
+
   /** {@code responder} gets whether the request is for the first and the last page. */
   private void serveListing(
       int bank, Function<Boolean, Wire.ListAccountsResponse.Builder> responder) {
@@ -169,7 +184,7 @@ class AccountListingTest {
   }
 
   private AccountListing createListing() {
-    return new AccountListing(0, chain.getHistory().getGenesis(), List.of());
+    return new AccountListing(0, chain.getHistory().getGenesis(), List.of(), _ -> false);
   }
 
   private void assertRefused(Wire.ListAccountsResponse.Builder response, String expectedMessage) {

@@ -223,7 +223,7 @@ class FeedRelayTest implements FeedRelay.Books {
     Statement checkpoint =
         Statement.forAttestation(0, new BlockId(height, Digest.ZERO), Digest.ZERO)
             .withKind(StatementKind.CONFIRM);
-    return new AccountListing(0, replicas.getHistory().getGenesis(), List.of())
+    return new AccountListing(0, replicas.getHistory().getGenesis(), List.of(), _ -> false)
         .addResponse(
             Wire.ListAccountsResponse.newBuilder()
                 .setCheckpoint(WireCodec.encodeValue(replicas.chain.certifyStatement(checkpoint)))

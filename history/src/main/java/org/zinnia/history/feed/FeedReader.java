@@ -235,6 +235,11 @@ public final class FeedReader {
       }
       BlockHeader header = block.getBlock().getHeader();
       BlockProof proof = reader.findBlockProof(header);
+      if (proof == null && next.height() == position.height()) {
+        // A backfill stores a block before the history nodes that its proof needs.
+        throw new DataUnavailableException(
+            "the replica cannot prove the block at height " + height + " yet");
+      }
       if (proof == null
           || head.history().classifyBlockProof(proof) == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH
           || (next.hash() != null && !header.parentHash().equals(next.hash()))) {

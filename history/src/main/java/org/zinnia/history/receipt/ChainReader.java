@@ -109,14 +109,18 @@ public final class ChainReader {
 
   /** Returns whether the replica knows that no committed block has used the sequence number. */
   public boolean isUnused(int gatewayId, long sequence) {
-    return !head.isStale()
-        && switch (store.readEntryHeight(gatewayId, sequence)) {
-          case StoreRead.Present<Long> _ -> false;
-          case StoreRead.Absent<Long> _ -> true;
-          case StoreRead.Unavailable<Long> unavailable ->
-              unavailable.cause() == StoreRead.Cause.NOT_BACKFILLED
-                  && isUnusedBelowLowestHeight(gatewayId, sequence);
-        };
+    return !head.isStale() && isAbsentFromStore(gatewayId, sequence);
+  }
+
+  /** Like {@link #isUnused}, but also during an epoch change, whose replay can use the number. */
+  public boolean isAbsentFromStore(int gatewayId, long sequence) {
+    return switch (store.readEntryHeight(gatewayId, sequence)) {
+      case StoreRead.Present<Long> _ -> false;
+      case StoreRead.Absent<Long> _ -> true;
+      case StoreRead.Unavailable<Long> unavailable ->
+          unavailable.cause() == StoreRead.Cause.NOT_BACKFILLED
+              && isUnusedBelowLowestHeight(gatewayId, sequence);
+    };
   }
 
   /**

@@ -31,6 +31,9 @@ final class OperatorConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final long REQUEST_TIMEOUT_SECONDS = 60;
   private static final long CONNECTION_TIMEOUT_SECONDS = 660;
 
+  /** Below the time for which another request waits for the download's permit. */
+  private static final long WRITE_TIMEOUT_SECONDS = 20;
+
   /** Ends {@link #chunks}, at the end of the body or of the connection. */
   private static final byte[] END = {};
 
@@ -89,8 +92,9 @@ final class OperatorConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Blocks until the socket has taken a part of the response. */
   void writePart(HttpObject part) throws IOException {
-    ChannelFuture write = channel.writeAndFlush(part).awaitUninterruptibly();
-    if (!write.isSuccess()) {
+    ChannelFuture write = channel.writeAndFlush(part);
+    if (!write.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        || !write.isSuccess()) {
       throw new IOException("cannot send the response", write.cause());
     }
   }

@@ -9,9 +9,13 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
@@ -31,10 +35,18 @@ final class RequestGate {
   /** A waiting request holds a thread, also after its connection has closed. */
   private static final int MAXIMUM_WAITING_COUNT = 32;
 
-  private static final JsonFactory JSON = new JsonFactory();
+  /** Each error message that quotes a string makes several copies of it. */
+  private static final int MAXIMUM_STRING_LENGTH = 1 << 20;
+
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(MAXIMUM_STRING_LENGTH).build())
+          .build();
 
   private final Semaphore largeBodyPermits = new Semaphore(1, true);
   private final Semaphore downloadPermits = new Semaphore(1, true);
+  private final Semaphore tablePermits = new Semaphore(1, true);
   private final Semaphore getPermits = new Semaphore(4, true);
 
   /** A POST can wait for the core thread, and must not delay the status meanwhile. */
@@ -71,8 +83,9 @@ final class RequestGate {
   }
 
   Response writeDownload(Response response, OutputStream output) throws Exception {
+    // The console must not wait for the caller of a file, which can read slowly.
     return callWithPermit(
-        downloadPermits,
+        response.contentType().equals("application/json") ? tablePermits : downloadPermits,
         () -> {
           Objects.requireNonNull(response.download()).writeBody(output);
           return response;
@@ -84,24 +97,32 @@ final class RequestGate {
       return Response.ofError(
           413, "the body is larger than the limit of " + MAXIMUM_BODY_LENGTH + " bytes");
     }
-    if (exceedsTokenLimit(body)) {
-      return Response.ofError(
-          413, "the body has more than the limit of " + MAXIMUM_TOKEN_COUNT + " JSON tokens");
+    String violation = findExceededLimit(body);
+    if (violation != null) {
+      return Response.ofError(413, violation);
     }
     return callWithPermit(postPermits, () -> handler.handleRequest(uri, body));
   }
 
-  private static boolean exceedsTokenLimit(byte[] body) {
+  private static @Nullable String findExceededLimit(byte[] body) {
     int tokenCount = 0;
     try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), body)) {
       while (tokenCount <= MAXIMUM_TOKEN_COUNT && parser.nextToken() != null) {
         tokenCount++;
+        if (parser.hasToken(JsonToken.VALUE_STRING)) {
+          // The parser checks the length only of a string that it reads.
+          parser.getString();
+        }
       }
+    } catch (StreamConstraintsException exception) {
+      return exception.getOriginalMessage();
     } catch (JacksonException exception) {
       // The handler's parser stops at the same token, and reports the syntax error.
-      return false;
+      return null;
     }
-    return tokenCount > MAXIMUM_TOKEN_COUNT;
+    return tokenCount > MAXIMUM_TOKEN_COUNT
+        ? "the body has more than the limit of " + MAXIMUM_TOKEN_COUNT + " JSON tokens"
+        : null;
   }
 
   private static byte[] readBytes(InputStream input, int maximumLength)

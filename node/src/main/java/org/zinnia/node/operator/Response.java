@@ -1,5 +1,6 @@
 package org.zinnia.node.operator;
 
+import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,9 @@ import tools.jackson.databind.node.JsonNodeFactory;
 /** A response with a {@code download} has no {@code body}. */
 public record Response(
     int statusCode, String contentType, byte[] body, @Nullable Download download) {
-  /** A body that is expensive to compute or too large to hold. One is written at a time. */
+  private static final int MAXIMUM_ERROR_LENGTH = 4_096;
+
+  /** A body that is expensive to compute or too large to hold. */
   @FunctionalInterface
   public interface Download {
     void writeBody(OutputStream output) throws IOException;
@@ -38,6 +41,12 @@ public record Response(
   }
 
   public static Response ofError(int statusCode, @Nullable String message) {
-    return ofJson(statusCode, JsonNodeFactory.instance.objectNode().put("error", message));
+    return ofJson(
+        statusCode,
+        JsonNodeFactory.instance
+            .objectNode()
+            .put(
+                "error",
+                message == null ? null : Ascii.truncate(message, MAXIMUM_ERROR_LENGTH, "...")));
   }
 }

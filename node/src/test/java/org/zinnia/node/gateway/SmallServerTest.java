@@ -62,8 +62,8 @@ class SmallServerTest {
     assertIsServed(earlier);
 
     for (int index = 0; index < 2 * CONNECTION_LIMIT; index++) {
-      var source = InetAddress.getByName("127.0.0." + (10 + index));
-      resources.add(new Socket(InetAddress.getByName("127.0.0.1"), server.getPort(), source, 0));
+      var source = InetAddress.ofLiteral("127.0.0." + (10 + index));
+      resources.add(new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getPort(), source, 0));
     }
 
     assertIsServed(openStream(1, serverName));

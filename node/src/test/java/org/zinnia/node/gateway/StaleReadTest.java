@@ -41,6 +41,7 @@ class StaleReadTest {
       assertThat(queries.getAccount(accountId).getAccount().getBalance())
           .as("every quorum contains a replica that this one reaches")
           .isEqualTo(TestNetwork.OPENING_BALANCE + 1);
+      assertThat(queries.getAccount(accountId).getView().getStale()).isTrue();
       cluster.stopNode(2);
       waitUntil("the isolation", () -> host.getStatus().unreachable().size() == 3);
       assertThatThrownBy(() -> queries.getAccount(accountId))

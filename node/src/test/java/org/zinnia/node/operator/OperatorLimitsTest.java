@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.io.SocketAddresses;
 import org.zinnia.node.TestCluster;
@@ -79,6 +81,19 @@ class OperatorLimitsTest {
         socket.close();
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 15000000, 413", "1, 900000, 400", "16, 900000, 400"})
+  void repeatsOnlyTheStartOfAnInvalidValue(int stringCount, int length, int expectedStatus) {
+    String strings =
+        String.join(",", Collections.nCopies(stringCount, '"' + "a".repeat(length) + '"'));
+    String body = (stringCount == 1 ? "{\"type\": %s}" : "{\"type\": [%s]}").formatted(strings);
+
+    var response = cluster.sendRequest(0, "/v1/evidence", body.getBytes(StandardCharsets.UTF_8));
+
+    assertThat(response.body().length()).isLessThan(10_000);
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
   }
 
   @Test

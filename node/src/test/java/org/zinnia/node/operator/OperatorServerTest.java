@@ -2,7 +2,9 @@ package org.zinnia.node.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -13,7 +15,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.ledger.api.DataUnavailableException;
@@ -33,6 +38,51 @@ class OperatorServerTest {
                 .toURL()
                 .openStream()) {
       assertThat(page).asString(StandardCharsets.UTF_8).contains("console/console.js");
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void servesATableBesideAnUnreadDownloadAndThenEndsThatDownload() throws Exception {
+    var hasStarted = new CountDownLatch(1);
+    var hasTable = new CountDownLatch(1);
+    var failure = new CompletableFuture<IOException>();
+    Response.Download endless =
+        output -> {
+          hasStarted.countDown();
+          Uninterruptibles.awaitUninterruptibly(hasTable);
+          failure.complete(
+              catchIOException(
+                  () -> {
+                    while (true) {
+                      output.write(new byte[1 << 16]);
+                    }
+                  }));
+        };
+    var routes =
+        List.of(
+            new Route("GET", "/file", (_, _) -> Response.ofDownload("application/zip", endless)),
+            new Route(
+                "GET",
+                "/table",
+                (_, _) -> Response.ofDownload("application/json", output -> output.write('0'))));
+    try (var server = OperatorServer.start("127.0.0.1:0", routes);
+        var socket = new Socket(server.getAddress().getAddress(), server.getAddress().getPort())) {
+      socket
+          .getOutputStream()
+          .write("GET /file HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      hasStarted.await();
+
+      try (var table =
+          URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/table")
+              .toURL()
+              .openStream()) {
+        assertThat(table).hasContent("0");
+      } finally {
+        hasTable.countDown();
+      }
+
+      assertThat(failure.get()).hasMessageContaining("cannot send the response");
     }
   }
 

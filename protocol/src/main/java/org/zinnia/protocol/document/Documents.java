@@ -166,14 +166,22 @@ public final class Documents {
     List<String> expectedNames = expectedTypes.stream().map(Documents::getTypeName).toList();
     int index = typeName.isString() ? expectedNames.indexOf(typeName.stringValue()) : -1;
     InvalidDataException.require(
-        index >= 0, "the type field is [%s], expected one of %s", typeName, expectedNames);
+        index >= 0,
+        "the type field is [%s], expected one of %s",
+        describeValue(typeName),
+        expectedNames);
     JsonNode version = node.path("version");
     InvalidDataException.require(
         version.isInt() && version.intValue() == FORMAT_VERSION,
         "the version field is [%s], expected %d",
-        version,
+        describeValue(version),
         FORMAT_VERSION);
     return RecordMapper.fromJson(node.remove(List.of("type", "version")), expectedTypes.get(index));
+  }
+
+  /** An array or an object can be as large as the document. */
+  private static String describeValue(JsonNode value) {
+    return value.isContainer() ? value.getNodeType().toString() : value.toString();
   }
 
   /** Returns indented JSON with a final line break. */

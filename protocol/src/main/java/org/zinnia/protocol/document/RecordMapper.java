@@ -166,8 +166,10 @@ public final class RecordMapper {
     RecordComponent[] components = type.getRecordComponents();
     Arrays.stream(components)
         .forEach(component -> unknownNames.remove(toSnakeCase(component.getName())));
-    InvalidDataException.require(
-        unknownNames.isEmpty(), "%s has the unknown fields %s", path, unknownNames);
+    if (!unknownNames.isEmpty()) {
+      throw new InvalidDataException(
+          path + " has the unknown fields " + unknownNames.stream().limit(10).toList());
+    }
     @Nullable Object[] values = new Object[components.length];
     for (int index = 0; index < components.length; index++) {
       values[index] = readComponent(node, components[index], path, isOutermost && decoder == null);

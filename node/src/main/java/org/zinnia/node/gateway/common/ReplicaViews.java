@@ -34,7 +34,7 @@ public final class ReplicaViews {
   }
 
   /** Returns whether the others may commit blocks that a replica in {@code state} does not get. */
-  private static boolean isCutOff(ReplicaState state) {
+  public static boolean isCutOff(ReplicaState state) {
     return state == ReplicaState.NO_QUORUM || state == ReplicaState.EXCLUDED;
   }
 

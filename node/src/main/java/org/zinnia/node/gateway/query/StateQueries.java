@@ -95,10 +95,17 @@ public final class StateQueries {
     BlockProof proof =
         result == null ? null : chain.createReader(head).findBlockProof(result.getHeader());
     if (result == null
-        && !head.isStale()
-        && !chain.createReader(head).isUnused(request.getGatewayId(), request.getSequence())
+        && !chain
+            .createReader(head)
+            .isAbsentFromStore(request.getGatewayId(), request.getSequence())
         && chain.getStore().findEntryHeight(request.getGatewayId(), request.getSequence()) < 0) {
       throw new DataUnavailableException("the replica has not indexed all its blocks yet");
+    }
+    if (result != null
+        && proof == null
+        && result.getHeader().height() <= chain.createReader(head).getReadableHeight()) {
+      throw new DataUnavailableException(
+          "the replica cannot prove the block at height " + result.getHeader().height() + " yet");
     }
     if (result == null || proof == null) {
       return response.build();
@@ -201,7 +208,7 @@ public final class StateQueries {
               .join();
       account = reading.account.account();
       view.setHeight(reading.account.height())
-          .setStale(reading.account.isStale())
+          .setStale(reading.account.isStale() || ReplicaViews.isCutOff(reading.state))
           .setState(ReplicaViews.encodeState(reading.state));
     }
     if (account != null) {
