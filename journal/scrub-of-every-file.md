@@ -12,6 +12,8 @@
 **Fix.** The scrub first checks every file. It rebuilds a table, replaces a snapshot, and seals a damaged open segment. For a damaged segment it saves a summary: its table without the sequence numbers.
 A rebuild takes the summary instead of replaying that range, and reads the numbers from the blocks. A lost segment becomes an empty file once its committed blocks are stored again.
 
+The first version failed the scrub if that file could not be created, as with an unreadable inode, although nothing was left to repair. It now logs that.
+
 Rejected by reasoning: rewriting the segment, because a merged table does not say which commits it held; treating the gap as a reset, which loses documents;
 and copying the whole table, whose sequence files are 96% of the index and so the likeliest to be damaged.
 

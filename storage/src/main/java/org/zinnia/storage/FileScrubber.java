@@ -176,7 +176,10 @@ public final class FileScrubber {
         segment >= segments.listLocalSegments().first()
             || segments.archive().getDirectory() == null;
     Path target = isLocal ? segments.getLocalPath(segment) : path;
-    if (!segments.isInObjectStore(segment)) {
+    if (segments.isInObjectStore(segment)) {
+      return;
+    }
+    try {
       store.changeFiles(
           () -> {
             if (target.toFile().length() > 0) {
@@ -186,8 +189,12 @@ public final class FileScrubber {
                       target,
                       Path.of(target + SegmentFiles.DISCARDED_SUFFIX + System.currentTimeMillis()));
             }
+
             segments.disk().replaceFile(target, _ -> {});
           });
+    } catch (IOException exception) {
+      // An unreadable inode cannot be replaced. Reads and backups no longer need it.
+      LOGGER.error("cannot replace {}; check its file system: {}", target, exception.toString());
     }
   }
 

@@ -37,6 +37,7 @@ class FileScrubberTest {
     DELETED_SEGMENT,
     DELETED_FIRST_SEGMENT,
     UNOPENABLE_SEGMENT,
+    UNREPLACEABLE_SEGMENT,
     RECORD_HEADER,
     CACHED_BLOCK,
     OPEN_SEGMENT,
@@ -70,7 +71,10 @@ class FileScrubberTest {
       switch (damage) {
         case DELETED_SEGMENT -> Files.delete(segment);
         case DELETED_FIRST_SEGMENT -> Files.delete(getSegmentPath(data, 0));
-        case UNOPENABLE_SEGMENT -> {
+        case UNOPENABLE_SEGMENT, UNREPLACEABLE_SEGMENT -> {
+          if (damage == Damage.UNREPLACEABLE_SEGMENT) {
+            Files.createDirectories(Path.of(segment + ".tmp", "entry"));
+          }
           Files.delete(segment);
           Files.createSymbolicLink(segment, segment);
         }
@@ -87,6 +91,7 @@ class FileScrubberTest {
       assertThat(store.getMetrics().getCorruptionCount()).isPositive();
       assertBackupSurvivesRebuild(null, BLOCK_COUNT);
     }
+    Files.deleteIfExists(Path.of(getSegmentPath(data, 1) + ".tmp", "entry"));
     FileChainStore.open(data, CHAIN_ID).close();
   }
 

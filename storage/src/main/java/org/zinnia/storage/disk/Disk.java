@@ -165,7 +165,7 @@ public final class Disk {
   /** Copies the file if it cannot be linked. */
   public void linkFile(Path source, Path link) throws IOException {
     try {
-      Files.createLink(link, source);
+      Files.createLink(link, source.toRealPath());
     } catch (FileSystemException | UnsupportedOperationException _) {
       // A link cannot cross file systems. Any other cause recurs in the copy.
       copyFile(source, link);
