@@ -154,6 +154,29 @@ class BackupCommandTest {
     }
   }
 
+  @Test
+  void exportsTheNewestEpochOfANodeThatWasRestoredFromAnOlderOne() throws IOException {
+    banks.runJson(0, CREATE);
+    banks.runJson(
+        0,
+        "proposal create committee-change --keep-seats --output @change.json"
+            + TestConsortium.GENESIS);
+    banks.signProposal("change.json", 0, 1, 2);
+    banks.runJson(0, "proposal submit @change.json" + TestConsortium.GENESIS);
+    // A checkpoint of four seats needs this node's signature in the new epoch.
+    payFinally("bank0");
+    banks.stopNode("bank0");
+    FileTrees.deleteTree(directory.resolve("bank0/data"));
+    banks.runJson(0, CREATE.replace("create", "restore"));
+
+    assertThat(
+            banks
+                .runJson(0, "trust export @anchor.json --config @bank0/node.toml")
+                .get("epoch")
+                .asInt())
+        .isOne();
+  }
+
   /** Returns the transfer's height once {@code machine} has a checkpoint at or above it. */
   private long payFinally(String machine) {
     String submit =

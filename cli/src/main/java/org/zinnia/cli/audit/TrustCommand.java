@@ -12,6 +12,7 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.history.audit.StoredChain;
 import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -91,7 +92,9 @@ public final class TrustCommand extends BaseCommand {
       }
       try (StoredChain chain =
           StoredChain.open(
-              config.dataDirectory(), config.archive(), Documents.readAnchor(trustedFile))) {
+              config.dataDirectory(),
+              config.archive(),
+              NodeLayout.readTrustedHistory(config, Documents.readAnchor(trustedFile)))) {
         return chain.newestHistory();
       }
     }

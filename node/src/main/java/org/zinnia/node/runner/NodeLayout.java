@@ -122,6 +122,12 @@ public final class NodeLayout {
         config, Documents.readGenesis(config.genesisFile()).computeChainId(), keepsSignerState);
   }
 
+  /** Returns {@code anchor} with the signer directory's epochs, which restored data can lack. */
+  public static EpochHistory readTrustedHistory(NodeConfig config, EpochHistory anchor)
+      throws IOException {
+    return NodeStorage.loadTrustState(config, anchor).getHistory();
+  }
+
   public static boolean hasEntries(Path directory) throws IOException {
     return !listEntries(directory).isEmpty();
   }

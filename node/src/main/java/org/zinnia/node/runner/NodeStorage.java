@@ -69,10 +69,19 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
   }
 
   TrustState loadTrustState(EpochHistory anchor) throws IOException {
+    return loadTrustState(trustFile, anchor);
+  }
+
+  /** Takes no lock, because the file is replaced atomically. */
+  static TrustState loadTrustState(NodeConfig config, EpochHistory anchor) throws IOException {
+    return loadTrustState(config.signerDirectory().resolve(TRUST_FILE_NAME), anchor);
+  }
+
+  private static TrustState loadTrustState(Path trustFile, EpochHistory anchor) throws IOException {
     try {
-      return Files.exists(trustFile)
-          ? TrustState.restore(anchor, Files.readAllBytes(trustFile))
-          : TrustState.of(anchor);
+      return Files.notExists(trustFile)
+          ? TrustState.of(anchor)
+          : TrustState.restore(anchor, Files.readAllBytes(trustFile));
     } catch (InvalidDataException exception) {
       throw new IOException(
           trustFile
