@@ -11,6 +11,7 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -18,7 +19,9 @@ import java.util.concurrent.TimeUnit;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.ResponseLimiter;
 import org.zinnia.io.NettyTransport;
+import org.zinnia.io.SocketAddresses;
 import org.zinnia.io.TlsIdentity;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
 
@@ -59,15 +62,12 @@ final class ReplicaChannels implements ClientTransport {
   @Override
   public SubmitCall createSubmitCall(ReplicaIdentity replica, ClientLoop loop) {
     return new SubmitCall(
-        HostAndPort.fromString(replica.gatewayAddress()),
-        getTlsContext(replica),
-        (NettyLoop) loop,
-        blockingExecutor);
+        parseAddress(replica), getTlsContext(replica), (NettyLoop) loop, blockingExecutor);
   }
 
   /** The caller shuts the channel down. */
   ManagedChannel createChannel(ReplicaIdentity replica, EventLoop eventLoop) {
-    HostAndPort address = HostAndPort.fromString(replica.gatewayAddress());
+    HostAndPort address = parseAddress(replica);
     return NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
         .eventLoopGroup(eventLoop)
         .channelType(NettyTransport.getChannelType())
@@ -88,6 +88,19 @@ final class ReplicaChannels implements ClientTransport {
 
   void close() {
     sharedChannels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  /**
+   * A bank chooses its own address, so an invalid one must fail only the calls to its replica. It
+   * becomes port 0, on which nothing can listen.
+   */
+  private static HostAndPort parseAddress(ReplicaIdentity replica) {
+    try {
+      InetSocketAddress address = SocketAddresses.parseAddress(replica.gatewayAddress());
+      return HostAndPort.fromParts(address.getHostString(), address.getPort());
+    } catch (InvalidDataException exception) {
+      return HostAndPort.fromParts("127.0.0.1", 0);
+    }
   }
 
   private SslContext getTlsContext(ReplicaIdentity replica) {

@@ -36,6 +36,18 @@ final class LocalFaults {
     return parts.signer.getSyncAgeMillis() > context.getTimeouts().getStallMillis();
   }
 
+  boolean canCloseEpoch() {
+    SignerState state = parts.signer.getState();
+    return !state.isRejoining()
+        && state.epoch() <= context.getEpoch()
+        && !parts.signer.isOfOtherSuccessor()
+        && !parts.keys.isEmpty()
+        && !lacksSeatKey()
+        && !parts.rejoin.isCloneDetected()
+        && parts.executor.getDivergence() == null
+        && !isDiskStalled();
+  }
+
   /** Returns why a stale read would not be from the last certified checkpoint, or null. */
   @Nullable String findReadRefusal() {
     if (!parts.rejoin.isSynced()) {

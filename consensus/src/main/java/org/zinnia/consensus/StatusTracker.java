@@ -115,6 +115,7 @@ final class StatusTracker {
         !localFaults.isDiskStalled()
             && parts.signer.canSign(
                 context.getEpoch(), change == null ? Instance.MAIN : Instance.EPOCH_CHANGE),
+        localFaults.canCloseEpoch(),
         context.getEpoch(),
         consensus.getView(),
         consensus.getLeader(),

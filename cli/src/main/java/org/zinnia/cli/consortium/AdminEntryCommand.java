@@ -46,14 +46,41 @@ public abstract class AdminEntryCommand extends BaseCommand {
   /** The same for operations that depend on what the admin identity reads first. */
   final int submitOperations(int bank, Function<QueryClient, List<? extends Operation>> source)
       throws IOException, InterruptedException {
-    SigningKey key = adminKey.readKey();
+    return reportOutcomes(executeOperations(bank, adminKey.readKey(), source));
+  }
+
+  /**
+   * If the replicas refuse the old key, an earlier run can have rotated it. The new key then
+   * repeats the rotation, whose rejection as a duplicate proves that.
+   */
+  final int submitRotation(int bank, SigningKey newKey) throws IOException, InterruptedException {
+    List<Operation> rotation = List.of(new Operation.RotateAdminKey(newKey.getPublicKey()));
+    SigningKey oldKey = adminKey.readKey();
+    try {
+      return reportOutcomes(executeOperations(bank, oldKey, _ -> rotation));
+    } catch (InvalidDataException refusal) {
+      SubmissionResult result = executeOperations(bank, newKey, _ -> rotation).getFirst().result();
+      boolean isSettled = wait.isSettled(result);
+      printResult(
+          createObject()
+              .put("already_rotated", isSettled)
+              .put("finality", Objects.toString(result.getFinality(), null)),
+          isSettled
+              ? "The new key is already the bank's admin key."
+              : "The replicas accept the new key, but that is not final. Keep both keys, and repeat the command.");
+      return isSettled ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
+    }
+  }
+
+  private List<AdminSession.Result> executeOperations(
+      int bank, SigningKey key, Function<QueryClient, List<? extends Operation>> source)
+      throws IOException, InterruptedException {
     try (ClientRuntime runtime = genesis.connectRuntime()) {
       InvalidDataException.require(
           bank >= 0 && bank < runtime.getHistory().getBankCount(), "there is no bank %d", bank);
       Credentials credentials = new Credentials(Ids.createAdminId(bank), key);
       AdminSession session = new AdminSession(runtime, credentials, wait, this::printProgress);
-      return reportOutcomes(
-          session.executeOperations(source.apply(new QueryClient(runtime, credentials))));
+      return session.executeOperations(source.apply(new QueryClient(runtime, credentials)));
     }
   }
 

@@ -22,7 +22,6 @@ import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.document.RecordMapper;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 import picocli.CommandLine.Command;
@@ -210,8 +209,7 @@ public final class MemberCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      return submitOperations(
-          bank, List.of(new Operation.RotateAdminKey(KeyFiles.read(newKeyFile).getPublicKey())));
+      return submitRotation(bank, KeyFiles.read(newKeyFile));
     }
   }
 }

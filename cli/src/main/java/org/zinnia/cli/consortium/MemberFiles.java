@@ -55,6 +55,10 @@ public final class MemberFiles {
                 .count()
             == 3,
         "the admin, replica and transport keys must be three different keys");
+    checkAddresses(replica);
+  }
+
+  static void checkAddresses(ReplicaIdentity replica) {
     checkAddress(replica.peerAddress());
     checkAddress(replica.gatewayAddress());
     InvalidDataException.require(

@@ -62,13 +62,15 @@ final class MemberReadyCommand extends BaseCommand {
     MemberDocument statement = Documents.read(memberFile, MemberDocument.class);
     try (ClientRuntime runtime = genesis.connectRuntime()) {
       statement.verifyBank(runtime.getHistory());
-      SeatStatuses statuses = new SeatStatuses(runtime);
+      MemberFiles.checkAddresses(statement.member().replica());
+      SeatStatuses statuses = SeatStatuses.surveySeats(runtime);
       int epoch = statuses.getEpoch();
       waitUntilCaughtUp(
           new Target(
               epoch,
               runtime.getHistory().getStartHeader(epoch).height(),
-              statuses.getCheckpointHeight()));
+              statuses.getCheckpointHeight(),
+              statuses.getRequiredHeight()));
       byte[] request =
           Documents.formatJson(RecordMapper.toJson(new ReadinessRoute.Request(statement, isFresh)))
               .getBytes(StandardCharsets.UTF_8);
@@ -119,7 +121,7 @@ final class MemberReadyCommand extends BaseCommand {
   }
 
   /** The committee's state. {@code startHeight} is that of the block that the epoch extends. */
-  record Target(int epoch, long startHeight, long checkpointHeight) {
+  record Target(int epoch, long startHeight, long checkpointHeight, long requiredHeight) {
     /**
      * Returns null if the node with {@code status} has caught up. A node may accept a closed
      * epoch's checkpoint only from a quorum, which the committee can lack until this node has its
@@ -128,6 +130,10 @@ final class MemberReadyCommand extends BaseCommand {
     @Nullable String describeLag(JsonNode status) {
       int nodeEpoch = status.path("epoch").asInt(0);
       long nodeCheckpointHeight = status.at("/checkpoint/height").asLong(0);
+      if (status.path("height").asLong(0) < requiredHeight) {
+        return "the node is at height %d, and the committee at height %d"
+            .formatted(status.path("height").asLong(0), requiredHeight);
+      }
       boolean coversClosedCheckpoint =
           checkpointHeight <= startHeight
               && status.path("height").asLong(0) >= startHeight

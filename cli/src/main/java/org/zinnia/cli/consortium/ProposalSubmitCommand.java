@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Parameters;
     footer = "  zinnia proposal submit signed/*.json --genesis genesis.json")
 final class ProposalSubmitCommand extends BaseCommand {
   private static final long POLL_MILLIS = 250;
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
 
   @Parameters(
       paramLabel = "FILE",
@@ -103,10 +105,11 @@ final class ProposalSubmitCommand extends BaseCommand {
 
   private String submitChange(ClientRuntime runtime, CommitteeChange change)
       throws InterruptedException {
-    SeatStatuses statuses = new SeatStatuses(runtime);
+    SeatStatuses statuses = SeatStatuses.surveySeats(runtime);
     if (statuses.getEpoch() == change.epoch()) {
       // Writes have stopped already if the epoch is frozen, so the change cannot make that worse.
-      checkPrecondition(statuses.findUnmetPrecondition(change), statuses.isFrozen());
+      checkPrecondition(
+          statuses, () -> statuses.findUnmetPrecondition(change), statuses.isFrozen());
       sendDocument(runtime, change.epoch(), client -> client.submitCommitteeChange(change));
     }
     CommitteeChange decided = waitForRecord(runtime, change.epoch()).decision().change();
@@ -121,9 +124,9 @@ final class ProposalSubmitCommand extends BaseCommand {
   }
 
   private String submitWaiver(ClientRuntime runtime, Waiver waiver) throws InterruptedException {
-    SeatStatuses statuses = new SeatStatuses(runtime);
+    SeatStatuses statuses = SeatStatuses.surveySeats(runtime);
     if (statuses.getEpoch() == waiver.epoch()) {
-      checkPrecondition(statuses.findUnmetPrecondition(waiver), false);
+      checkPrecondition(statuses, () -> statuses.findUnmetPrecondition(waiver), false);
       sendDocument(runtime, waiver.epoch(), client -> client.submitWaiver(waiver));
     }
     waitForRecord(runtime, waiver.epoch());
@@ -143,7 +146,20 @@ final class ProposalSubmitCommand extends BaseCommand {
         .submitApprovals(proposal, signatures);
   }
 
-  private void checkPrecondition(@Nullable String unmetPrecondition, boolean isHarmless) {
+  /** A healthy replica can be some blocks behind the others, so it gets time to reach them. */
+  private void checkPrecondition(
+      SeatStatuses statuses, Supplier<@Nullable String> findUnmetPrecondition, boolean isHarmless)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
+    String unmetPrecondition = findUnmetPrecondition.get();
+    while (unmetPrecondition != null
+        && !isForced
+        && !isHarmless
+        && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL_MILLIS);
+      statuses.refreshStatuses();
+      unmetPrecondition = findUnmetPrecondition.get();
+    }
     if (unmetPrecondition != null && !isForced && !isHarmless) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,

@@ -6,7 +6,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GovernanceClient;
@@ -14,6 +16,7 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -32,32 +35,59 @@ public final class SeatStatuses {
           Wire.ReplicaState.REPLICA_STATE_RECOVERING,
           Wire.ReplicaState.REPLICA_STATE_RECONFIGURING);
 
-  private final GovernanceClient client;
+  private final Function<Map<Integer, ReplicaIdentity>, Map<Integer, Wire.GetStatusResponse>>
+      collectStatuses;
   private final Committee committee;
-  private final Map<Integer, Wire.GetStatusResponse> statuses;
+  private final Map<Integer, Wire.GetStatusResponse> statuses = new TreeMap<>();
   private final BankSet provenSeats;
+  private final long requiredHeight;
 
   /** Asks every seat of the newest epoch of {@code runtime}. */
-  public SeatStatuses(ClientRuntime runtime) {
+  public static SeatStatuses surveySeats(ClientRuntime runtime) {
     Set<PublicKey> provenKeys = Proof.collectKeys(new QueryClient(runtime, null).listProofs());
-    client = new GovernanceClient(runtime);
-    committee = runtime.getHistory().getCommittee();
-    provenSeats = committee.findBanks(provenKeys);
-    statuses = collectCurrentStatuses(committee.getSeats());
+    Committee committee = runtime.getHistory().getCommittee();
+    return new SeatStatuses(
+        committee, committee.findBanks(provenKeys), new GovernanceClient(runtime)::collectStatuses);
+  }
+
+  SeatStatuses(
+      Committee committee,
+      BankSet provenSeats,
+      Function<Map<Integer, ReplicaIdentity>, Map<Integer, Wire.GetStatusResponse>>
+          collectStatuses) {
+    this.committee = committee;
+    this.provenSeats = provenSeats;
+    this.collectStatuses = collectStatuses;
+    refreshStatuses();
+    // In an epoch change the seats can be on different branches.
+    requiredHeight = isFrozen() ? getCheckpointHeight() : computeMedian(SeatStatuses::getHeight);
+  }
+
+  /**
+   * Asks again, and keeps the required height, so that a replica that follows the log reaches it.
+   */
+  void refreshStatuses() {
+    statuses.clear();
+    statuses.putAll(collectCurrentStatuses(committee.getSeats()));
     Arrays.stream(provenSeats.toArray()).forEach(statuses::remove);
+  }
+
+  /** Returns the height that a replica needs to count as caught up. */
+  long getRequiredHeight() {
+    return requiredHeight;
   }
 
   public int getEpoch() {
     return committee.getEpoch();
   }
 
-  /** Returns the median, which a minority of the answers cannot move outside the honest ones. */
   public long getCheckpointHeight() {
-    long[] heights =
-        statuses.values().stream()
-            .mapToLong(Wire.GetStatusResponse::getCheckpointHeight)
-            .sorted()
-            .toArray();
+    return computeMedian(Wire.GetStatusResponse::getCheckpointHeight);
+  }
+
+  /** A minority of the answers cannot move the median outside the honest ones. */
+  private long computeMedian(ToLongFunction<Wire.GetStatusResponse> getValue) {
+    long[] heights = statuses.values().stream().mapToLong(getValue).sorted().toArray();
     return heights.length == 0 ? 0 : heights[heights.length / 2];
   }
 
@@ -71,19 +101,14 @@ public final class SeatStatuses {
     return findAvailableSeats(statuses);
   }
 
-  private static boolean isSameMachine(@Nullable ReplicaIdentity seat, ReplicaIdentity occupant) {
-    return seat != null
-        && seat.transportKey().equals(occupant.transportKey())
-        && seat.peerAddress().equals(occupant.peerAddress());
-  }
-
   private BankSet findAvailableSeats(Map<Integer, Wire.GetStatusResponse> answers) {
     return committee
         .getBanks()
         .filter(
             bank ->
                 answers.containsKey(bank)
-                    && canSign(answers.get(bank))
+                    && answers.get(bank).getCanCloseEpoch()
+                    && isCaughtUp(answers.get(bank))
                     && !isMajorityClaim(status -> status.getUnreachableBanksList().contains(bank)));
   }
 
@@ -104,8 +129,15 @@ public final class SeatStatuses {
     Map<Integer, Wire.GetStatusResponse> seatStatuses = new TreeMap<>(statuses);
     occupants.forEach(
         (bank, occupant) -> {
-          Wire.GetStatusResponse status = answers.getOrDefault(bank, statuses.get(bank));
-          if (status != null && isSameMachine(committee.getSeats().get(bank), occupant)) {
+          ReplicaIdentity seat = committee.getSeats().get(bank);
+          if (seat == null || !seat.transportKey().equals(occupant.transportKey())) {
+            return;
+          }
+          Wire.GetStatusResponse status =
+              seat.peerAddress().equals(occupant.peerAddress())
+                  ? answers.getOrDefault(bank, statuses.get(bank))
+                  : answers.get(bank);
+          if (status != null) {
             answers.put(bank, status);
             seatStatuses.put(bank, status);
           }
@@ -119,18 +151,23 @@ public final class SeatStatuses {
     BankSet lagging =
         changed.filter(bank -> !isCaughtUp(Objects.requireNonNull(answers.get(bank))));
     if (!lagging.isEmpty()) {
-      return "the new replicas of banks %s are below height %d"
-          .formatted(lagging, getCheckpointHeight());
+      return "the new replicas of banks %s are below height %d".formatted(lagging, requiredHeight);
     }
     // A continued seat keeps its signer state, so it signs only if its present replica would.
-    BankSet fresh = change.findFreshSeats(committee);
+    BankSet fresh = change.findFreshSeats(committee).union(changed.subtract(committee.getBanks()));
     BankSet available =
-        findAvailableSeats(seatStatuses).union(fresh).union(changed.subtract(committee.getBanks()));
+        findAvailableSeats(seatStatuses)
+            .union(
+                fresh.filter(bank -> Objects.requireNonNull(answers.get(bank)).getCanCloseEpoch()));
     BankSet counted = available.union(provenSeats).intersect(committee.getBanks());
     if (counted.size() < committee.getSupermajority()) {
       return "%d seats are available or proven faulty, but closing the epoch needs %d; banks %s are unavailable"
           .formatted(
               counted.size(), committee.getSupermajority(), committee.getBanks().subtract(counted));
+    }
+    String brokenLinks = describeBrokenLinks(counted, fresh, committee.getSupermajority());
+    if (brokenLinks != null) {
+      return brokenLinks;
     }
     Committee next = new Committee(getEpoch() + 1, change.applyTo(committee), List.of());
     int nextSize = next.getBanks().subtract(provenSeats.subtract(changed)).size();
@@ -158,28 +195,68 @@ public final class SeatStatuses {
       return "epoch %d is not being closed, so there is nothing to waive".formatted(getEpoch());
     }
     return missing.isEmpty()
-        ? null
+        ? describeBrokenLinks(
+            waiver.seats(),
+            waiver.seats().filter(bank -> !statuses.containsKey(bank)),
+            waiver.seats().size())
         : "every seat of a waiver must sign, but banks %s are unavailable".formatted(missing);
+  }
+
+  /**
+   * Returns null if {@code requiredCount} of {@code seats} each reach that many of them, as the
+   * signers of an epoch change must. A claim about a fresh seat can be about its old machine, and a
+   * proven seat need not sign.
+   */
+  private @Nullable String describeBrokenLinks(
+      BankSet seats, BankSet freshSeats, int requiredCount) {
+    BankSet linkedSeats = seats.subtract(freshSeats).subtract(provenSeats);
+    Map<Integer, BankSet> unreachable = new TreeMap<>();
+    statuses.forEach(
+        (bank, status) -> {
+          BankSet peers =
+              linkedSeats.filter(peer -> status.getUnreachableBanksList().contains(peer));
+          if (linkedSeats.contains(bank) && !peers.isEmpty()) {
+            unreachable.put(bank, peers);
+          }
+        });
+    for (BankSet connected = seats; connected.size() >= requiredCount; ) {
+      BankSet previous = connected;
+      connected =
+          previous.filter(
+              bank ->
+                  previous.subtract(unreachable.getOrDefault(bank, BankSet.EMPTY)).size()
+                      >= requiredCount);
+      if (connected.equals(previous)) {
+        return null;
+      }
+    }
+    return "closing the epoch needs %d seats that reach each other; the unreachable peers by bank: %s"
+        .formatted(requiredCount, unreachable);
   }
 
   private Map<Integer, Wire.GetStatusResponse> collectCurrentStatuses(
       Map<Integer, ReplicaIdentity> replicas) {
-    Map<Integer, Wire.GetStatusResponse> answers = new TreeMap<>(client.collectStatuses(replicas));
-    answers.values().removeIf(status -> status.getView().getEpoch() != getEpoch());
+    Map<Integer, Wire.GetStatusResponse> answers = new TreeMap<>(collectStatuses.apply(replicas));
+    answers
+        .values()
+        .removeIf(status -> status.getView().getEpoch() != getEpoch() || !hasValidTip(status));
     return answers;
   }
 
   private boolean isCaughtUp(Wire.GetStatusResponse status) {
-    return WireCodec.decodeValue(status.getCommittedTip(), BlockId::read).height()
-        >= getCheckpointHeight();
+    return getHeight(status) >= requiredHeight;
   }
 
-  /**
-   * A replica that restarted without a quorum is SYNCING, and signs once the new seats answer it.
-   */
-  private static boolean canSign(Wire.GetStatusResponse status) {
-    return status.getSigning()
-        || status.getView().getState() == Wire.ReplicaState.REPLICA_STATE_SYNCING;
+  private static long getHeight(Wire.GetStatusResponse status) {
+    return WireCodec.decodeValue(status.getCommittedTip(), BlockId::read).height();
+  }
+
+  private static boolean hasValidTip(Wire.GetStatusResponse status) {
+    try {
+      return getHeight(status) >= 0;
+    } catch (InvalidDataException _) {
+      return false;
+    }
   }
 
   private boolean isMajorityClaim(Predicate<Wire.GetStatusResponse> claim) {

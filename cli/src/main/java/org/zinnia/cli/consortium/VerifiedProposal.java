@@ -76,6 +76,13 @@ public record VerifiedProposal(ProposalDocument document, EpochHistory history) 
     InvalidDataException.require(
         !(document.proposal() instanceof Proposal.ChangeSeats change && change.hasUnsignedSeat()),
         "the proposal lacks the signatures of its seat files, so they may be altered; create it again from new seat files");
+    if (document.proposal() instanceof Proposal.ChangeSeats change) {
+      for (SeatChange seat : change.seats()) {
+        if (seat.occupant() != null) {
+          MemberFiles.checkAddresses(seat.occupant().identity());
+        }
+      }
+    }
     new SigningRecord(keyFile, history).recordProposal(document.proposal());
     return new VerifiedProposal(document.addApproval(bank, key), history);
   }

@@ -11,6 +11,8 @@ import org.zinnia.protocol.committee.Committee;
  * @param sinceMillis the wall-clock time at which {@code state} began
  * @param isReadable false while the replica is catching up, or is stale and may lack the last
  *     certified checkpoint
+ * @param canCloseEpoch whether its signer state, keys, ledger and disk let it sign an epoch change
+ *     once enough peers answer
  * @param leader the bank that leads the view, or -1
  * @param finality how far the final blocks are behind the committed ones
  * @param checkpointMillis the time of the checkpoint's block, or 0
@@ -28,6 +30,7 @@ public record ReplicaStatus(
     boolean isStale,
     boolean isReadable,
     boolean isSigning,
+    boolean canCloseEpoch,
     int epoch,
     long view,
     int leader,

@@ -57,6 +57,10 @@ public final class ReadinessRoute {
                             + identity.replicaKey()
                             + "; add it to replica_key_files and restart without --observer"));
     checkMachine(history, bank, identity, replicaKeys, request.isFresh);
+    InvalidDataException.require(
+        !request.isFresh || host.getStatus().canCloseEpoch(),
+        "this node cannot sign an epoch change. Prepare a new machine with `zinnia node init`, without `node rejoin`. Its status: %s",
+        host.getStatus().reason());
     BlockId checkpoint =
         head.checkpoint() == null
             ? history.getStartHeader(0).computeId()

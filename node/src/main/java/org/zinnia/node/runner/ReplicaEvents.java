@@ -77,6 +77,7 @@ final class ReplicaEvents implements ReplicaListener {
         true,
         false,
         false,
+        false,
         last.epoch(),
         last.view(),
         -1,

@@ -62,6 +62,7 @@ public final class StateQueries {
         .setChainId(WireCodec.encodeValue(head.history().getChainId()))
         .setWritable(views.isWritable(status))
         .setSigning(status.isSigning())
+        .setCanCloseEpoch(status.canCloseEpoch())
         .setReason(status.reason())
         .setNextAction(status.nextAction())
         .setSinceMillis(status.sinceMillis())

@@ -342,6 +342,7 @@ class BacklogTest {
         phase != null,
         true,
         true,
+        true,
         0,
         real.view(),
         real.leader(),
