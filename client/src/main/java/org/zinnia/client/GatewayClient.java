@@ -177,7 +177,8 @@ public final class GatewayClient implements AutoCloseable {
                 Math.max(1, Set.copyOf(options.failoverOrder).size()),
                 options.receiptTimeout.toMillis(),
                 options.firstSequence,
-                options.retention));
+                options.retention,
+                options.resumesPending));
     registry = tracker.getRegistry();
     runtime.addClientCount(1);
   }

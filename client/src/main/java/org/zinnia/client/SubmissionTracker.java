@@ -35,12 +35,13 @@ final class SubmissionTracker
    */
   record Options(
       Credentials credentials,
-      GatewayListener listener,
+      GuardedListener listener,
       List<Integer> order,
       int preferredCount,
       long timeoutMillis,
       long firstSequence,
-      Retention retention) {}
+      Retention retention,
+      boolean resumesPending) {}
 
   private final Caller caller;
   private final @Nullable ClientJournal journal;
@@ -54,6 +55,10 @@ final class SubmissionTracker
   private final EntrySender sender;
   private final ReceiptAuditor auditor;
   private final FinalReceiptAuditor finalAuditor;
+
+  /** Null without a journal, or without a listener to tell. */
+  private final @Nullable StoredReceiptAuditor storedAuditor;
+
   private final ReversalResolver reversals;
   private final GapFiller gapFiller;
   private final DeadlineQueue deadlines = new DeadlineQueue();
@@ -104,6 +109,17 @@ final class SubmissionTracker
             caller, outbox, listener, options.order, options.preferredCount, options.timeoutMillis);
     auditor = new ReceiptAuditor(caller, this, options.order);
     finalAuditor = new FinalReceiptAuditor(caller, options.order, this::reopenSubmission);
+    storedAuditor =
+        journal == null || options.listener.delegate().equals(GatewayListener.NONE)
+            ? null
+            : new StoredReceiptAuditor(
+                caller,
+                journal,
+                options.order,
+                (submission, displacement) -> {
+                  submission.isHeld = !options.resumesPending;
+                  reopenSubmission(submission, displacement);
+                });
     reversals = new ReversalResolver(caller, outbox, listener);
     gapFiller = new GapFiller(caller, registry, gatewayId);
     status =
@@ -149,6 +165,9 @@ final class SubmissionTracker
     sender.close();
     auditor.close();
     finalAuditor.close();
+    if (storedAuditor != null) {
+      storedAuditor.close();
+    }
     reversals.close();
     if (check != null) {
       check.close();
@@ -461,6 +480,11 @@ final class SubmissionTracker
     if (registry.reopenSubmission(submission)) {
       submission.withdrawFinalResult();
       recordState(submission, () -> onDisplaced(submission, displacement));
+    } else if (!isClosed) {
+      // A repeat of its key has the number until that has a final receipt.
+      ClientLoop loop = caller.getLoop();
+      loop.scheduleAt(
+          loop.getNowMillis() + TICK_MILLIS, () -> reopenSubmission(submission, displacement));
     }
   }
 
@@ -482,6 +506,9 @@ final class SubmissionTracker
     if ((check == null || check.hasSurveyed()) && !sender.isDrainingBacklog(nowMillis)) {
       auditor.runTasks(nowMillis, sender.getBank());
       finalAuditor.runTasks(nowMillis, sender.getBank());
+      if (storedAuditor != null) {
+        storedAuditor.runTasks(nowMillis, sender.getBank());
+      }
     }
     if (check != null) {
       check.runTasks();

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.journal.JournalCompaction;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Entry;
@@ -100,6 +104,38 @@ class SurvivingOutcomeTest {
           .isEqualTo(SubmissionResult.Kind.REJECTED);
       assertThat(process.awaitFinal(client.submit("order", createTransfer(1))).disposition())
           .isEqualTo(Disposition.REVERTED);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void provesTheReversalOfAFinalReceiptOnceAfterARestart(boolean isCompacted) throws IOException {
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission = process.openClient(directory).submit("order", createTransfer(1));
+      process.awaitSaved(submission);
+      process.awaitFinal(submission);
+    }
+    if (isCompacted) {
+      JournalCompaction.compactJournal(
+          directory, cluster.chain.getHistory().getChainId(), MockChain.GATEWAY_ID);
+      assertThat(directory.resolve("keys-0")).exists();
+    }
+    revertFirstTransfer();
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      process.runUntil(() -> !process.reversals.isEmpty());
+
+      assertThat(process.reversals.getFirst().verify(cluster.chain.getHistory()))
+          .isEqualTo(BankSet.of(0, 1));
+      assertThat(process.awaitFinal(client.findSubmission("order")).disposition())
+          .isEqualTo(Disposition.REVERTED);
+      assertThat(process.reversals).hasSize(1);
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      process.openClient(directory);
+      process.runFor(60_000);
+      assertThat(process.reversals).isEmpty();
     }
   }
 

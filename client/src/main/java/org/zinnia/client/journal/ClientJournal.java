@@ -56,6 +56,7 @@ public final class ClientJournal implements AutoCloseable {
   private final Options options;
   private final long slackBytes;
   private final FinalIndex finalEntries;
+  private final ReceiptStore receiptStore;
   private final JournalFile file;
   private long nextId;
   private long nextSequence;
@@ -69,6 +70,7 @@ public final class ClientJournal implements AutoCloseable {
     this.slackBytes = slackBytes;
     file = JournalFile.lock(directory, chainId, gatewayId);
     finalEntries = new FinalIndex(directory);
+    receiptStore = new ReceiptStore(directory);
     try {
       if (!file.loadEntries(new Loader())) {
         compactFile();
@@ -136,6 +138,10 @@ public final class ClientJournal implements AutoCloseable {
     }
     FinalRecord.Key key = FinalRecord.Key.forIdempotencyKey(idempotencyKey, 0);
     return new Abort(key.hashHigh(), key.hashLow(), failedSequence);
+  }
+
+  public ReceiptStore getReceiptStore() {
+    return receiptStore;
   }
 
   /** Completes if a write fails. No later entry becomes durable. */
@@ -270,7 +276,14 @@ public final class ClientJournal implements AutoCloseable {
         laterSequences.add(sequence);
       }
     } else {
-      openEntries.remove(entry.id());
+      JournalEntry open = openEntries.remove(entry.id());
+      if (open != null
+          && open.receipt() != null
+          && open.content().equals(entry.content())
+          && entry.importedOutcome() == null
+          && !entry.isSuperseded()) {
+        receiptStore.addEntry(open);
+      }
       if (sequence != JournalEntry.NO_SEQUENCE) {
         finalEntries.addEntry(entry);
       }
@@ -345,6 +358,7 @@ public final class ClientJournal implements AutoCloseable {
         new FinalIndex.Expiry(
             next - retention.entryCount(),
             options.clock.millis() - retention.duration().toMillis()));
+    receiptStore.flushEntries();
     file.replaceEntries(new JournalFile.Header(next, known, finalEntries.listTables()), entries);
     finalEntries.deleteUnusedFiles();
     covered.forEach(write -> write.onDurable.run());
@@ -352,6 +366,7 @@ public final class ClientJournal implements AutoCloseable {
 
   private void closeFiles() {
     finalEntries.close();
+    receiptStore.close();
     try {
       file.close();
     } catch (IOException exception) {
