@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -379,31 +380,47 @@ public final class QueryClient {
 
   /**
    * Returns the verified final header that is not before {@code time} and whose parent is, or null
-   * if no replica has one.
+   * if no replica has one. If block time has fallen across {@code time}, {@code f + 1} replicas
+   * must agree.
    */
   public @Nullable BlockHeader findFinalHeader(Instant time) {
     long timeMillis = time.toEpochMilli();
-    return router
-        .createBlockFanOut(Wire.GetBlockProofRequest.newBuilder().setNotBeforeMillis(timeMillis))
-        .findAnswer(
-            response -> {
-              BlockHeader header = verifyFinalHeader(response.getBlockProof());
-              if (header == null) {
-                return null;
-              }
-              BlockHeader parent = verifyFinalHeader(response.getParentProof());
-              boolean isFirst =
-                  parent == null
-                      ? header.height() == 1
-                      : parent.computeId().equals(header.getParentId())
-                          && parent.timestampMillis() < timeMillis;
-              InvalidDataException.require(
-                  isFirst && header.timestampMillis() >= timeMillis,
-                  "the block at height %d is not the first at %s",
-                  header.height(),
-                  time);
-              return header;
-            });
+    Wire.GetBlockProofRequest.Builder request =
+        Wire.GetBlockProofRequest.newBuilder().setNotBeforeMillis(timeMillis);
+    BlockHeader header =
+        router.createBlockFanOut(request).findAnswer(response -> verifyFirstHeader(response, time));
+    EpochHistory history = runtime.getHistory();
+    List<BlockHeader> winners =
+        history.getRecords().stream().map(record -> record.decision().winner()).toList();
+    if (header == null
+        || !TimeSearch.isAmbiguous(header, timeMillis, winners, this::getFinalHeader)) {
+      return header;
+    }
+    return TimeSearch.selectAnswer(
+        router
+            .createBlockFanOut(request)
+            .collectAnswers(response -> Optional.ofNullable(verifyFirstHeader(response, time))),
+        router.getFaultBound());
+  }
+
+  private @Nullable BlockHeader verifyFirstHeader(
+      Wire.GetBlockProofResponse response, Instant time) {
+    BlockHeader header = verifyFinalHeader(response.getBlockProof());
+    if (header == null) {
+      return null;
+    }
+    BlockHeader parent = verifyFinalHeader(response.getParentProof());
+    boolean isFirst =
+        parent == null
+            ? header.height() == 1
+            : parent.computeId().equals(header.getParentId())
+                && parent.timestampMillis() < time.toEpochMilli();
+    InvalidDataException.require(
+        isFirst && header.timestampMillis() >= time.toEpochMilli(),
+        "the block at height %d is not the first at %s",
+        header.height(),
+        time);
+    return header;
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
 
@@ -24,6 +25,13 @@ final class QueryRouter {
     this.caller = caller;
     this.credentials = credentials;
     this.onlyBank = onlyBank;
+  }
+
+  /** Returns how many of the asked replicas may lie. A caller that selects one trusts it. */
+  int getFaultBound() {
+    return onlyBank != null
+        ? 0
+        : Thresholds.getFaultBound(runtime.getHistory().getCommittee().getSize());
   }
 
   EpochHistory listEpochs() {

@@ -5,11 +5,18 @@ import java.util.function.LongUnaryOperator;
 
 /** Finds a committed block by its time, which falls only at the start of an epoch. */
 public final class BlockTimes {
+  /** Blocks of a running log are less far apart. */
+  private static final long REGULAR_GAP_MILLIS = 60_000;
+
   private BlockTimes() {}
 
   /**
-   * Returns the lowest height from {@code lowestHeight} to {@code highestHeight} whose block is not
-   * before {@code timeMillis}, or -1.
+   * Returns a height from {@code lowestHeight} to {@code highestHeight} whose block is not before
+   * {@code timeMillis} and whose parent is, or -1.
+   *
+   * <p>If time has fallen, it can pass {@code timeMillis} more than once. A wrong time begins or
+   * ends with a jump, so this takes the block that is nearest in time to its parent, and the last
+   * of equals.
    *
    * @param epochEndHeights the last height of each closed epoch, ascending
    */
@@ -19,24 +26,42 @@ public final class BlockTimes {
       long highestHeight,
       List<Long> epochEndHeights,
       LongUnaryOperator readTimeMillis) {
+    long bestHeight = -1;
+    long bestGapMillis = Long.MAX_VALUE;
+    long previousMillis = 0;
     long low = lowestHeight;
     for (int epoch = 0; epoch <= epochEndHeights.size(); epoch++) {
       long high =
           epoch < epochEndHeights.size()
               ? Math.min(epochEndHeights.get(epoch), highestHeight)
               : highestHeight;
-      if (low <= high && readTimeMillis.applyAsLong(high) >= timeMillis) {
-        return searchEpoch(timeMillis, low, high, readTimeMillis);
+      if (low > high) {
+        continue;
       }
-      low = Math.max(low, high + 1);
+      long endMillis = readTimeMillis.applyAsLong(high);
+      if (endMillis >= timeMillis) {
+        long height = searchEpoch(timeMillis, low, high, readTimeMillis);
+        long parentMillis = height == low ? previousMillis : readTimeMillis.applyAsLong(height - 1);
+        long gapMillis =
+            Math.max(REGULAR_GAP_MILLIS, readTimeMillis.applyAsLong(height) - parentMillis);
+        if ((height == lowestHeight || parentMillis < timeMillis) && gapMillis <= bestGapMillis) {
+          bestHeight = height;
+          bestGapMillis = gapMillis;
+        }
+      }
+      previousMillis = endMillis;
+      low = high + 1;
     }
-    return -1;
+    // The next block is a candidate too.
+    return previousMillis < timeMillis && timeMillis - previousMillis <= bestGapMillis
+        ? -1
+        : bestHeight;
   }
 
   private static long searchEpoch(
       long timeMillis, long lowestHeight, long highestHeight, LongUnaryOperator readTimeMillis) {
     long low = lowestHeight;
-    long high = highestHeight;
+    long high = readTimeMillis.applyAsLong(low) < timeMillis ? highestHeight : low;
     while (low < high) {
       long middle = (low + high) >>> 1;
       if (readTimeMillis.applyAsLong(middle) < timeMillis) {
