@@ -110,6 +110,21 @@ class MemberControlsTest {
   }
 
   @Test
+  void reportsARepeatedDecisionAsObsoleteOnceALaterOneHasReplacedIt() {
+    approveProposal("suspend-bank 0", 1, 2, 3);
+    approveProposal("resume-bank 0", 1, 2, 3);
+    approveProposal("funding-account 0:900 --currency EUR --credit-limit 100", 0, 1, 2);
+    approveProposal("credit-limit 0:900 --credit-limit 500", 0, 1, 2);
+    approveProposal("credit-limit 0:900 --credit-limit 700", 0, 1, 2);
+
+    for (int index : new int[] {0, 2, 3}) {
+      banks.assertError(1, "proposal submit @proposal" + index + ".json" + GENESIS, "obsolete");
+    }
+    banks.runJson(0, "proposal submit @proposal1.json" + GENESIS);
+    banks.runJson(0, "proposal submit @proposal4.json" + GENESIS);
+  }
+
+  @Test
   void resetsAStolenAdminKeyOnlyWithTheSeatsReplicaKey() throws IOException {
     banks.generateKey("attacker.key");
     banks.runJson(0, "member rotate-admin-key 0 --new-key @attacker.key" + ADMIN);

@@ -15,11 +15,15 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -99,13 +103,47 @@ public final class GovernanceClient {
     return receipts;
   }
 
+  /**
+   * Returns whether the state is still as a decision left it, or null unless {@code f + 1} current
+   * replicas agree.
+   *
+   * @param approval the last one of an applied quorum, so that a replica with its receipt has
+   *     executed the decision
+   */
+  public @Nullable Boolean checkInForce(Entry approval) {
+    NettyLoop.requireBlockingAllowed("checkInForce");
+    Committee committee = runtime.getHistory().getCommittee();
+    Wire.SubmitGovernanceRequest request = createRequest(List.of(approval));
+    List<Boolean> answers =
+        Futures.getUnchecked(
+                Futures.successfulAsList(
+                    committee.getSeats().keySet().stream()
+                        .map(bank -> createStub(runtime.getReplica(bank)).submitGovernance(request))
+                        .toList()))
+            .stream()
+            .filter(response -> response != null && response.hasInForce())
+            .map(Wire.SubmitGovernanceResponse::getInForce)
+            .toList();
+    // A replica that has not committed the later decision yet still answers true.
+    return Stream.of(false, true)
+        .filter(
+            answer ->
+                Collections.frequency(answers, answer)
+                    > Thresholds.getFaultBound(committee.getSize()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Wire.SubmitGovernanceRequest createRequest(List<Entry> entries) {
+    return Wire.SubmitGovernanceRequest.newBuilder()
+        .setWithWinnerPaths(true)
+        .setAdminEntries(
+            Wire.AdminEntries.newBuilder().addAllEntries(WireCodec.encodeValues(entries)))
+        .build();
+  }
+
   private List<Receipt> relayEntries(int bank, List<Entry> entries) {
-    Wire.SubmitGovernanceRequest request =
-        Wire.SubmitGovernanceRequest.newBuilder()
-            .setWithWinnerPaths(true)
-            .setAdminEntries(
-                Wire.AdminEntries.newBuilder().addAllEntries(WireCodec.encodeValues(entries)))
-            .build();
+    Wire.SubmitGovernanceRequest request = createRequest(entries);
     Wire.SubmitGovernanceResponse response;
     try {
       response =

@@ -266,6 +266,11 @@ public final class Replica {
         false);
   }
 
+  /** Reads the committed state. */
+  public boolean isBankSuspended(int bank) {
+    return parts.executor.getLedger().isSuspended(bank, parts.executor.getCommittedId().height());
+  }
+
   /** The used sequence numbers include those of uncommitted blocks. */
   public @Nullable GatewayState readGateway(int gatewayId) {
     return parts.executor.getLedger().getGateway(gatewayId);

@@ -37,6 +37,7 @@ import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.BankControls.Suspension;
 
 /**
  * The replicated state machine. It has one writer thread and executes in place: the caller undoes
@@ -268,6 +269,15 @@ public final class Ledger {
    */
   public long findCreditLimit(Account account, long blockHeight) {
     return adminExecutor.findCreditLimit(account, blockHeight);
+  }
+
+  /** Returns whether {@code bank} was suspended after the executed block at {@code blockHeight}. */
+  public boolean isSuspended(int bank, long blockHeight) {
+    Suspension last =
+        bank < state.getBanks().size()
+            ? state.getBanks().get(bank).findSuspension(blockHeight)
+            : null;
+    return last != null && last.isSuspended();
   }
 
   /** Returns the number of executed approvals minus the quorum that opens the account. */

@@ -2,9 +2,13 @@ package org.zinnia.cli.consortium;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
@@ -41,19 +45,23 @@ public final class ApprovalSubmission {
   }
 
   /**
-   * Returns once final receipts show an admin quorum of applied approvals, or throws {@link
-   * CommandException}.
+   * Returns once final receipts show an admin quorum of applied approvals and no later decision has
+   * changed their effect, or throws {@link CommandException}.
    */
   public void submitApprovals(Proposal.LedgerProposal proposal, List<AdminSignature> signatures)
       throws InterruptedException, ExecutionException {
     BankSet applied = BankSet.EMPTY;
     boolean isRejected = false;
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Map<Integer, Entry> entriesByBank = new HashMap<>();
+    NavigableMap<Long, Entry> appliedByHeight = new TreeMap<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       CompletionService<Optional<Receipt>> results = new ExecutorCompletionService<>(threads);
       for (AdminSignature signature : signatures) {
         Entry entry =
             new Entry(
                 proposal.epoch(), proposal.createContent(signature.bank()), signature.signature());
+        entriesByBank.put(signature.bank(), entry);
         results.submit(() -> submitEntry(signature.bank(), entry));
       }
       for (int count = 0; count < signatures.size() && applied.size() < requiredCount; count++) {
@@ -62,7 +70,12 @@ public final class ApprovalSubmission {
           int bank = Ids.getGatewayBank(receipt.content().gatewayId());
           failures.put(bank, receipt.outcome().name());
           isRejected |= receipt.outcome().isRejected();
-          applied = receipt.outcome() == Outcome.APPLIED ? applied.add(bank) : applied;
+          if (receipt.outcome() == Outcome.APPLIED) {
+            applied = applied.add(bank);
+            appliedByHeight.put(
+                receipt.blockProof().header().height(),
+                Objects.requireNonNull(entriesByBank.get(bank)));
+          }
         }
       }
       threads.shutdownNow();
@@ -73,6 +86,25 @@ public final class ApprovalSubmission {
           isRejected ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE,
           "the approvals of banks %s are applied and final, and %d are required; the others by bank: %s"
               .formatted(applied, requiredCount, failures));
+    }
+    requireInForce(appliedByHeight.lastEntry().getValue(), deadlineNanos);
+  }
+
+  /** A repeated submission gets the receipts of the first, which say nothing about the present. */
+  private void requireInForce(Entry lastApproval, long deadlineNanos) throws InterruptedException {
+    Boolean isInForce;
+    while ((isInForce = client.checkInForce(lastApproval)) == null) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "the proposal took effect, but too few current replicas say whether a later decision has replaced it");
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+    if (!isInForce) {
+      throw new CommandException(
+          ExitCodes.INVALID,
+          "the proposal is obsolete: it took effect earlier, and a later decision has replaced it; create a new one");
     }
   }
 

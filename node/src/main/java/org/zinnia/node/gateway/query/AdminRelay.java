@@ -7,9 +7,11 @@ import java.util.stream.IntStream;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.ResultReader;
+import org.zinnia.ledger.api.Account;
 import org.zinnia.node.gateway.common.Admission;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.ProofFormat;
@@ -42,6 +44,7 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
 
     Wire.SubmitGovernanceResponse.Builder response = Wire.SubmitGovernanceResponse.newBuilder();
     List<Entry> pending = new ArrayList<>();
+    List<Operation> committed = new ArrayList<>();
     for (Entry entry :
         request.getEntriesList().stream()
             .map(bytes -> WireCodec.decodeValue(bytes, Entry::read))
@@ -56,6 +59,7 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
           result == null || proof == null ? null : result.createReceipt(format.convertProof(proof));
       if (receipt != null && receipt.content().equals(content)) {
         response.addReceipts(WireCodec.encodeValue(receipt));
+        committed.add(content.operation());
       } else {
         InvalidDataException.require(
             receipt == null, "another entry has used sequence number %d", content.sequence());
@@ -64,8 +68,36 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
     }
     if (!pending.isEmpty()) {
       submitEntries(Batch.of(head.history().getEpoch(), 0, pending));
+    } else if (!committed.isEmpty()) {
+      boolean isInForce =
+          host.callReplica(
+                  replica ->
+                      committed.stream().allMatch(operation -> isInForce(operation, replica)))
+              .join();
+      // A freeze or an epoch change can have come between the receipts and that read.
+      Wire.ReplicaView view = views.createView(host.getHead(), host.getStatus().state());
+      if (!head.isStale() && !view.getStale() && view.getEpoch() == head.history().getEpoch()) {
+        response.setInForce(isInForce);
+      }
     }
     return response.build();
+  }
+
+  private static boolean isInForce(Operation operation, Replica replica) {
+    return switch (operation) {
+      case Operation.ApproveSuspension approval ->
+          replica.isBankSuspended(approval.bank()) == approval.isSuspended();
+      case Operation.ApproveCreditLimit approval ->
+          hasCreditLimit(replica, approval.accountId(), approval.creditLimit());
+      case Operation.ApproveFundingAccount approval ->
+          hasCreditLimit(replica, approval.accountId(), approval.creditLimit());
+      default -> true;
+    };
+  }
+
+  private static boolean hasCreditLimit(Replica replica, long accountId, long creditLimit) {
+    Account account = replica.readAccount(accountId).account();
+    return account != null && account.creditLimit() == creditLimit;
   }
 
   /** An executed rotation has replaced the key that signed it, and must still get its receipt. */
