@@ -43,6 +43,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.testing.ExpectedFailure;
 
 class AdministrationTest {
   private static final PublicKey NEW_KEY = FakeVerifier.createKey("new");
@@ -230,6 +231,16 @@ class AdministrationTest {
     chain.executeEntries(createEntry(ADMIN, 0, rotation));
 
     assertThat(chain.ledger.getAdminKeys(1)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedFailure("REJECTED_ALREADY_EXISTS")
+  void rotatesToAKeyThatAnotherBankInstalledWithoutItsPrivateKey() {
+    var rotation = new Operation.RotateAdminKey(NEW_KEY);
+    chain.executeEntries(createEntry(Ids.createAdminId(2), 0, rotation));
+
+    assertThat(chain.executeEntries(createEntry(ADMIN, 0, rotation)))
+        .containsExactly(Outcome.APPLIED);
   }
 
   @Test
