@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import org.zinnia.protocol.entry.Outcome;
 class RandomFailoverTest {
   private static final int ORDER_COUNT = 4;
   private static final int PROCESS_COUNT = 12;
+  private static final int HEADER_FRAME_LENGTH = 69;
 
   private record Attempt(int order, int index) {}
 
@@ -195,7 +197,10 @@ class RandomFailoverTest {
     }
     Path created = createJournal();
     if (random.nextBoolean()) {
-      Files.copy(existing.resolve("journal"), created.resolve("journal"));
+      // A crash or a backup can leave any prefix that has the header.
+      byte[] bytes = Files.readAllBytes(existing.resolve("journal"));
+      int length = random.nextInt(HEADER_FRAME_LENGTH, bytes.length + 1);
+      Files.write(created.resolve("journal"), Arrays.copyOf(bytes, length));
     }
     return created;
   }
