@@ -17,7 +17,7 @@ import org.zinnia.io.NettyTransport;
  * Every thread, clock and connection that a {@link GatewayClient} uses. A simulator supplies its
  * own, and so runs the library's logic in simulated time.
  *
- * @param workers for name resolution and bulk verification, which must not stall a loop
+ * @param workers for bulk verification, which must not stall a loop
  * @param journalWriter for the journals' blocking writes; may run them on the calling thread
  * @param clock the wall clock, for access tokens and the journal's retention
  * @param shutdown releases all of these
@@ -41,7 +41,10 @@ public record ClientEnvironment(
     ExecutorService workers =
         Executors.newFixedThreadPool(
             threadCount + 1, new DefaultThreadFactory("zinnia-client-worker", true));
-    ReplicaChannels channels = new ReplicaChannels(eventLoops, workers);
+    // Each bank controls how long the lookup of its name takes, so no task may wait for another.
+    ExecutorService resolvers =
+        Executors.newCachedThreadPool(new DefaultThreadFactory("zinnia-client-resolver", true));
+    ReplicaChannels channels = new ReplicaChannels(eventLoops, resolvers);
     return new ClientEnvironment(
         loops,
         channels,
@@ -53,6 +56,7 @@ public record ClientEnvironment(
           channels.close();
           eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
           workers.shutdownNow();
+          resolvers.shutdownNow();
         },
         /* isDeterministic= */ false);
   }

@@ -78,6 +78,7 @@ final class QueryRouter {
   }
 
   FanOut<Wire.GetGatewayResponse> createGatewayFanOut(@Nullable Integer gatewayId) {
+    refreshEpochs();
     Wire.GetGatewayRequest.Builder request =
         Wire.GetGatewayRequest.newBuilder().setKnownEpoch(getEpoch());
     if (gatewayId != null) {
@@ -90,6 +91,7 @@ final class QueryRouter {
   }
 
   FanOut<Wire.GetAccountResponse> createAccountFanOut(long accountId, boolean withProof) {
+    refreshEpochs();
     Wire.GetAccountRequest request =
         Wire.GetAccountRequest.newBuilder()
             .setKnownEpoch(getEpoch())
@@ -114,7 +116,14 @@ final class QueryRouter {
                     caller.getLoop())
                 .thenApplyAsync(
                     response -> {
-                      caller.acceptView(bank, viewGetter.apply(response));
+                      Wire.ReplicaView view = viewGetter.apply(response);
+                      caller.acceptView(bank, view);
+                      // Its state can be of a displaced branch. Its epoch records are verified.
+                      if (onlyBank == null
+                          && view.getState() == Wire.ReplicaState.REPLICA_STATE_EXCLUDED
+                          && !(response instanceof Wire.ListEpochsResponse)) {
+                        throw new UnavailableException("the replica is EXCLUDED");
+                      }
                       return response;
                     },
                     runtime.getWorkers()));

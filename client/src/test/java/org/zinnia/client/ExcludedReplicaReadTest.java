@@ -1,0 +1,77 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.BindableService;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+
+/** The home replica, bank 0, is excluded and still answers from the state of epoch 0. */
+@Timeout(60)
+class ExcludedReplicaReadTest {
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+
+  @ParameterizedTest
+  @CsvSource({"REPLICA_STATE_ACTIVE, false", "REPLICA_STATE_EXCLUDED, true"})
+  void readsFromTheNewCommittee(Wire.ReplicaState homeState, boolean isRecentlyRefreshed)
+      throws Exception {
+    cluster.chain.recoverFromFork(0);
+    var oldView = Wire.ReplicaView.newBuilder().setState(homeState);
+    var newView =
+        Wire.ReplicaView.newBuilder()
+            .setEpoch(1)
+            .setState(Wire.ReplicaState.REPLICA_STATE_ACTIVE)
+            .addAllEpochRecords(WireCodec.encodeValues(cluster.chain.getHistory().getRecords()));
+    for (int bank = 0; bank < MockChain.SIZE; bank++) {
+      cluster.replaceServer(bank, createService((bank < 2 ? oldView : newView).build()));
+    }
+    List<Function<QueryClient, Wire.ReplicaView>> reads =
+        List.of(
+            queries -> queries.getAccount(1).getView(),
+            queries -> queries.listGateways().getView());
+
+    for (var read : reads) {
+      try (var runtime = new ClientRuntime(cluster.chain.getHistory().getGenesis())) {
+        if (isRecentlyRefreshed) {
+          runtime.getEpochs().recordRefresh(runtime.getNowMillis());
+        }
+        assertThat(read.apply(new QueryClient(runtime, MockChain.createCredentials())).getEpoch())
+            .isOne();
+      }
+    }
+  }
+
+  private static BindableService createService(Wire.ReplicaView view) {
+    return new GatewayServiceGrpc.GatewayServiceImplBase() {
+
+      @Override
+      public void getAccount(
+          Wire.GetAccountRequest request, StreamObserver<Wire.GetAccountResponse> responses) {
+        responses.onNext(Wire.GetAccountResponse.newBuilder().setView(view).build());
+        responses.onCompleted();
+      }
+
+      @Override
+      public void getGateway(
+          Wire.GetGatewayRequest request, StreamObserver<Wire.GetGatewayResponse> responses) {
+        responses.onNext(Wire.GetGatewayResponse.newBuilder().setView(view).build());
+        responses.onCompleted();
+      }
+
+      @Override
+      public void listEpochs(
+          Wire.ListEpochsRequest request, StreamObserver<Wire.ListEpochsResponse> responses) {
+        responses.onNext(Wire.ListEpochsResponse.newBuilder().setView(view).build());
+        responses.onCompleted();
+      }
+    };
+  }
+}

@@ -1,0 +1,43 @@
+package org.zinnia.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.world.MessageFilter;
+
+/** A replica that comes back answers nothing from a state that it knows to be old. */
+class CatchUpReadTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesCurrentReadsOnlyWithTheBlocksThatItMissed(boolean isRestart) {
+    for (long seed = 1; seed <= 3; seed++) {
+      var simulation = Clusters.startCluster(seed, 7, BankSet.EMPTY);
+      if (isRestart) {
+        simulation.getHost(0).crashReplica();
+      } else {
+        simulation
+            .getNetwork()
+            .addFilter(
+                (sender, receiver, _) ->
+                    sender.getBank() == 0 || receiver.getBank() == 0
+                        ? MessageFilter.Verdict.DROP
+                        : MessageFilter.Verdict.DELIVER);
+        simulation.runUntil(() -> !simulation.getStatus(0).isWritable(), 60_000);
+      }
+      simulation.runFor(3_000);
+      long missedHeight = simulation.getStatus(1).committedTip().height();
+
+      if (isRestart) {
+        simulation.getHost(0).startReplica();
+      } else {
+        simulation.getNetwork().removeFilters();
+      }
+      simulation.runUntil(() -> simulation.getStatus(0).isWritable(), 60_000);
+
+      assertThat(simulation.getStatus(0).committedTip().height())
+          .isGreaterThanOrEqualTo(missedHeight);
+    }
+  }
+}
