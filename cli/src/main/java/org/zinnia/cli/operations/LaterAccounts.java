@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
-import org.zinnia.ledger.state.Bank;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
@@ -47,12 +46,11 @@ final class LaterAccounts {
   LaterAccounts(LedgerSnapshot state, EpochHistory history) {
     this.state = state;
     this.history = history;
-    List<Bank> banks = state.createState().getBanks();
-    for (int bank = 0; bank < banks.size(); bank++) {
+    List<List<Operation>> approvals = state.listApprovals();
+    for (int bank = 0; bank < approvals.size(); bank++) {
       BankSet approver = BankSet.of(bank);
-      Stream.concat(
-              banks.get(bank).getApprovals().stream(),
-              banks.get(bank).getDecisionApprovals().values().stream())
+      approvals
+          .get(bank)
           .forEach(
               operation ->
                   approvers.merge(

@@ -14,6 +14,7 @@ import org.zinnia.ledger.state.GatewayRecord;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -117,6 +118,17 @@ public final class LedgerSnapshot {
     return bank < content.banks().size()
         ? content.banks().get(bank).controls()
         : BankControls.EMPTY;
+  }
+
+  /** Returns the unexpired approvals of each bank, by bank id. */
+  public List<List<Operation>> listApprovals() {
+    return content.banks().stream()
+        .map(
+            bank ->
+                Stream.<Operation>concat(
+                        bank.approvals().stream(), bank.controls().approvals().stream())
+                    .toList())
+        .toList();
   }
 
   /** Returns null if the account is not open. */
