@@ -1,5 +1,8 @@
 package org.zinnia.client;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.security.SecureRandom;
@@ -33,6 +36,7 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.BlockVerdict;
@@ -156,18 +160,36 @@ public final class QueryClient {
     return router.listEpochs();
   }
 
-  /** Returns the verified proofs of misbehavior of one replica that has any. */
+  /**
+   * Returns verified proofs of misbehavior for every replica key that an epoch record or any seat's
+   * replica has one for.
+   */
   public List<Proof> listProofs() {
-    List<Proof> proofs =
+    router.listEpochs();
+    List<List<Proof>> answers =
         router
             .createEpochsFanOut()
-            .findAnswer(
+            .collectAnswers(
                 response -> {
                   List<Proof> decoded = WireCodec.decodeProofs(response.getProofsList());
                   decoded.forEach(proof -> proof.verify(runtime.getHistory().getVerifier()));
-                  return decoded.isEmpty() ? null : decoded;
+                  return decoded;
                 });
-    return proofs == null ? List.of() : proofs;
+    EpochHistory history = runtime.getHistory();
+    List<Proof> candidates = new ArrayList<>();
+    history.getRecords().forEach(record -> candidates.addAll(record.getAllProofs()));
+    answers.forEach(candidates::addAll);
+    // A culprit can sign any number of proofs, also for future epochs and with other keys.
+    SetMultimap<Integer, PublicKey> keysByEpoch = HashMultimap.create();
+    List<Proof> proofs = new ArrayList<>();
+    for (Proof proof : candidates) {
+      if (keysByEpoch.putAll(
+          Math.min(proof.first().epoch(), history.getEpoch() + 1),
+          Sets.filter(Proof.collectKeys(List.of(proof)), key -> history.findBank(key) != null))) {
+        proofs.add(proof);
+      }
+    }
+    return proofs;
   }
 
   /**
