@@ -4,6 +4,6 @@
 
 **Cause.** `pruneEvents` raised the pruned height beyond what the bank's own replica had confirmed, so the relay skipped the events when the feed went back for them.
 
-**Fix.** It stops at the confirmed height. The cost is that rows stay while the own replica is away.
+**Fix.** It stops at the cursor's oldest anchor, to which the feed returns if the own replica is proven faulty. The cost is the rows of the last 16,384 to 32,768 confirmed blocks.
 
 **Test.** `FeedRelayTest.prunesNoHeightThatItsOwnReplicaHasNotConfirmed`.

@@ -10,6 +10,9 @@
 
 Running the relays at `READ COMMITTED` would also end the conflicts. But a callback that reads and then writes a balance may rely on the pool's level.
 
+**Pauses without a takeover.** `BankFaultTest` had always counted some. With seed 13 and a log of each pause, 2 of 13 had no finished order, and both lay inside a fork, where nothing becomes final.
+In five others the paused host held a lock, and the other host continued after H2's 5 s. The suspected stream takeover is no cause: a replica tells the earlier stream to ask again.
+
 **Cost.** A transaction's first `addOrder` has four more round trips, two of them under the gateway's lock. Later ones have one more, and no savepoint, because PostgreSQL slows down beyond 64 subtransactions.
 
 **Tests.** `PostgresTransactionTest`, and `OrderRelayTest.storesOutcomesInSmallerTransactionsAfterSerializationFailures`.

@@ -109,8 +109,11 @@ class BankFaultTest {
   }
 
   @AfterEach
-  void stopAll() {
-    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  void stopAll() throws InterruptedException {
+    // For a process that has ended, onExit would wait for whichever process has its id now.
+    for (Process process : processes) {
+      process.destroyForcibly().waitFor();
+    }
     banks.forEach(TestBank::close);
     databaseServer.stop();
   }

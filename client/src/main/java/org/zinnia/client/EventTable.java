@@ -73,8 +73,8 @@ public final class EventTable {
   }
 
   /**
-   * Deletes the rows of the events up to the checkpoint of {@code reconciliation}, as far as the
-   * bank's own replica has confirmed them. No relay books or reverses such an event afterwards.
+   * Deletes the rows of the events up to the checkpoint of {@code reconciliation}, except those
+   * that the feed can still go back to. No relay books or reverses such an event afterwards.
    *
    * @throws IllegalArgumentException if {@code reconciliation} has differences
    */
@@ -85,10 +85,15 @@ public final class EventTable {
           "reconciliation has %d differences, so the books may lack an event"
               .formatted(reconciliation.differences().size()));
     }
-    // Omitted events that sum to zero leave no difference. The feed finds them when it is
-    // confirmed.
-    long confirmedHeight = readPosition(connection).cursor().getHeight();
-    pruneEvents(connection, Math.min(confirmedHeight, reconciliation.point().getHeight()));
+    // Omitted events that sum to zero leave no difference. A feed goes back for them, at most to
+    // its
+    // oldest anchor.
+    Wire.EventCursor cursor = readPosition(connection).cursor();
+    long height = Math.min(cursor.getHeight(), reconciliation.point().getHeight());
+    for (Wire.FeedState.Mark anchor : cursor.getFeedState().getAnchorsList()) {
+      height = Math.min(height, anchor.getPosition().getHeight());
+    }
+    pruneEvents(connection, height);
   }
 
   void pruneEvents(Connection connection, long height) throws SQLException {

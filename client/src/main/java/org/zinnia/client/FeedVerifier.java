@@ -33,7 +33,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * position from what a batch proves, so no claim of a replica moves it beyond the certified blocks.
  */
 final class FeedVerifier {
-  private static final int MAXIMUM_UNLISTED_SEGMENT_COUNT = 512;
+  private static final int MAXIMUM_UNLISTED_SEGMENT_COUNT = 128;
 
   /**
    * @param withdrawsEvents whether the feed has delivered the events of {@code reversals}
@@ -296,8 +296,9 @@ final class FeedVerifier {
     List<Wire.EventCursor.SegmentPosition> kept = new ArrayList<>();
     int unlistedCount = 0;
     for (Wire.EventCursor.SegmentPosition segment : claimed.getSegmentsList().reversed()) {
-      if (listedTips.remove(segment.getTipHash())
-          || unlistedCount++ < MAXIMUM_UNLISTED_SEGMENT_COUNT) {
+      if (segment.getLeafIndex() >= 0
+          && (listedTips.remove(segment.getTipHash())
+              || unlistedCount++ < MAXIMUM_UNLISTED_SEGMENT_COUNT)) {
         kept.add(segment);
       }
     }
