@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
 
 /** Submits payment files to four banks, each with the accounts 0 and 1 of 10.00 EUR. */
@@ -21,6 +26,8 @@ class PaymentFileTest {
   private static final String CALLER =
       TestConsortium.GENESIS + " --gateway 0:1 --key @bank0/gateway.key";
   private static final String SUBMIT_CSV = "transfer submit @file.csv --timeout 120" + CALLER;
+  private static final String SUBMIT_XML =
+      "transfer submit @file.xml --settlement-accounts @accounts.csv --timeout 120";
   private static final String HEADER = "id,debit_index,credit_bic,credit_index,amount,currency\n";
 
   @TempDir Path directory;
@@ -192,6 +199,105 @@ class PaymentFileTest {
         "was paid under another id");
     assertThat(consortium.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
         .isEqualTo("900");
+  }
+
+  @Test
+  void rejectsAUetrThatAnotherGatewayOfTheBankHasPaid() throws IOException {
+    String secondCaller = addSecondGateway();
+    writeReturn("FIRST");
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+
+    consortium.runJson(1, SUBMIT_XML + secondCaller);
+
+    assertRejectedAsDuplicate();
+  }
+
+  @Test
+  @ExpectedFailure("new payments of the second gateway")
+  void paysAUetrOnceWhileItsPaymentByAnotherGatewayIsNotFinal() throws IOException {
+    String secondCaller = addSecondGateway();
+    writeReturn("FIRST");
+    consortium.stopNode("bank3");
+    consortium.runJson(0, SUBMIT_XML + " --wait saved" + CALLER);
+
+    JsonNode second =
+        CommandRun.execute(directory, SUBMIT_XML + " --wait saved --json" + secondCaller)
+            .parseOutput();
+
+    assertThat(second.get("applied_count").asInt() - second.get("repeated_count").asInt())
+        .as("new payments of the second gateway")
+        .isZero();
+  }
+
+  @Test
+  void rejectsASecondReturnThatDiffersOnlyInItsMessageId() throws IOException {
+    writeReturn("FIRST");
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+    assertThat(consortium.runJson(0, SUBMIT_XML + CALLER).get("repeated_count").asInt()).isOne();
+
+    writeReturn("SECOND");
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+
+    assertRejectedAsDuplicate();
+  }
+
+  @Test
+  void recognizesAReturnUnderTheKeyOfThePreviousRelease() throws IOException {
+    String identifiers =
+        "\0\0ORDER-9\0TRANSACTION-9\0TRANSACTION-9\0" + "3f2b8c1e-5d47-4a96-b0c3-7e19d6a4f825";
+    consortium.runJson(
+        0,
+        "transfer submit --from 0:0 --to 1:0 --amount 250 --timeout 120 --reference 769b7f15-7b2f-3a8e-8805-e8748b3a3b3f --idempotency-key pacs.004:"
+            + Digest.compute(identifiers.getBytes(StandardCharsets.UTF_8)).toHex()
+            + CALLER);
+    writeReturn("FIRST");
+
+    assertThat(consortium.runJson(0, SUBMIT_XML + CALLER).get("repeated_count").asInt()).isOne();
+  }
+
+  @Test
+  void sendsNothingFromAFileThatExceedsTheHeap() throws Exception {
+    writeCsv(
+        IntStream.range(0, 60_000)
+            .mapToObj(index -> "row" + index + ",0,BANKDEF1,0,0.01,EUR\n")
+            .collect(Collectors.joining()));
+
+    CommandRun run = CommandRun.executeInProcess(directory, 80, SUBMIT_CSV);
+
+    assertThat(consortium.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
+        .isEqualTo("1000");
+    assertThat(run.errorOutput()).contains("60000 transfers need a heap of");
+    assertThat(run.exitCode()).isEqualTo(3);
+  }
+
+  private String addSecondGateway() throws IOException {
+    consortium.generateKey("bank0/second.key");
+    consortium.runJson(
+        0,
+        "gateway add 0:2 --public-key @bank0/second.key --admin-key @bank0/admin.key --timeout 120"
+            + TestConsortium.GENESIS);
+    return TestConsortium.GENESIS + " --gateway 0:2 --key @bank0/second.key";
+  }
+
+  /** A return of 2.50 EUR that has OrgnlUETR and no RtrId. */
+  private void writeReturn(String messageId) throws IOException {
+    Files.writeString(
+        directory.resolve("accounts.csv"), "bic,currency,index\nBANKDEF0,EUR,0\nBANKDEF1,EUR,0\n");
+    Files.writeString(
+        directory.resolve("file.xml"),
+        Files.readString(Path.of("../examples/payment-files/pacs.004.xml"))
+            .replace("TESTZZZ000", "BANKDEF")
+            .replace("USD", "EUR")
+            .replace("75.25", "2.50")
+            .replace("RETURNS-0001", messageId)
+            .replace("<RtrId>RETURN-1</RtrId>", ""));
+  }
+
+  private void assertRejectedAsDuplicate() throws IOException {
+    assertThat(readStatuses().getFirst().getStsRsnInf().getFirst().getRsn().getCd())
+        .isEqualTo("AM05");
+    assertThat(consortium.runJson(0, "account get 0:0 --proof" + CALLER).get("balance").asString())
+        .isEqualTo("750");
   }
 
   private void writeCsv(String rows) throws IOException {

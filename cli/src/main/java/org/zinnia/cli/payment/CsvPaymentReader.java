@@ -47,6 +47,7 @@ public record CsvPaymentReader(
     return new Payment(
         id,
         id,
+        null,
         notAfter.isEmpty() ? transfer : Payment.addDeadline(transfer, "not_after", notAfter),
         currency,
         null);

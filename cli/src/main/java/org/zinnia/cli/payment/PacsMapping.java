@@ -1,11 +1,18 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.collect.Comparators;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
@@ -45,7 +52,15 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
     BigDecimal amount = Amounts.parseXmlDecimal(amountElement, transaction.getText(amountElement));
     Currency currency = Amounts.parseCurrency(transaction.getText(amountElement + "/@Ccy"));
     Payment.Identification identification = readIdentification(transaction);
-    String key = deriveIdempotencyKey(transaction, identification);
+    // All returns of a payment have its identifiers, so without RtrId only MsgId tells them apart.
+    boolean isUnnamedReturn =
+        kind.isReturn()
+            && identification.uetr() != null
+            && (!transaction.hasElement("RtrId")
+                || PLACEHOLDER.matcher(transaction.getIdentifier("RtrId")).matches());
+    String key = deriveIdempotencyKey(transaction, identification, isUnnamedReturn);
+    String formerKey =
+        isUnnamedReturn ? deriveIdempotencyKey(transaction, identification, false) : null;
     Operation.Transfer transfer =
         new Operation.Transfer(
             findAccount(transaction, kind.debit(), currency),
@@ -57,7 +72,25 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
             identification.transactionId(),
             Objects.requireNonNullElse(
                 identification.instructionId(), identification.endToEndId()));
-    return new Payment(id, key, transfer, currency, identification);
+    return new Payment(id, key, formerKey, transfer, currency, identification);
+  }
+
+  /** A time without an offset is local or UTC, whichever is earlier. */
+  Instant parseCreationTime() {
+    String text = header.getText("CreDtTm");
+    try {
+      TemporalAccessor time =
+          DateTimeFormatter.ISO_DATE_TIME.withResolverStyle(ResolverStyle.SMART).parse(text);
+      if (time.isSupported(ChronoField.OFFSET_SECONDS)) {
+        return Instant.from(time);
+      }
+      LocalDateTime local = LocalDateTime.from(time);
+      return Comparators.min(
+          local.toInstant(ZoneOffset.UTC), local.atZone(ZoneId.systemDefault()).toInstant());
+    } catch (DateTimeParseException exception) {
+      throw new InvalidDataException(
+          "CreDtTm is \"" + text + "\"; expected a time such as 2027-01-07T18:00:00+01:00");
+    }
   }
 
   private Payment.Identification readIdentification(XmlFields transaction) {
@@ -141,7 +174,7 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
    * pay resubmitted files again.
    */
   private String deriveIdempotencyKey(
-      XmlFields transaction, Payment.Identification identification) {
+      XmlFields transaction, Payment.Identification identification, boolean needsMessageId) {
     String uetr = identification.uetr();
     String transactionId = Objects.toString(identification.transactionId(), "");
     boolean isUnique = !transactionId.isEmpty();
@@ -164,7 +197,7 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
     String parts =
         String.join(
             "\0",
-            isUnique || uetr != null ? "" : header.getIdentifier("MsgId"),
+            (isUnique || uetr != null) && !needsMessageId ? "" : header.getIdentifier("MsgId"),
             Objects.toString(identification.instructionId(), ""),
             identification.endToEndId(),
             transactionId,

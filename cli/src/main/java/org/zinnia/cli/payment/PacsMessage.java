@@ -1,5 +1,6 @@
 package org.zinnia.cli.payment;
 
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -7,4 +8,5 @@ import java.util.List;
  *
  * @param name such as "pacs.008.001.08"
  */
-public record PacsMessage(String name, String messageId, List<Payment> payments) {}
+public record PacsMessage(
+    String name, String messageId, Instant creationTime, List<Payment> payments) {}

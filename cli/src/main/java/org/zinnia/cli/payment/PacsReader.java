@@ -123,7 +123,8 @@ public record PacsReader(BankDirectory banks, int gatewayId) {
     }
     List<Payment> paymentList = payments.listPayments();
     mapping.checkControlTotals(paymentList);
-    return new PacsMessage(name.group(1), header.getIdentifier("MsgId"), paymentList);
+    return new PacsMessage(
+        name.group(1), header.getIdentifier("MsgId"), mapping.parseCreationTime(), paymentList);
   }
 
   private static int skipToTag(XMLStreamReader reader) throws XMLStreamException {

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Currency;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -13,12 +14,14 @@ import org.zinnia.protocol.entry.Operation;
  * One validated transfer of a payment file.
  *
  * @param id names the transfer in messages and results
+ * @param formerKey the key that 0.2.0 gave the transaction, if that differs
  * @param currency the currency that the file states; the log's transfer has that of its accounts
  * @param identification null unless the file is an ISO 20022 message
  */
 public record Payment(
     String id,
     String idempotencyKey,
+    @Nullable String formerKey,
     Operation.Transfer transfer,
     Currency currency,
     @Nullable Identification identification) {
@@ -31,6 +34,13 @@ public record Payment(
       String endToEndId,
       @Nullable String transactionId,
       @Nullable String uetr) {}
+
+  /** Keeps the former key if the journal has it, so that the payment is recognized as repeated. */
+  public Payment selectKey(Predicate<String> isInJournal) {
+    return formerKey != null && isInJournal.test(formerKey)
+        ? new Payment(id, formerKey, null, transfer, currency, identification)
+        : this;
+  }
 
   boolean hasUetr() {
     return identification != null && identification.uetr() != null;

@@ -1,5 +1,6 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,15 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /** Submits the payments of one file and collects their results. */
 public final class PaymentRun {
+  /** Covers the payments that the journal cannot know, such as those of another gateway. */
+  public interface LogSearch {
+    Map<UUID, PaymentResult.Cause> findRefusedUetrs(Set<UUID> uetrs) throws InterruptedException;
+  }
+
+  private static final long BASE_HEAP_BYTES = 48 << 20;
+
+  /** A payment with the longest identifiers, its submission and its receipt. */
+  private static final long PAYMENT_HEAP_BYTES = 4 << 10;
 
   private final List<Submission> submissions = new ArrayList<>();
   private final List<Supplier<PaymentResult>> results = new ArrayList<>();
@@ -39,14 +49,22 @@ public final class PaymentRun {
    * @param timeout for the comparison of the journal with the log
    */
   public PaymentRun(
-      GatewayClient client, List<Payment> payments, Duration timeout, Consumer<String> progress)
+      GatewayClient client,
+      List<Payment> payments,
+      LogSearch logSearch,
+      Duration timeout,
+      Consumer<String> progress)
       throws InterruptedException {
     this.progress = progress;
     boolean isJournalComplete = awaitJournalCheck(client, timeout);
     List<@Nullable Submission> previousSubmissions = findPreviousSubmissions(client, payments);
     Map<UUID, PaymentResult.Cause> refusedUetrs =
         findRefusedUetrs(
-            client, payments, previousSubmissions, isJournalComplete ? timeout : Duration.ZERO);
+            client,
+            payments,
+            previousSubmissions,
+            logSearch,
+            isJournalComplete ? timeout : Duration.ZERO);
     if (refusedUetrs.containsValue(PaymentResult.Cause.DUPLICATE_UETR)) {
       // The lookups may have completed the journal.
       previousSubmissions = findPreviousSubmissions(client, payments);
@@ -77,6 +95,18 @@ public final class PaymentRun {
         submissions.add(submission);
         results.add(() -> createResult(payment, submission, previous != null));
       }
+    }
+  }
+
+  /** Detects a heap that would run out before the results are written, while nothing is paid. */
+  public static void checkHeapSize(int paymentCount) {
+    long requiredBytes = BASE_HEAP_BYTES + paymentCount * PAYMENT_HEAP_BYTES;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (heapBytes < requiredBytes) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE,
+          "%d transfers need a heap of %d MiB, and it has %d MiB, so this run sent no transfer; raise -Xmx in ZINNIA_JAVA_OPTS"
+              .formatted(paymentCount, requiredBytes >> 20, heapBytes >> 20));
     }
   }
 
@@ -118,11 +148,12 @@ public final class PaymentRun {
     return submissions;
   }
 
-  /** Returns those UETRs of the new payments that the gateway has, or may have, sent before. */
+  /** Returns those UETRs of the new payments that the bank has, or may have, sent before. */
   private static Map<UUID, PaymentResult.Cause> findRefusedUetrs(
       GatewayClient client,
       List<Payment> payments,
       List<@Nullable Submission> previousSubmissions,
+      LogSearch logSearch,
       Duration timeout)
       throws InterruptedException {
     Map<UUID, Future<@Nullable Submission>> lookups = new HashMap<>();
@@ -143,6 +174,10 @@ public final class PaymentRun {
         causes.put(lookup.getKey(), PaymentResult.Cause.UNCHECKED_UETR);
         timeoutNanos = 0;
       }
+    }
+    Set<UUID> unknownUetrs = Set.copyOf(Sets.difference(lookups.keySet(), causes.keySet()));
+    if (!unknownUetrs.isEmpty()) {
+      causes.putAll(logSearch.findRefusedUetrs(unknownUetrs));
     }
     return causes;
   }

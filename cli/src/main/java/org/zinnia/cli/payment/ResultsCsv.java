@@ -1,14 +1,18 @@
 package org.zinnia.cli.payment;
 
+import java.io.IOException;
+import java.io.Writer;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.node.report.CsvWriter;
 import org.zinnia.protocol.receipt.Receipt;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.SequenceWriter;
+import tools.jackson.databind.SerializationFeature;
 import tools.jackson.dataformat.csv.CsvMapper;
 
-/** The results of a payment file as CSV in UTF-8, in the order of the file. */
+/** The results of a payment file as CSV, in the order of the file. */
 public final class ResultsCsv {
   private static final List<String> COLUMNS =
       List.of(
@@ -27,11 +31,18 @@ public final class ResultsCsv {
 
   private ResultsCsv() {}
 
-  public static byte[] formatResults(List<PaymentResult> results) {
-    return new CsvMapper()
-        .writeValueAsBytes(
-            Stream.concat(Stream.of(COLUMNS), results.stream().map(ResultsCsv::formatRow))
-                .toList());
+  /** Closes {@code output}. */
+  public static void writeResults(Writer output, List<PaymentResult> results) throws IOException {
+    try (SequenceWriter rows =
+        new CsvMapper()
+            .writer()
+            .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+            .writeValues(output)) {
+      rows.write(COLUMNS);
+      results.forEach(result -> rows.write(formatRow(result)));
+    } catch (JacksonException exception) {
+      throw new IOException(exception.getOriginalMessage(), exception);
+    }
   }
 
   private static List<String> formatRow(PaymentResult row) {

@@ -1,6 +1,7 @@
 package org.zinnia.cli.payment;
 
-import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.Writer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -24,15 +25,15 @@ public final class StatusReport {
     this.writer = writer;
   }
 
-  public static byte[] formatResults(PacsMessage original, List<PaymentResult> results) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
+  /** {@code output} must encode UTF-8. */
+  public static void writeResults(Writer output, PacsMessage original, List<PaymentResult> results)
+      throws IOException {
     try {
-      new StatusReport(XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output, "UTF-8"))
+      new StatusReport(XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output))
           .writeDocument(original, results);
     } catch (XMLStreamException exception) {
-      throw new IllegalStateException("writing XML to memory failed", exception);
+      throw new IOException(exception.getMessage(), exception);
     }
-    return output.toByteArray();
   }
 
   private void writeDocument(PacsMessage original, List<PaymentResult> results)

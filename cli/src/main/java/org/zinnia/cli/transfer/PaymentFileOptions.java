@@ -118,12 +118,14 @@ final class PaymentFileOptions {
   /** Adds the name of each file to {@code summary}. */
   void writeResults(Content content, List<PaymentResult> results, ObjectNode summary)
       throws IOException {
-    DurableFiles.replaceFile(resolveOutput(getResultsFile()), ResultsCsv.formatResults(results));
+    DurableFiles.replaceTextFile(
+        resolveOutput(getResultsFile()), output -> ResultsCsv.writeResults(output, results));
     summary.put("results", getResultsFile().toString());
-    if (content.message != null) {
-      DurableFiles.replaceFile(
+    PacsMessage message = content.message;
+    if (message != null) {
+      DurableFiles.replaceTextFile(
           resolveOutput(getStatusReportFile()),
-          StatusReport.formatResults(content.message, results));
+          output -> StatusReport.writeResults(output, message, results));
       summary.put("status_report", getStatusReportFile().toString());
     }
   }

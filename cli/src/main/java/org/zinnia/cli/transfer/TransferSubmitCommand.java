@@ -13,6 +13,7 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.payment.DebitAccountCheck;
+import org.zinnia.cli.payment.PacsMessage;
 import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.payment.PaymentResult;
 import org.zinnia.cli.payment.PaymentRun;
@@ -151,6 +152,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
         checkPayments(runtime, content.payments());
       } else {
         options.checkOutputFiles();
+        PaymentRun.checkHeapSize(content.payments().size());
         exitCode = submitPayments(runtime, options, content, summary);
       }
       printResult(summary, FieldTable.formatFields(summary));
@@ -191,11 +193,26 @@ final class TransferSubmitCommand extends SubmissionCommand {
       throws IOException, InterruptedException {
     try (GatewayClient client = openClient(runtime, ExitCodes.UNAVAILABLE)) {
       checkPayments(runtime, content.payments());
-      if (content.message() == null) {
+      PacsMessage message = content.message();
+      if (message == null) {
         checkStatedReferences(client, content.payments());
       }
       PaymentRun run =
-          new PaymentRun(client, content.payments(), getLookupTimeout(), this::printProgress);
+          new PaymentRun(
+              client,
+              content.payments().stream()
+                  .map(payment -> payment.selectKey(key -> client.findSubmission(key) != null))
+                  .toList(),
+              message == null
+                  ? _ -> Map.of()
+                  : new UetrSearch(
+                      runtime,
+                      caller.createQueryClient(runtime),
+                      caller,
+                      message.creationTime(),
+                      this::printProgress),
+              getLookupTimeout(),
+              this::printProgress);
       wait.awaitSubmissions(run.listSubmissions(), this::printProgress);
       List<PaymentResult> results = run.listResults();
       PaymentSummary.putCounts(summary, results);

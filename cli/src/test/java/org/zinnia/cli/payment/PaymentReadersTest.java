@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -362,19 +362,16 @@ class PaymentReadersTest {
             .replace("INVOICE-17", "𠮷田&amp;1")
             .replaceFirst("(<UETR>.{14})4", "$11");
     List<Payment> payments = readMessage(text);
-    byte[] report =
-        StatusReport.formatResults(
-            new PacsMessage("pacs.008.001.08", "M", payments),
-            payments.stream()
-                .<PaymentResult>map(
-                    payment ->
-                        new PaymentResult.Submitted(payment, 0, false, SubmissionResult.UNKNOWN))
-                .toList());
+    var report = new StringWriter();
+    StatusReport.writeResults(
+        report,
+        new PacsMessage("pacs.008.001.08", "M", Instant.EPOCH, payments),
+        payments.stream()
+            .<PaymentResult>map(
+                payment -> new PaymentResult.Submitted(payment, 0, false, SubmissionResult.UNKNOWN))
+            .toList());
 
-    var statuses =
-        MxPacs00200110.parse(new String(report, StandardCharsets.UTF_8))
-            .getFIToFIPmtStsRpt()
-            .getTxInfAndSts();
+    var statuses = MxPacs00200110.parse(report.toString()).getFIToFIPmtStsRpt().getTxInfAndSts();
     assertThat(statuses.getFirst().getOrgnlEndToEndId()).isEqualTo("𠮷田&1");
     assertThat(payments.getFirst().transfer().reference().version()).isEqualTo(1);
     assertThat(statuses.getFirst().getOrgnlUETR()).isNull();

@@ -2,6 +2,7 @@ package org.zinnia.protocol.file;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -15,8 +16,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 
-/** Writes small files that are on disk, with their directory entry, when the call returns. */
+/** Writes files that are on disk, with their directory entry, when the call returns. */
 public final class DurableFiles {
+  /** A step that writes to {@code target}. */
+  public interface IoConsumer<T> {
+    void accept(T target) throws IOException;
+  }
+
   private DurableFiles() {}
 
   /** Throws {@link java.nio.file.FileAlreadyExistsException} instead of replacing a file. */
@@ -41,9 +47,28 @@ public final class DurableFiles {
 
   /** After a crash, {@code file} has either its previous or its new content. */
   public static void replaceFile(Path file, byte[] content) throws IOException {
+    replaceWithNewFile(file, temporaryFile -> createFile(temporaryFile, content));
+  }
+
+  /** Like {@link #replaceFile}, for UTF-8 text that need not fit into memory. */
+  public static void replaceTextFile(Path file, IoConsumer<Writer> textWriter) throws IOException {
+    replaceWithNewFile(
+        file,
+        temporaryFile -> {
+          try (Writer output =
+              Files.newBufferedWriter(temporaryFile, StandardOpenOption.CREATE_NEW)) {
+            textWriter.accept(output);
+          }
+          try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+            channel.force(true);
+          }
+        });
+  }
+
+  private static void replaceWithNewFile(Path file, IoConsumer<Path> creator) throws IOException {
     Path temporaryFile = file.resolveSibling("." + UUID.randomUUID() + ".tmp");
     try {
-      createFile(temporaryFile, content);
+      creator.accept(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);

@@ -1,0 +1,85 @@
+package org.zinnia.cli.transfer;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.option.CallerOptions;
+import org.zinnia.cli.payment.PaymentResult;
+import org.zinnia.cli.payment.PaymentRun;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * Finds the UETRs of a message that any gateway of the bank has paid. The log has no index of
+ * references, so the search covers only the blocks since the message's {@code creationTime}.
+ */
+record UetrSearch(
+    ClientRuntime runtime,
+    QueryClient client,
+    CallerOptions caller,
+    Instant creationTime,
+    Consumer<String> printProgress)
+    implements PaymentRun.LogSearch {
+  /** Covers the difference between the clock of the message's author and block time. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
+
+  @Override
+  public Map<UUID, PaymentResult.Cause> findRefusedUetrs(Set<UUID> uetrs)
+      throws InterruptedException {
+    int bank = Ids.getGatewayBank(caller.getGatewayId());
+    Map<UUID, PaymentResult.Cause> causes = new HashMap<>();
+    try {
+      visitTransfers(
+          bank,
+          receipt -> {
+            if (receipt.content().operation() instanceof Operation.Transfer transfer
+                && Ids.getAccountBank(transfer.debitAccount()) == bank
+                && uetrs.contains(transfer.reference())) {
+              causes.put(transfer.reference(), PaymentResult.Cause.DUPLICATE_UETR);
+            }
+          });
+      return causes;
+    } catch (UnavailableException | CommandException | InvalidDataException exception) {
+      printProgress.accept(
+          "No new UETR was sent, because the log cannot be searched from CreDtTm %s: %s"
+              .formatted(creationTime, exception.getMessage()));
+      return Maps.asMap(uetrs, _ -> PaymentResult.Cause.UNCHECKED_UETR);
+    }
+  }
+
+  /** Like a feed, it trusts the bank's own replica. {@code visitor} can see a transfer twice. */
+  private void visitTransfers(int bank, Consumer<Receipt> visitor) throws InterruptedException {
+    long finalHeight = client.findFinalHeight();
+    BlockHeader first =
+        client.findFinalHeader(Comparators.min(creationTime, Instant.now()).minus(CLOCK_TOLERANCE));
+    if (first == null) {
+      return;
+    }
+    ComparedScan scan =
+        new ComparedScan(runtime, client, first.height() - 1, finalHeight, printProgress);
+    List<Integer> banks = caller.listReplicas(runtime);
+    if (banks.size() > 1 && banks.getFirst() == bank) {
+      try {
+        scan.visitTransfers(List.of(bank), 1, () -> visitor);
+        return;
+      } catch (CommandException exception) {
+        banks = banks.subList(1, banks.size());
+      }
+    }
+    scan.visitTransfers(banks, caller.countRequiredReplicas(runtime), () -> visitor);
+  }
+}
