@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.node.gateway.common.CallerIdentity;
 import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.submit.SubmitConnection;
 import org.zinnia.node.host.ReplicaHost;
 
 /**
@@ -57,7 +58,13 @@ final class CallGuard extends ServerStreamTracer.Factory implements ServerInterc
 
   /** Call this once a second. */
   void enforceLimits() {
-    List.copyOf(openCalls).forEach(call -> call.enforceLimits(host));
+    for (GuardedCall<?, ?> call : List.copyOf(openCalls)) {
+      call.enforceLimits(host);
+      if (call.isStreamPaused()) {
+        // No tracer sees what gRPC buffers while no message is requested.
+        limiter.setRequestBytes(call, SubmitConnection.FLOW_CONTROL_WINDOW);
+      }
+    }
   }
 
   @Override

@@ -56,6 +56,11 @@ final class GuardedCall<RequestT, ResponseT>
     return new GuardedListener(onRelease);
   }
 
+  /** Returns whether the handler has stopped reading, because the caller has for a second. */
+  boolean isStreamPaused() {
+    return !hasSingleRequest() && !isCancelled() && waitSeconds > 1;
+  }
+
   /** Call this once a second. */
   void enforceLimits(ReplicaHost host) {
     int timeoutSeconds = isAwaitingRequest ? REQUEST_TIMEOUT_SECONDS : READ_TIMEOUT_SECONDS;

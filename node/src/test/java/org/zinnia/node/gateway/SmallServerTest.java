@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
@@ -13,8 +15,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +28,7 @@ import org.zinnia.client.grpc.SingleStreamConnection;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.entry.Entry;
 
@@ -37,6 +43,7 @@ class SmallServerTest {
   private final List<AutoCloseable> resources = new ArrayList<>();
   private TestCluster cluster;
   private GatewayServer server;
+  private ManagedChannel channel;
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
@@ -89,6 +96,23 @@ class SmallServerTest {
     assertIsServed(openStream(1, serverName));
   }
 
+  @Test
+  void countsTheWindowOfAStreamWhoseCallerDoesNotRead() throws Exception {
+    var call = openStream(0, TlsIdentity.SERVER_NAME);
+    assertIsServed(call);
+
+    TestNetwork.waitUntil(
+        "the end of the connection",
+        () -> {
+          try {
+            while (call.write(createRequest(500), 100, TimeUnit.MILLISECONDS)) {}
+          } catch (TimeoutException | StatusException | InterruptedException _) {
+            // The replica has stopped reading, or has closed the connection.
+          }
+          return channel.getState(false) != ConnectivityState.READY;
+        });
+  }
+
   private static Wire.SubmitRequest createRequest(int entryCount) {
     return Wire.SubmitRequest.newBuilder()
         .setEntries(ByteString.copyFrom(new byte[entryCount * Entry.LENGTH]))
@@ -107,7 +131,7 @@ class SmallServerTest {
 
   private BlockingClientCall<Wire.SubmitRequest, Wire.SubmitResponse> openStream(
       int bank, String serverName) {
-    var channel =
+    channel =
         RawStream.createChannel(
             cluster.network.banks().getFirst(), serverName, "127.0.0.1:" + server.getPort());
     resources.add(channel::shutdownNow);
