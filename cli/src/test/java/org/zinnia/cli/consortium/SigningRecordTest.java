@@ -1,5 +1,6 @@
 package org.zinnia.cli.consortium;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
@@ -22,6 +24,7 @@ import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.Proposal;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.SeatChange;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Seven seats: at most three are fresh, and two waivers must share four. */
 class SigningRecordTest {
@@ -55,6 +58,26 @@ class SigningRecordTest {
     record.recordProposal(createChange(0, 2));
   }
 
+  /** Each of seven keys signs the single fresh seats that it is offered, at most three of four. */
+  @Test
+  @ExpectedFailure("fresh seats with a quorum")
+  void limitsFreshSeatsOverChangesThatDifferentQuorumsSign() throws IOException {
+    int[] signatureCounts = new int[4];
+    for (int signer = 0; signer < 7; signer++) {
+      var signerRecord =
+          new SigningRecord(Files.createFile(directory.resolve(signer + ".key")), HISTORY);
+      for (int seat = 0; seat < 4; seat++) {
+        if (seat != signer % 4 && tryRecordChange(signerRecord, seat)) {
+          signatureCounts[seat]++;
+        }
+      }
+    }
+
+    assertThat(Arrays.stream(signatureCounts).filter(count -> count >= 5))
+        .as("fresh seats with a quorum")
+        .hasSizeLessThanOrEqualTo(3);
+  }
+
   @Test
   void requiresAnOverlapWithEachEarlierWaiverAndReadsTheRecordOfTheFirstVersion()
       throws IOException {
@@ -68,6 +91,16 @@ class SigningRecordTest {
     assertThatThrownBy(() -> record.recordProposal(createWaiver(0, 1, 2, 3, 6)))
         .hasMessageContaining("shares 3");
     record.recordProposal(createWaiver(1, 2, 3, 4, 6));
+  }
+
+  private static boolean tryRecordChange(SigningRecord signerRecord, int... banks)
+      throws IOException {
+    try {
+      signerRecord.recordProposal(createChange(banks));
+      return true;
+    } catch (InvalidDataException _) {
+      return false;
+    }
   }
 
   private static Proposal createChange(int... banks) {

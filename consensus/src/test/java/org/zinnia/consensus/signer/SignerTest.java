@@ -25,6 +25,7 @@ import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testing.ExpectedFailure;
 
 class SignerTest {
   private static final Digest DECISION_HASH = Digest.compute(new byte[] {2});
@@ -393,6 +394,19 @@ class SignerTest {
     assertThat(driver.releaseReport().commitVoted())
         .hasSize(Report.Body.MAXIMUM_BRANCH_COUNT)
         .endsWith(createPrepared(lock));
+  }
+
+  @Test
+  @ExpectedFailure("the report cites the oldest abandoned block")
+  void reportsTheOldestOfMoreAbandonedBlocksThanAReportHolds() {
+    Certificate oldest = createPrepared(commitConflictingBlock(3));
+    for (int index = 2; index <= Report.Body.MAXIMUM_BRANCH_COUNT + 1; index++) {
+      commitConflictingBlock(2L * index + 1);
+    }
+
+    assertThat(driver.releaseReport().commitVoted())
+        .as("the report cites the oldest abandoned block")
+        .contains(oldest);
   }
 
   @Test

@@ -8,9 +8,11 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.simulator.Clusters;
+import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
+import org.zinnia.testing.ExpectedFailure;
 
 /** A continued seat is the same machine, so a proof against its old key must remove it. */
 class ContinuedCulpritTest {
@@ -53,9 +55,34 @@ class ContinuedCulpritTest {
         .isEqualTo(BankSet.EMPTY);
   }
 
-  /** The decision has changed the key of bank 2 before the proof against banks 2 and 3 arrives. */
+  @Test
+  @ExpectedFailure("writes resume without both culprits")
+  void excludesASilentCulpritWhoseProofArrivesAfterItsKeyChange() {
+    var simulation = proveCulpritsAfterKeyChange();
+
+    assertThat(
+            simulation.tryRunUntil(
+                () -> simulation.getStatus(0).epoch() == 2 && simulation.getStatus(0).isWritable(),
+                60_000))
+        .as("writes resume without both culprits")
+        .isTrue();
+    assertThat(simulation.getStatus(0).committee().getBanks()).isEqualTo(BankSet.of(0, 1));
+  }
+
   @Test
   void needsAFreshSeatForASilentCulpritWhoseProofArrivesAfterItsKeyChange() {
+    var simulation = proveCulpritsAfterKeyChange();
+    simulation.runFor(30_000);
+    assertThat(simulation.getStatus(0).recovery().waitingFor()).isEqualTo(BankSet.of(2));
+
+    assertThat(simulation.finishRun()).isEmpty();
+
+    assertThat(simulation.getStatus(0).committee().getBanks()).isEqualTo(BankSet.of(0, 1, 2));
+    assertThat(simulation.getCluster().getHosts().getLast().getReplica().getBank()).isEqualTo(2);
+  }
+
+  /** The decision has changed the key of bank 2 before the proof against banks 2 and 3 arrives. */
+  private static Simulation proveCulpritsAfterKeyChange() {
     BankSet malicious = BankSet.of(2, 3);
     var simulation = Clusters.startCluster(1, 4, malicious);
     var governanceDriver = simulation.getGovernanceDriver();
@@ -66,12 +93,6 @@ class ContinuedCulpritTest {
     Clusters.setMode(simulation, MisbehaviorMode.SILENT);
     Proof proof = simulation.signEquivocation(malicious);
     simulation.getHost(0).callReplica(replica -> replica.submitProof(proof));
-    simulation.runFor(30_000);
-    assertThat(simulation.getStatus(0).recovery().waitingFor()).isEqualTo(BankSet.of(2));
-
-    assertThat(simulation.finishRun()).isEmpty();
-
-    assertThat(simulation.getStatus(0).committee().getBanks()).isEqualTo(BankSet.of(0, 1, 2));
-    assertThat(simulation.getCluster().getHosts().getLast().getReplica().getBank()).isEqualTo(2);
+    return simulation;
   }
 }
