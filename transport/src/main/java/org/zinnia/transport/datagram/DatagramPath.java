@@ -13,7 +13,7 @@ final class DatagramPath {
 
   private static final long SILENCE_TIMEOUT_MICROS = 1_000_000;
   private static final long MINIMUM_PING_INTERVAL_MICROS = 30_000;
-  private static final long MAXIMUM_PING_INTERVAL_MICROS = 200_000;
+  static final long MAXIMUM_PING_INTERVAL_MICROS = 200_000;
   private static final long MINIMUM_REORDERING_MICROS = 4_000;
 
   /** An unacknowledged probe is forgotten after this time, which bounds the list of packets. */
@@ -24,6 +24,12 @@ final class DatagramPath {
    * it.
    */
   private static final int MAXIMUM_UNACKNOWLEDGED_COUNT = 1 << 17;
+
+  private static final long MINIMUM_BACKOFF_MICROS = 5_000_000;
+  private static final long MAXIMUM_BACKOFF_MICROS = 160_000_000;
+
+  /** A path that was usable for this long starts again from the minimum backoff. */
+  private static final long BACKOFF_RESET_MICROS = 60_000_000;
 
   private record SentPacket(long number, long sentMicros, int byteCount, int bulkByteCount) {}
 
@@ -41,6 +47,8 @@ final class DatagramPath {
   private long firstCountedNumber;
 
   private long probeResumeMicros = Long.MIN_VALUE;
+  private long backoffMicros = MINIMUM_BACKOFF_MICROS;
+  private long usableSinceMicros;
   private long lastElicitingMicros;
   private long pingIntervalMicros;
   private long silentMicros;
@@ -141,10 +149,22 @@ final class DatagramPath {
         || sentPackets.size() > MAXIMUM_UNACKNOWLEDGED_COUNT;
   }
 
-  /** Makes the path unusable until a probe that is sent from {@code resumeMicros} on succeeds. */
-  void abandonPath(long resumeMicros) {
+  /**
+   * Makes the path unusable until a new probe succeeds.
+   *
+   * @param isDegraded whether the path passes probes but not data. Probes then resume after an
+   *     exponential backoff, because each return to such a path delays messages.
+   */
+  void abandonPath(boolean isDegraded, long nowMicros) {
     isUsable = false;
-    probeResumeMicros = resumeMicros;
+    probeResumeMicros = nowMicros;
+    if (nowMicros - usableSinceMicros > BACKOFF_RESET_MICROS) {
+      backoffMicros = MINIMUM_BACKOFF_MICROS;
+    }
+    if (isDegraded) {
+      probeResumeMicros += backoffMicros;
+      backoffMicros = Math.min(2 * backoffMicros, MAXIMUM_BACKOFF_MICROS);
+    }
     sentPackets.clear();
   }
 
@@ -179,6 +199,7 @@ final class DatagramPath {
       }
     } else if (!isUsable && largestAcknowledgedSentMicros >= probeResumeMicros) {
       isUsable = true;
+      usableSinceMicros = nowMicros;
       firstCountedNumber = nextPacketNumber;
       controller = new CongestionController(roundTrip, nowMicros);
     }

@@ -26,8 +26,6 @@ public final class LinkProtocol {
   /** The probes of a path that is blocked take years to use this many packet numbers. */
   private static final long MAXIMUM_NUMBER_GAP = 1L << 32;
 
-  private static final long LOSSY_PATH_PAUSE_MICROS = 5_000_000;
-
   /** Deadlines other than those of pacing are rounded up to this, so that links share wake-ups. */
   private static final long TIMER_STEP_MICROS = 4_000;
 
@@ -45,6 +43,7 @@ public final class LinkProtocol {
   private final List<ReceiveStream> receiveStreams =
       LANES.stream().map(ReceiveStream::new).toList();
   private final Acknowledger acknowledger = new Acknowledger(receiveStreams);
+  private final ThroughputMonitor throughput = new ThroughputMonitor(sendStreams);
   private final byte[] receivedPacket = new byte[Frames.MAXIMUM_PACKET_LENGTH];
   private final PacketCipher receiveCipher;
   private final DatagramPath path;
@@ -281,12 +280,14 @@ public final class LinkProtocol {
     if (!path.isUsable()) {
       return;
     }
-    boolean isLossy = false;
+    boolean isDegraded =
+        throughput.detectLowThroughput(path.roundTrip.getMinimumMicros(), nowMicros);
     for (SendStream stream : sendStreams) {
-      isLossy |= stream.hasExcessiveLoss();
+      isDegraded |= stream.hasExcessiveLoss();
     }
-    if (path.updateSilence(nowMicros) || isLossy) {
-      path.abandonPath(nowMicros + (isLossy ? LOSSY_PATH_PAUSE_MICROS : 0));
+    if (path.updateSilence(nowMicros) || isDegraded) {
+      path.abandonPath(isDegraded, nowMicros);
+      throughput.resetMeasurements();
       sendStreams.forEach(stream -> stream.restartTransmission(false));
       // The last acknowledgement over UDP may have been lost, and with it a window update.
       acknowledger.recordWindowUpdate(nowMicros);

@@ -53,6 +53,10 @@ public final class SendStream {
       this.sequence = sequence;
       this.symbol = symbol;
     }
+
+    int getDataLength() {
+      return symbol.length - Symbols.HEADER_LENGTH;
+    }
   }
 
   private record Repeat(Segment segment, long firstSentMicros) {}
@@ -66,6 +70,8 @@ public final class SendStream {
   private long firstUnacknowledged;
   private long nextSequence;
   private long limitSequence;
+  private long segmentedByteCount;
+  private long acknowledgedByteCount;
 
   /** Whether the last acknowledgement offered no window. */
   private boolean isPaused;
@@ -120,6 +126,7 @@ public final class SendStream {
     if (segment == null) {
       segment = new Segment(nextSequence, queue.takeSymbol());
       segments[getSlot(nextSequence++)] = segment;
+      segmentedByteCount += segment.getDataLength();
       newSegmentMicros = nowMicros;
       retransmissionCredit =
           Math.min(retransmissionCredit + CREDIT_PER_SEGMENT, CREDIT_PER_SEGMENT * segments.length);
@@ -183,6 +190,7 @@ public final class SendStream {
           "acknowledgement of unsent segment=" + firstMissing + ", or window=" + windowLength);
     }
     for (; firstUnacknowledged < firstMissing; firstUnacknowledged++) {
+      acknowledgedByteCount += getSegment(firstUnacknowledged).getDataLength();
       segments[getSlot(firstUnacknowledged)] = null;
     }
     limitSequence = Math.max(limitSequence, firstMissing + windowLength);
@@ -250,6 +258,21 @@ public final class SendStream {
     return maximumLossCount >= MAXIMUM_LOSS_COUNT || retransmissionCredit < 0;
   }
 
+  /** Returns whether the receiver permits a new segment. */
+  public boolean hasReceiveWindow() {
+    return !isPaused && nextSequence < limitSequence;
+  }
+
+  /** Returns the bytes of all messages so far, with their length prefixes. */
+  public long getAcceptedByteCount() {
+    return segmentedByteCount + queue.getQueuedBytes();
+  }
+
+  /** Returns how many of the accepted bytes are acknowledged without a gap. */
+  public long getAcknowledgedByteCount() {
+    return acknowledgedByteCount;
+  }
+
   public long getQueuedBytes() {
     return queue.getQueuedBytes();
   }
@@ -280,7 +303,7 @@ public final class SendStream {
   }
 
   private boolean hasNewSegment() {
-    return !isPaused && !queue.isEmpty() && nextSequence < limitSequence;
+    return !queue.isEmpty() && hasReceiveWindow();
   }
 
   private ArrayDeque<Repeat> getRepeats(int index) {

@@ -1,0 +1,15 @@
+# A rate limit for UDP stopped writes
+
+**Found by** an independent test of the transport. With UDP shaped to 8 kB/s and TCP free, no receipt arrived for 40 s.
+
+**Cause.** A link left UDP only after silence or heavy loss. A shaper passes acknowledgements, and the congestion window kept the loss low.
+A link that did leave returned with the next probe.
+
+**Fix.** `ThroughputMonitor` times the delivery of what each lane holds. If that takes over 1.5 s and three round trips while the link carries under 64 kB/s,
+the link moves to TCP. After this, or heavy loss, probes back off from 5 s to 160 s. The same case then had a longest pause of 1.0 s and a median latency of 0.14 s.
+
+**Rejected, by reasoning.** The delay alone, or a window at its minimum, also describes an overloaded uplink, where TCP is worse. The control lane alone misses a limit that starves only batches.
+
+**Cost.** Each new trial of a limited path delays messages by about 2 s. A path under 64 kB/s for both protocols now uses TCP when it is full. A limit above that rate is treated as an overload.
+
+**Test.** `ThrottledPathTest`.

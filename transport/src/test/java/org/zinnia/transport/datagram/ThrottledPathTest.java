@@ -1,0 +1,63 @@
+package org.zinnia.transport.datagram;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.transport.api.Lane;
+
+/** A rate limit applies to UDP, and not to TCP. All times are virtual. */
+class ThrottledPathTest {
+  private final SimulatedNetwork network = new SimulatedNetwork(1);
+  private final SimulatedLink link = new SimulatedLink(network, 40);
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.064, 500, CONTROL, 500",
+    "0.064, 30000, CONTROL, 500",
+    "0.25, 500, BATCH, 3000",
+    "0.25, 500, BULK, 3000"
+  })
+  void movesToTcpAndRetriesUdpAtGrowingIntervals(
+      double megabits, int queueMillis, Lane lane, int messageLength) {
+    network.runFor(1_000);
+    link.configurePaths(path -> path.bottleneck = network.new Bottleneck(megabits, queueMillis));
+    network.repeat(40, 300_000, () -> link.first.sendMessage(lane, messageLength));
+    network.repeat(40, 300_000, () -> link.second.sendMessage(lane, messageLength));
+    network.runFor(300_000);
+
+    assertThat(link.second.measureAddedDelay(lane, 85)).isLessThan(50);
+    assertThat(link.first.measureAddedDelay(lane, 85)).isLessThan(50);
+    assertThat(link.second.measureAddedDelay(lane, 100)).isLessThan(4_000);
+
+    link.configurePaths(path -> path.bottleneck = null);
+    network.runFor(170_000);
+    assertThat(link.first.protocol.usesDatagrams()).isTrue();
+    link.first.assertCompleteDelivery();
+    link.second.assertCompleteDelivery();
+  }
+
+  @Test
+  void keepsAnOverloadedPathWithAUsefulRate() {
+    link.first.path.bottleneck = network.new Bottleneck(1.5, 100);
+    link.first.sendPeakLoad(60_000);
+    network.runFor(60_000);
+
+    assertThat(link.first.getStatistics().queuedBytes()).isGreaterThan(1_000_000);
+    assertThat(link.first.getStatistics().fallbacks()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsThePathWhileTheReceiverOffersNoWindow(boolean isPaused) {
+    link.second.isReading = false;
+    link.second.protocol.setReadingPaused(isPaused);
+    link.first.saturateLane(Lane.BATCH, 20_000);
+    network.runFor(20_000);
+
+    assertThat(link.first.getStatistics().queuedBytes()).isPositive();
+    assertThat(link.first.getStatistics().fallbacks()).isZero();
+  }
+}
