@@ -12,6 +12,7 @@ final class DialSchedule {
   private static final long GRACE_MILLIS = 2_000;
 
   private boolean isDialing;
+  private long attemptCount;
   private long backoffMillis;
   private long nextDialMillis;
 
@@ -20,6 +21,7 @@ final class DialSchedule {
   }
 
   void resetBackoff(boolean defersToPeer) {
+    attemptCount = 0;
     backoffMillis = MINIMUM_BACKOFF_MILLIS;
     nextDialMillis = MonotonicClock.getMillis() + (defersToPeer ? GRACE_MILLIS : 0);
   }
@@ -31,9 +33,15 @@ final class DialSchedule {
       return false;
     }
     isDialing = true;
+    attemptCount++;
     backoffMillis = Math.clamp(2 * backoffMillis, MINIMUM_BACKOFF_MILLIS, MAXIMUM_BACKOFF_MILLIS);
     nextDialMillis = now + ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
     return true;
+  }
+
+  /** Returns how many attempts since the last connection precede the running one. */
+  long getAttemptIndex() {
+    return attemptCount - 1;
   }
 
   void endAttempt() {

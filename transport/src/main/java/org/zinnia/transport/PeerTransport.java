@@ -192,7 +192,8 @@ public final class PeerTransport implements TransportStatus {
     DialSchedule schedule =
         dialSchedules.computeIfAbsent(key, _ -> new DialSchedule(defersDialing(key)));
     if (schedule.startAttempt()) {
-      sockets.dialPeer(key, address, () -> runOnCore(schedule::endAttempt));
+      sockets.dialPeer(
+          key, address, schedule.getAttemptIndex(), () -> runOnCore(schedule::endAttempt));
     }
   }
 

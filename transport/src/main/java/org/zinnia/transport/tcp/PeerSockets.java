@@ -15,7 +15,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -32,7 +34,6 @@ import org.zinnia.io.NettyTransport;
 import org.zinnia.io.SocketAddresses;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.io.TlsIdentity;
-import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.entry.Ids;
@@ -99,18 +100,24 @@ public final class PeerSockets {
     listenerPort = getLocalPort(result.channel());
   }
 
-  /** {@code onClosed} runs on any thread when the attempt fails or its connection ends. */
-  public void dialPeer(PublicKey peer, String address, Runnable onClosed) {
+  /**
+   * {@code onClosed} runs on any thread when the attempt fails or its connection ends.
+   *
+   * @param attemptIndex selects one of the host name's IP addresses, in rotation
+   */
+  public void dialPeer(PublicKey peer, String address, long attemptIndex, Runnable onClosed) {
     dialExecutor.execute(
         () -> {
           try {
-            InetSocketAddress resolvedAddress = SocketAddresses.resolveAddress(address);
-            InvalidDataException.require(
-                !resolvedAddress.isUnresolved(), "the host name does not resolve");
+            InetSocketAddress parsed = SocketAddresses.parseAddress(address);
+            InetAddress[] hosts = InetAddress.getAllByName(parsed.getHostString());
+            InetSocketAddress resolvedAddress =
+                new InetSocketAddress(
+                    hosts[Math.floorMod(attemptIndex, hosts.length)], parsed.getPort());
             SslContext context =
                 clientContexts.computeIfAbsent(peer, identity::createMutualClientContext);
             connectChannel(resolvedAddress, context, onClosed);
-          } catch (RuntimeException exception) {
+          } catch (UnknownHostException | RuntimeException exception) {
             DIAL_LOG
                 .atWarn()
                 .addKeyValue("address", address)
