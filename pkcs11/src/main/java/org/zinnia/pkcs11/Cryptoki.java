@@ -38,6 +38,7 @@ final class Cryptoki {
   /** A function with its index in CK_FUNCTION_LIST. */
   private enum Function {
     C_Initialize(0),
+    C_Finalize(1),
     C_GetSlotList(4),
     C_GetTokenInfo(6),
     C_OpenSession(12),
@@ -63,6 +64,8 @@ final class Cryptoki {
     }
   }
 
+  final ModuleLifecycle lifecycle;
+
   private final MemorySegment functionList;
   private final Map<Function, MethodHandle> handles = new ConcurrentHashMap<>();
 
@@ -75,10 +78,8 @@ final class Cryptoki {
       MemorySegment result = arena.allocate(ADDRESS);
       invokeHandle("C_GetFunctionList", linkFunction(entryPoint, 1), result.address());
       functionList = result.get(ADDRESS, 0).reinterpret((Function.C_Sign.index + 2L) * Long.BYTES);
-      MemorySegment options = arena.allocateFrom(JAVA_LONG, 0, 0, 0, 0, OS_LOCKING_OK, 0);
-      callAccepting(
-          CryptokiException.ALREADY_INITIALIZED, Function.C_Initialize, options.address());
     }
+    lifecycle = new ModuleLifecycle(this);
   }
 
   /** A module stays loaded for the life of the process. */
@@ -89,6 +90,23 @@ final class Cryptoki {
       MODULES.put(path, module);
     }
     return module;
+  }
+
+  /** Returns false if the module is already initialized. */
+  boolean initializeModule() throws CryptokiException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment options = arena.allocateFrom(JAVA_LONG, 0, 0, 0, 0, OS_LOCKING_OK, 0);
+      return callAccepting(
+          CryptokiException.ALREADY_INITIALIZED, Function.C_Initialize, options.address());
+    }
+  }
+
+  void finalizeModule() {
+    try {
+      callFunction(Function.C_Finalize, 0);
+    } catch (CryptokiException _) {
+      // The last initialization may have failed. The next one reports a cause that persists.
+    }
   }
 
   /** Returns the slots that hold a token. */
@@ -193,14 +211,17 @@ final class Cryptoki {
     }
   }
 
-  private void callAccepting(long acceptedCode, Function function, long... arguments)
+  /** Returns false if the function returned {@code acceptedCode}. */
+  private boolean callAccepting(long acceptedCode, Function function, long... arguments)
       throws CryptokiException {
     try {
       callFunction(function, arguments);
+      return true;
     } catch (CryptokiException exception) {
       if (exception.getReturnCode() != acceptedCode) {
         throw exception;
       }
+      return false;
     }
   }
 

@@ -16,7 +16,7 @@ import org.zinnia.protocol.crypto.SigningKey;
 
 /**
  * A key pair in a token. Each concurrent signature has its own session. After a failure it opens a
- * new session and tries once more, so a restart of the device needs none of this process.
+ * new session, and then resets the module, so a restart of the device needs none of this process.
  */
 final class TokenKey implements SigningKey {
   private static final long CLASS_ATTRIBUTE = 0;
@@ -31,7 +31,7 @@ final class TokenKey implements SigningKey {
   /** The DER header of an octet string of 32 bytes, which some devices put before the point. */
   private static final byte[] POINT_PREFIX = {0x04, 0x20};
 
-  record Session(long handle, long privateKey, PublicKey publicKey) {}
+  record Session(long generation, long handle, long privateKey, PublicKey publicKey) {}
 
   final Queue<Session> idleSessions = new ConcurrentLinkedQueue<>();
 
@@ -43,7 +43,7 @@ final class TokenKey implements SigningKey {
   TokenKey(Cryptoki module, KeyUri uri) throws IOException {
     this.module = module;
     this.uri = uri;
-    Session session = openSession();
+    Session session = module.lifecycle.runWithReset(this::openSession);
     publicKey = session.publicKey();
     idleSessions.add(session);
   }
@@ -55,7 +55,20 @@ final class TokenKey implements SigningKey {
 
   @Override
   public Signature sign(byte[] message) {
+    try {
+      return module.lifecycle.runWithReset(generation -> signInGeneration(generation, message));
+    } catch (IOException | IllegalArgumentException exception) {
+      throw new KeyUnavailableException(
+          "the PKCS#11 token cannot sign with key " + publicKey + ": " + exception.getMessage(),
+          exception);
+    }
+  }
+
+  private Signature signInGeneration(long generation, byte[] message) throws IOException {
     Session idle = idleSessions.poll();
+    while (idle != null && idle.generation() != generation) {
+      idle = idleSessions.poll();
+    }
     if (idle != null) {
       try {
         return signInSession(idle, message);
@@ -63,13 +76,7 @@ final class TokenKey implements SigningKey {
         // The new session reports the cause if it persists.
       }
     }
-    try {
-      return signInSession(openSession(), message);
-    } catch (IOException | IllegalArgumentException exception) {
-      throw new KeyUnavailableException(
-          "the PKCS#11 token cannot sign with key " + publicKey + ": " + exception.getMessage(),
-          exception);
-    }
+    return signInSession(openSession(generation), message);
   }
 
   /** Verifies the result, because a label or a stale handle can denote another private key. */
@@ -88,13 +95,14 @@ final class TokenKey implements SigningKey {
     }
   }
 
-  private synchronized Session openSession() throws IOException {
+  private synchronized Session openSession(long generation) throws IOException {
     long handle = module.openSession(findSlot());
     try {
       logIn(handle);
       long privateKey = findKey(handle, PRIVATE_KEY_CLASS, "private");
       long publicObject = findKey(handle, PUBLIC_KEY_CLASS, "public");
       return new Session(
+          generation,
           handle,
           privateKey,
           decodePoint(module.readAttribute(handle, publicObject, EC_POINT_ATTRIBUTE)));

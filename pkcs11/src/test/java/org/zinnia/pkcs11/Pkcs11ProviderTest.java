@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +99,32 @@ class Pkcs11ProviderTest {
     assertThatThrownBy(() -> openKey("token=absent;object=replica", "pin-value=" + PIN))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("no token");
+  }
+
+  @Test
+  @Timeout(120)
+  void signsWithEveryKeyAgainAfterAnOutageOfTheDevice() throws Exception {
+    SigningKey key = openKey("token=alpha;object=replica", "pin-value=" + PIN);
+    SigningKey idleKey = openKey("token=alpha;id=%02", "pin-value=" + PIN);
+    Path moved = Files.move(directory.resolve("tokens"), directory.resolve("unavailable"));
+    try {
+      assertThatThrownBy(() -> key.sign(MESSAGE)).isInstanceOf(KeyUnavailableException.class);
+    } finally {
+      Files.move(moved, directory.resolve("tokens"));
+    }
+
+    while (!canSign(key)) {
+      Thread.sleep(20);
+    }
+    assertThat(idleKey.sign(MESSAGE)).isEqualTo(KEY.sign(MESSAGE));
+  }
+
+  private static boolean canSign(SigningKey key) {
+    try {
+      return key.sign(MESSAGE).equals(KEY.sign(MESSAGE));
+    } catch (KeyUnavailableException _) {
+      return false;
+    }
   }
 
   /** Closing the last session of a token also ends the login. */
