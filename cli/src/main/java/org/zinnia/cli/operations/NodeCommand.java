@@ -207,8 +207,7 @@ public final class NodeCommand extends BaseCommand {
     public Integer call() throws IOException, InterruptedException {
       checkHeapSize();
       NodeConfig config = readValidConfig();
-      Node running = Node.start(config, NodeHooks.NONE);
-      Runtime.getRuntime().addShutdownHook(new Thread(running::close, "zinnia-shutdown"));
+      startNode(config);
       printResult(
           createObject()
               .put("peer_address", config.peerListenAddress())
@@ -219,6 +218,25 @@ public final class NodeCommand extends BaseCommand {
               + "/v1/status");
       new CountDownLatch(1).await();
       return ExitCodes.SUCCESS;
+    }
+
+    private static void startNode(NodeConfig config) throws IOException {
+      QueuedStandardError log = QueuedStandardError.installStream();
+      try {
+        Node running = Node.start(config, NodeHooks.NONE);
+        Runnable shutdown =
+            () -> {
+              try {
+                running.close();
+              } finally {
+                log.uninstallStream();
+              }
+            };
+        Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "zinnia-shutdown"));
+      } catch (Throwable failure) {
+        log.uninstallStream();
+        throw failure;
+      }
     }
 
     private static void checkHeapSize() {
