@@ -75,6 +75,11 @@ public final class ClientRuntime implements AutoCloseable {
     epochs.addFile(file);
   }
 
+  /** Continues from the records in a file of {@link #persistEpochs}, without write access. */
+  public void readEpochs(Path file) throws IOException {
+    epochs.readFile(file);
+  }
+
   /**
    * Returns why this runtime's clients have stopped: an epoch has two successors. Otherwise null.
    */

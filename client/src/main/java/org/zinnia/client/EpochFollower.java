@@ -3,6 +3,7 @@ package org.zinnia.client;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,8 +47,12 @@ final class EpochFollower {
     TrustFile file = TrustFile.open(anchor, path);
     replaceState(state.mergeStored(file.getState().encode()));
     files.put(path, file);
-    state.getHistory().getRecords().forEach(this::storeRecord);
-    Optional.ofNullable(state.getConflictingRecord()).ifPresent(this::storeRecord);
+    storeRecords(state.getHistory().getRecords());
+    Optional.ofNullable(state.getConflictingRecord()).map(List::of).ifPresent(this::storeRecords);
+  }
+
+  synchronized void readFile(Path path) throws IOException {
+    replaceState(TrustFile.readState(state, path));
   }
 
   synchronized void removeFile(Path path) {
@@ -56,11 +61,17 @@ final class EpochFollower {
 
   /** Throws {@link InvalidDataException} at the first invalid record. */
   synchronized void acceptRecords(List<ByteString> records) {
-    for (ByteString bytes : records) {
-      EpochRecord record = WireCodec.decodeValue(bytes, EpochRecord::read);
-      TrustState next = state.acceptRecord(record);
+    TrustState next = state;
+    List<EpochRecord> accepted = new ArrayList<>();
+    try {
+      for (ByteString bytes : records) {
+        EpochRecord record = WireCodec.decodeValue(bytes, EpochRecord::read);
+        next = next.acceptRecord(record);
+        accepted.add(record);
+      }
+    } finally {
       if (next != state) {
-        storeRecord(record);
+        storeRecords(accepted);
         replaceState(next);
       }
     }
@@ -95,17 +106,13 @@ final class EpochFollower {
   }
 
   /** A process that cannot store a record is still safer with it than without. */
-  private void storeRecord(EpochRecord record) {
+  private void storeRecords(List<EpochRecord> records) {
     files.forEach(
         (path, file) -> {
           try {
-            file.acceptRecord(record);
+            file.acceptRecords(records);
           } catch (IOException | InvalidDataException exception) {
-            LOGGER.error(
-                "cannot store the record of epoch {} in {}: {}",
-                record.getClosedEpoch(),
-                path,
-                exception.toString());
+            LOGGER.error("cannot store the epoch records in {}: {}", path, exception.toString());
           }
         });
   }

@@ -1,9 +1,13 @@
 package org.zinnia.cli.option;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import org.slf4j.LoggerFactory;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.node.LibraryPreloader;
@@ -33,7 +37,7 @@ public final class GenesisOption {
     EpochHistory anchor = Documents.readAnchor(anchorFile);
     ClientRuntime runtime = openRuntime(anchor);
     try {
-      runtime.persistEpochs(selectEpochsFile(anchorFile, anchor));
+      attachEpochsFile(runtime, listEpochsFiles(anchorFile, anchor));
       return runtime;
     } catch (IOException | RuntimeException exception) {
       runtime.close();
@@ -55,15 +59,35 @@ public final class GenesisOption {
     return new ClientRuntime(history);
   }
 
-  /** The file is beside the anchor, or in the user's state directory if that is read-only. */
-  private static Path selectEpochsFile(Path anchorFile, EpochHistory anchor) {
-    if (Files.isWritable(Objects.requireNonNull(anchorFile.toAbsolutePath().getParent()))) {
-      return Path.of(anchorFile + ".epochs");
+  /** Stores the records in the first writable one of {@code files}, and reads those before it. */
+  private static void attachEpochsFile(ClientRuntime runtime, List<Path> files) throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (Path file : files) {
+      try {
+        runtime.persistEpochs(file);
+        return;
+      } catch (FileSystemException exception) {
+        failures.add(exception.toString());
+        if (Files.isReadable(file)) {
+          runtime.readEpochs(file);
+        }
+      }
     }
+    LoggerFactory.getLogger(GenesisOption.class)
+        .warn(
+            "cannot store new epoch records; set XDG_STATE_HOME to a writable directory: {}",
+            failures);
+  }
+
+  /** Returns the file beside the anchor, if that directory is writable, and the user's own. */
+  private static List<Path> listEpochsFiles(Path anchorFile, EpochHistory anchor) {
     String stateDirectory =
         Objects.requireNonNullElse(
             System.getenv("XDG_STATE_HOME"), System.getProperty("user.home") + "/.local/state");
-    return Path.of(stateDirectory, "zinnia", anchor.getChainId().toHex() + ".epochs");
+    Path userFile = Path.of(stateDirectory, "zinnia", anchor.getChainId().toHex() + ".epochs");
+    return Files.isWritable(Objects.requireNonNull(anchorFile.toAbsolutePath().getParent()))
+        ? List.of(Path.of(anchorFile + ".epochs"), userFile)
+        : List.of(userFile);
   }
 
   private static ClientRuntime fetchEpochs(ClientRuntime runtime) {

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -35,13 +36,32 @@ public final class TrustFile {
     return trust;
   }
 
+  /**
+   * Returns {@code state} merged with {@code file}. It needs no lock, because writes are atomic.
+   */
+  public static TrustState readState(TrustState state, Path file) throws IOException {
+    try {
+      return state.mergeStored(Files.readAllBytes(file));
+    } catch (InvalidDataException exception) {
+      throw createFormatError(file, exception);
+    }
+  }
+
   public TrustState getState() {
     return state;
   }
 
   /** Applies {@link TrustState#acceptRecord}. The result is durable before any thread sees it. */
-  public synchronized TrustState acceptRecord(EpochRecord record) throws IOException {
-    TrustState next = state.acceptRecord(record);
+  public TrustState acceptRecord(EpochRecord record) throws IOException {
+    return acceptRecords(List.of(record));
+  }
+
+  /** Like {@link #acceptRecord}, with one write for all of {@code records}. */
+  public synchronized TrustState acceptRecords(List<EpochRecord> records) throws IOException {
+    TrustState next = state;
+    for (EpochRecord record : records) {
+      next = next.acceptRecord(record);
+    }
     if (!next.equals(state)) {
       state = storeState(next);
     }
@@ -67,9 +87,13 @@ public final class TrustFile {
         }
         return merged;
       } catch (InvalidDataException exception) {
-        throw new IOException(
-            file + " is not a valid file of epoch records: " + exception.getMessage(), exception);
+        throw createFormatError(file, exception);
       }
     }
+  }
+
+  private static IOException createFormatError(Path file, InvalidDataException cause) {
+    return new IOException(
+        file + " is not a valid file of epoch records: " + cause.getMessage(), cause);
   }
 }
