@@ -17,6 +17,7 @@ import org.zinnia.protocol.document.Attribution;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.EvidenceDocument;
+import org.zinnia.protocol.document.EvidenceSubmission;
 import org.zinnia.protocol.document.Findings;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -143,7 +144,10 @@ public final class EvidenceCommand extends BaseCommand {
       Document document = Documents.read(file);
       try (ClientRuntime runtime = createRuntime()) {
         if (runtime == null) {
-          operator.postResource(RESOURCE, Documents.format(document));
+          int nodeEpoch =
+              Documents.parseJson(operator.getResource("/v1/status")).path("epoch").asInt(0);
+          operator.postResource(
+              RESOURCE, Documents.format(EvidenceSubmission.omitKnownRecords(document, nodeEpoch)));
         } else {
           submitToMembers(runtime, document);
         }

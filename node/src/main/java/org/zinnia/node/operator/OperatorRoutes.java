@@ -15,6 +15,7 @@ import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.EvidenceDocument;
+import org.zinnia.protocol.document.EvidenceSubmission;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
@@ -72,7 +73,7 @@ public final class OperatorRoutes {
   private static Response submitEvidence(ReplicaHost host, byte[] body) throws Exception {
     Document document = Documents.parse(body, Document.class);
     // The whole file is checked on this thread, so an invalid one changes nothing.
-    Documents.verify(document, host.getHead().history().getGenesis());
+    EvidenceSubmission.verifyDocument(document, host.getHead().history());
     if (!(document instanceof ReceiptDocument)) {
       for (Proof proof : Documents.extractProofs(document)) {
         callReplica(host, replica -> replica.submitProof(proof));

@@ -1,0 +1,122 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.cli.TestConsortium.GENESIS;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.cli.option.GenesisOption;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.EvidenceDocument;
+import org.zinnia.protocol.document.ReceiptDocument;
+
+/** The epoch records in a command's cache and in its receipt files, after an epoch change. */
+@Timeout(300)
+class EpochRecordFilesTest {
+  @TempDir Path directory;
+  private final String homeDirectory = System.getProperty("user.home");
+  private final List<byte[]> postedBodies = new CopyOnWriteArrayList<>();
+  private TestConsortium banks;
+
+  @BeforeEach
+  void changeEpoch() throws IOException {
+    banks = new TestConsortium(directory);
+    banks.startChain();
+    banks.runJson(0, "proposal create committee-change --keep-seats --output @next.json" + GENESIS);
+    banks.signProposal("next.json", 0, 1, 2);
+    banks.runJson(0, "proposal submit @next.json --timeout 120" + GENESIS);
+    banks.waitUntilSigning(1, 4);
+  }
+
+  @AfterEach
+  void stopChain() throws IOException {
+    System.setProperty("user.home", homeDirectory);
+    banks.close();
+  }
+
+  /** Files of the wrong type deny access to root too, which permissions do not. */
+  @Test
+  void usesTheStoredEpochsWithoutWriteAccess() throws IOException {
+    banks.runJson(0, "status --all" + GENESIS);
+    banks.runJson(0, "trust export @anchor.json" + GENESIS);
+    System.setProperty("user.home", Files.createFile(directory.resolve("home")).toString());
+
+    for (String name : List.of("genesis.json", "anchor.json")) {
+      Path lockFile = directory.resolve(name + ".epochs.lock");
+      Files.deleteIfExists(lockFile);
+      Files.createDirectory(lockFile);
+      try (var runtime = GenesisOption.createRuntime(directory.resolve(name))) {
+        assertThat(runtime.getHistory().getEpoch()).isOne();
+      }
+    }
+  }
+
+  @Test
+  void submitsAReceiptWithoutTheRecordsThatTheNodeHas() throws IOException {
+    banks.runJson(
+        0,
+        "transfer submit --from 0:0 --to 1:0 --amount 1 --idempotency-key order --timeout 120"
+            + " --receipt @receipt.json --gateway 0:1 --key @bank0/gateway.key"
+            + GENESIS);
+    var file = (ReceiptDocument) Documents.read(directory.resolve("receipt.json"));
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::forwardRequest);
+    proxy.start();
+    try {
+      banks.runJson(
+          0, "evidence submit @receipt.json --operator 127.0.0.1:" + proxy.getAddress().getPort());
+    } finally {
+      proxy.stop(0);
+    }
+
+    assertThat(file.epochRecords()).hasSize(1);
+    assertThat(
+            Documents.parse(postedBodies.getFirst(), ReceiptDocument.class).epochRecords().size())
+        .isZero();
+    var withoutProofs = new EvidenceDocument(file.chainId(), List.of(), List.of(), List.of());
+    assertThat(sendRequest("POST", "/v1/evidence", Documents.format(withoutProofs)).statusCode())
+        .isEqualTo(400);
+  }
+
+  private void forwardRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      if (body.length > 0) {
+        postedBodies.add(body);
+      }
+      var response =
+          sendRequest(exchange.getRequestMethod(), exchange.getRequestURI().getPath(), body);
+      exchange.sendResponseHeaders(response.statusCode(), 0);
+      exchange.getResponseBody().write(response.body());
+    }
+  }
+
+  private HttpResponse<byte[]> sendRequest(String method, String path, byte[] body)
+      throws IOException {
+    String address = NodeConfig.read(directory.resolve("bank0/node.toml")).operatorListenAddress();
+    var request =
+        HttpRequest.newBuilder(URI.create("http://" + address + path))
+            .version(HttpClient.Version.HTTP_1_1)
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    try (var client = HttpClient.newHttpClient()) {
+      return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
+    }
+  }
+}
