@@ -13,7 +13,7 @@ The second and third conflict: a real and an invented receipt of a closed epoch 
 If more of them still have seats than may be faulty, one is honest and signed before the epoch closed, and the record then shows whether the block can have been displaced.
 Once too many keys have retired, nothing offline proves the block. `--confirmed-receipts` then applies it on the word of the bank that pays.
 
-A receipt is now also compared with the backup's blocks and used numbers, so that a transfer on both sides of a fork cannot count twice.
+A receipt is now also compared with the backup's blocks and used numbers, because a later independent test showed that a transfer on both sides of a fork counted twice.
 
 **Cost.** An empty `--receipts` directory is an error.
 

@@ -11,10 +11,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.consensus.api.Branch;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.storage.FileChainStore;
 
 /** Exports the accounts of a backup that is older than every transfer. */
 class ExportAccountsTest {
@@ -110,6 +115,54 @@ class ExportAccountsTest {
     banks.assertError(1, EXPORT + GENESIS, "the receipt of a credit to it is missing");
     banks.runJson(0, EXPORT + GENESIS + " --confirmed-receipts @receipts/debit.json");
     assertThat(takeRows()).contains("BANKDEF0,0,EUR,3000,bank 0,-3000");
+  }
+
+  @Test
+  void refusesTheReceiptOfAnotherBranchAndABackupThatARecoveryDisplaced() throws IOException {
+    var fork = new ForkedConsortium(banks, directory);
+    String submit =
+        "transfer submit --from 0:0 --to 1:0 --amount 7 --wait saved --timeout 120" + GATEWAY;
+
+    for (int bank = 0; bank < 2; bank++) {
+      String payment =
+          submit.replace("--amount 7", "--amount " + (7 + bank))
+              + TestConsortium.formatEach(
+                  "--first-sequence 0 --journal @journal%d --receipt @receipt%d.json", bank);
+      fork.runBranch(
+          bank,
+          () -> {
+            banks.runJson(0, payment);
+            fork.waitUntilCommitted(1);
+          });
+      CommandRun.execute(
+          directory,
+          "backup create"
+              + TestConsortium.formatEach("@backup%d --config @bank%d/node.toml", bank));
+    }
+    String export = "backup export-accounts --output @balances.csv";
+
+    banks.assertError(1, export + " @backup0 --receipts @receipt1.json" + GENESIS, "has forked");
+    banks.assertError(1, export + " @backup1 --receipts @receipt0.json" + GENESIS, "has forked");
+
+    fork.recoverFromFork();
+    EpochHistory history = banks.getHost("bank0").getHead().history();
+    BlockId winner = history.getStartHeader(1).computeId();
+    banks.stopNode("bank0");
+    banks.runJson(0, "trust export @anchor.json --config @bank0/node.toml");
+    Receipt first =
+        Documents.read(directory.resolve("receipt0.json"), ReceiptDocument.class).receipt();
+    try (var store = FileChainStore.open(directory.resolve("bank0/data"), history.getChainId())) {
+      String displaced =
+          Branch.isCommitted(store, first.blockProof().header().computeId())
+              ? " @backup1"
+              : " @backup0";
+      banks.assertError(1, export + displaced + " --genesis @anchor.json", "may have displaced");
+      store.rollBack(winner.height());
+    }
+    CommandRun run =
+        CommandRun.execute(directory, "backup create @unfinished --config @bank0/node.toml");
+    assertThat(run.output()).contains("during a recovery");
+    assertThat(run.exitCode()).isEqualTo(3);
   }
 
   private long payAmount(
