@@ -1,6 +1,7 @@
 package org.zinnia.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.cli.TestConsortium.GENESIS;
 
 import java.io.IOException;
@@ -74,6 +75,16 @@ class NodeSetupTest {
     Files.writeString(directory.resolve("bank0/transport.key"), "truncated");
 
     banks.assertError(2, "node start --config @etc/node.toml", "transport.key");
+  }
+
+  @Test
+  void refusesToStartOnAnUnfinishedRestore() throws IOException {
+    banks.approveDraft();
+    banks.initializeNode("bank0", "");
+    Files.delete(directory.resolve("bank0/data/FORMAT"));
+    Files.delete(directory.resolve("bank0/data/log/0000000000.log"));
+
+    assertThatThrownBy(() -> banks.startNode("bank0")).hasMessageContaining("unfinished restore");
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.storage.FileChainStore;
 import org.zinnia.storage.StoreOptions;
+import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.signer.FileSignerStore;
 
 /** The open, locked data and signer directories. */
@@ -49,9 +50,11 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
   }
 
   static NodeStorage open(NodeConfig config, Digest chainId) throws IOException {
-    if (!NodeLayout.hasEntries(config.dataDirectory())) {
+    if (Files.notExists(new DataDirectory(config.dataDirectory()).getFormatFile())) {
       throw createMissingStateError(
-          "data_directory " + config.dataDirectory() + " is missing or empty");
+          "data_directory "
+              + config.dataDirectory()
+              + " is missing or empty, or lacks its FORMAT file as after an unfinished restore");
     }
     if (!NodeLayout.hasEntries(config.signerDirectory())) {
       throw createMissingStateError(
